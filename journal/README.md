@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [compression](compression.md) | Strings as symbols, ids or compressed pages (e74c874 has each design); runs, tables and lines in blocks; searches that skip |
 | **Keeping them** | |
 | [file-sequence](file-sequence.md) | The catalog's commits in files and in etcd, and trimming |
+| [pinning](pinning.md) | Answering without etcd, what a look at the head costs, and the table of faults |
 | [election](election.md) | Who leads, and who is taken for dead |
 | [placement](placement.md) | Each part on its own against placement groups; storms |
 | [summary-forest](summary-forest.md) | What a summary covers, and how history changes |

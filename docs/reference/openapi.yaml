@@ -24,6 +24,7 @@ paths:
                 parameters: {type: array, items: {}}
                 allow_partial: {type: boolean, default: false}
                 max_lag_ms: {type: integer, minimum: 0, description: An answer that is further behind its log is a 503 stale}
+                allow_stale: {type: boolean, default: false, description: Accepts a version that the broker cannot tell to be current}
                 timeout_ms: {type: integer, default: 30000}
                 cache: {type: boolean, default: true}
                 summaries: {type: boolean, default: true}

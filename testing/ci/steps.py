@@ -25,6 +25,7 @@ STEPS = [
     Step("debug-build", 16, [], f"nice {DEBUG_TESTS} --no-run"),
     Step("docs", 4, [], "scripts/build-docs"),
     Step("console-lints", 2, [], "npm --prefix console ci --ignore-scripts --no-audit --no-fund; npm --prefix console run check"),
+    Step("model-pin", 1, [], "testing/models/check-pin"),
     Step("rustfmt", 1, [], "cargo fmt --all --check"),
     Step("features", 1, [], "scripts/check-features"),
     Step("script-lints", 1, ["python"], "scripts/python testing/ci/lint.py"),

@@ -144,13 +144,13 @@ impl Service {
     }
 
     /// The credential of a client that has sent `token`, and perhaps a user's name. A signed token is refused only by
-    /// the catalog's head, and if its key is unknown, only once its issuer has been asked.
+    /// a current version, and if its key is unknown, only once its issuer has been asked.
     pub async fn credential(&self, name: Option<&str>, token: &str) -> Result<Credential, ApiError> {
         let read = |catalog: Arc<Catalog>| self.authenticator.read(name, token, &catalog);
-        let read_again = async || match read(self.broker.head().await?) {
+        let read_again = async || match read(self.broker.current().await?) {
             Err(BadToken::UnknownKey { renewable_for: Some(user) }) => {
                 self.renewals.renew(&self.broker, &user).await;
-                Ok(read(self.broker.head().await?)?)
+                Ok(read(self.broker.current().await?)?)
             }
             other => Ok(other?),
         };
@@ -160,9 +160,9 @@ impl Service {
         }
     }
 
-    /// Authenticates `credential` against the catalog's head, so that every committed revocation is seen.
+    /// Authenticates `credential` against a current version, so that every acknowledged revocation is seen.
     pub async fn identify(&self, credential: &Credential) -> Result<Caller, ApiError> {
-        self.authenticator.identify(credential, self.broker.head().await?)
+        self.authenticator.identify(credential, self.broker.current().await?)
     }
 
     /// Rejects an unknown credential early. A credential that the broker's newest version accepts costs no read of the
@@ -180,7 +180,7 @@ impl Service {
     /// While the catalog is unreachable, rights come from the newest version that the broker has, since an outage is
     /// when metrics are needed most.
     pub(crate) async fn require_metrics_right(&self, credential: &Credential) -> Result<(), ApiError> {
-        let catalog = match tokio::time::timeout(SCRAPE_CATALOG_TIMEOUT, self.broker.head()).await {
+        let catalog = match tokio::time::timeout(SCRAPE_CATALOG_TIMEOUT, self.broker.current()).await {
             Ok(Ok(head)) => head,
             _ => self.broker.newest(),
         };

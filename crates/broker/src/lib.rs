@@ -16,6 +16,7 @@ mod memory;
 mod miss_throttle;
 mod overload;
 mod peers;
+mod pin;
 mod pinned;
 mod probe;
 mod quarantine;
@@ -63,6 +64,7 @@ pub use busy::BusyConfig;
 pub use exchange::Partitioning;
 pub use freshness::{AppendUnderWay, STALE_AFTER, Stale, StaleReason};
 pub use lease::Lease;
+pub use pin::{PinConfig, PinnedVersion};
 pub use quota::Quota;
 pub use reuse::BackgroundRefresh;
 pub use trace::Stats;
@@ -88,6 +90,7 @@ pub struct Config {
     /// About the most rows that a long query reads in one round. For an aggregation the limit is per server, and for an
     /// export of rows it is for all servers together.
     pub round_rows: u64,
+    pub pin: PinConfig,
     pub busy: BusyConfig,
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
@@ -109,6 +112,7 @@ impl Config {
             mirror_bytes: 8 << 30,
             max_queries: 4_096,
             round_rows: 30_000_000,
+            pin: PinConfig::default(),
             busy: BusyConfig::default(),
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
@@ -139,6 +143,11 @@ pub struct QueryOptions {
     pub allow_partial: bool,
     /// The query fails if a table that it reads may lack records that were logged longer than this before it arrived.
     pub max_lag: Option<Duration>,
+    // This keeps a dashboard alive while its broker reaches neither the catalog nor every other broker and coordinator. It
+    // is off because such an answer may go backwards, show deleted rows, or honour a revoked grant. Turn it on in a client
+    // that shows `stale`. See journal/pinning.md.
+    /// Whether the query may read the newest version that the broker has, when it cannot tell that this is current.
+    pub allow_stale: bool,
     /// Whether cached partials may be used.
     pub cache: bool,
     /// Whether summaries and second copies may be read in place of raw rows.
@@ -176,6 +185,7 @@ impl QueryOptions {
             timeout: Duration::from_secs(30),
             allow_partial: false,
             max_lag: None,
+            allow_stale: false,
             cache: true,
             summaries: true,
             is_probe: false,
@@ -222,6 +232,8 @@ pub struct AsOf {
 
 /// How long a query waits for the catalog, for example during an election.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+const NOT_MIGRATED: &str =
+    "the catalog has not been migrated yet; start the coordinators with this release (docs/guides/upgrading.md)";
 /// How long one broker waits for another to list or cancel queries.
 const OTHER_BROKER_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a change to the catalog waits for the leader's reply.
@@ -247,6 +259,7 @@ pub struct Broker {
     env: Arc<dyn Env>,
     transport: Arc<dyn Transport>,
     replica: Arc<Replica>,
+    pins: pin::PinRounds,
     leader: Arc<Leader>,
     deep: Arc<dyn Store>,
     peers: Peers,
@@ -293,6 +306,7 @@ impl Broker {
                 config.busy,
                 config.mirror_bytes - Pool::peak_bytes(config.mirror_pool_bytes()) as u64,
             ),
+            pins: pin::PinRounds::new(config.pin, config.node.clone()),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
@@ -325,6 +339,7 @@ impl Broker {
             deep,
             pool,
         });
+        broker.env.start(pin::keep_running(broker.clone()));
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
         broker.env.start(quota::keep_collecting(broker.clone()));
@@ -362,10 +377,10 @@ impl Broker {
         &*self.deep
     }
 
-    /// Whether this broker has read the catalog at least once.
+    /// Whether this broker has read the catalog at least once, and may answer from it.
     pub fn is_ready(&self) -> bool {
         let catalog = self.replica.newest();
-        catalog.version > Version::default() && !catalog.needs_migration()
+        catalog.version > Version::default() && self.replica.has_read_head() && self.may_answer_from(&catalog)
     }
 
     /// The newest version seen so far: at least as new as any that [`Self::head`] has given, but no query's pin.
@@ -373,16 +388,12 @@ impl Broker {
         self.replica.newest()
     }
 
-    /// Rule 2: a version no older than the head was when this was called, or an error. Never an older one.
+    /// A version no older than the head was when this was called, or an error. Unlike [`Self::current`], it needs the sequence.
     pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
         let give_up = Instant::now() + HEAD_TIMEOUT;
         loop {
             let obstacle = match self.replica.head().await {
-                Ok(catalog) if catalog.needs_migration() => {
-                    "the catalog has not been migrated yet; start the coordinators with this release \
-                     (docs/guides/upgrading.md)"
-                        .into()
-                }
+                Ok(catalog) if catalog.needs_migration() => NOT_MIGRATED.into(),
                 Ok(catalog) => return Ok(catalog),
                 Err(error) => error.to_string(),
             };
@@ -425,11 +436,12 @@ impl Broker {
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
         let arrived = Instant::now();
         let deadline = arrived + options.timeout.min(longest);
-        let mut catalog = match lease {
-            Some(lease) => lease.catalog.clone(),
+        let PinnedVersion { mut catalog, is_current } = match lease {
+            Some(lease) => PinnedVersion { catalog: lease.catalog.clone(), is_current: true },
             None => {
                 let span = Span::step(options.trace, "pin version");
-                let head = timeout_at(deadline, self.head()).await.unwrap_or(Err(QueryError::Deadline));
+                let head =
+                    timeout_at(deadline, self.pin(options.allow_stale)).await.unwrap_or(Err(QueryError::Deadline));
                 span.end(&head);
                 head?
             }
@@ -446,7 +458,8 @@ impl Broker {
             // A query that was taken over had arrived at another broker.
             let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
             let arrived = lease.map_or(arrived, |lease| lease.arrived);
-            let check = Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options));
+            let check =
+                Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options, is_current));
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
             loop {
@@ -669,6 +682,7 @@ impl Handler for Broker {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
             Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
+            Request::GetNewest(request) => request.answer(&self.name, &self.replica),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),
         }

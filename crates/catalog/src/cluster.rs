@@ -65,6 +65,8 @@ pub struct Catalog {
     pub(crate) last_table: TableId,
     /// The newest format that may be written, which every node can read. Only [`crate::Op::FinishUpgrade`] raises it.
     pub format: Format,
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub(crate) witnesses: crate::Witnesses,
 }
 
 impl Catalog {

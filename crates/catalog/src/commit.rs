@@ -82,6 +82,8 @@ pub enum Op {
         table: TableId,
         declared_at: Version,
     },
+    /// Makes witnesses of these nodes too. Some witness must already have a version that registers them.
+    AddWitnesses(crate::Witnesses),
 }
 
 /// One change to a table.
@@ -416,6 +418,7 @@ impl Catalog {
                 self.nodes.remove(&node);
                 self.draining.remove(&node);
             }
+            Op::AddWitnesses(new) => self.add_witnesses(new)?,
             Op::RaiseFloor(floor) => {
                 require!(self.floor <= floor && floor <= self.version, Stale, "the floor is at {}", self.floor);
                 self.floor = floor;

@@ -26,6 +26,7 @@ mod long_query;
 mod physical;
 mod plan;
 mod receipt;
+mod recent;
 mod rejects;
 mod removal;
 mod replay;
@@ -45,6 +46,7 @@ mod tail;
 mod timeline;
 mod tombstone;
 mod user;
+mod witnesses;
 
 pub use bookmark::{Bookmark, Bookmarks, Digest};
 pub use choose::INDEXED_ROW_COST;
@@ -65,6 +67,7 @@ pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState, StoredObject};
 pub use physical::{Coverage, KeptSummary, Physical};
 pub use plan::{CatchUp, PlannedSegment, ScanPlan, SegmentPiece, TailPiece};
 pub use receipt::{Receipt, RequestKey};
+pub use recent::Newest;
 pub use rejects::{KeptRejects, RejectFile};
 pub use removal::{FormerReading, ReplayAction, ReplayRule};
 pub use replay::{RecordFile, RejectedRecord, Replay};
@@ -82,3 +85,4 @@ pub use tail::{
 pub use timeline::{Holders, Origin, SegmentEntry, Timeline};
 pub use tombstone::{Cause, Tombstone};
 pub use user::{Grant, Right, Trust, User, UserLimits, UserOp};
+pub use witnesses::Witnesses;

@@ -1,11 +1,18 @@
 //! A node's copy of the catalog: it follows the sequence (rule 2) and, on the leader, extends it.
 
-use crate::{Catalog, Damaged, Draft, Snapshots, codec};
+use crate::{Catalog, Damaged, Draft, Newest, Snapshots, codec, recent::RecentCommits};
 use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError};
 use baton_types::{Env, EnvExt, Format, Version, format::FormatError};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{sleep, timeout},
@@ -47,6 +54,9 @@ pub struct Replica {
     sequence: Arc<dyn Sequence>,
     snapshots: Snapshots,
     newest: watch::Sender<Arc<Catalog>>,
+    /// The commits that led to `newest`. It is locked while that is extended, so no commit is applied twice.
+    recent: Mutex<RecentCommits>,
+    has_read_head: AtomicBool,
     /// The callers of [`Self::head`] that wait for the next read. The requests in flight on this node bound their
     /// number.
     head_requests: mpsc::UnboundedSender<oneshot::Sender<Head>>,
@@ -65,11 +75,23 @@ impl Replica {
 
     /// Starts a replica that begins from one of these snapshots.
     pub fn start_with(env: &dyn Env, sequence: Arc<dyn Sequence>, snapshots: Snapshots) -> Arc<Self> {
+        Self::start_from(Arc::default(), env, sequence, snapshots)
+    }
+
+    /// Starts a replica that has a version already, such as another node's.
+    pub fn start_from(
+        first: Arc<Catalog>,
+        env: &dyn Env,
+        sequence: Arc<dyn Sequence>,
+        snapshots: Snapshots,
+    ) -> Arc<Self> {
         let (head_requests, asked) = mpsc::unbounded_channel();
         let replica = Arc::new(Self {
             sequence,
             snapshots,
-            newest: watch::Sender::default(),
+            newest: watch::Sender::new(first),
+            recent: Mutex::default(),
+            has_read_head: AtomicBool::new(false),
             head_requests,
             read_failure: Mutex::default(),
             commit_failure: Mutex::default(),
@@ -85,9 +107,27 @@ impl Replica {
         answered.await.unwrap_or_else(|_| Err(CatalogError::Unreachable("this node is stopping".into())))
     }
 
-    /// The newest version seen so far. It may be behind the head, so no query may be answered from it.
+    /// The newest version seen so far. It may be behind the head, and behind what other nodes have told clients.
     pub fn newest(&self) -> Arc<Catalog> {
         self.newest.borrow().clone()
+    }
+
+    /// Whether [`Self::newest`] is known to be as new as every version that this node's earlier runs have seen.
+    pub fn has_read_head(&self) -> bool {
+        self.has_read_head.load(Ordering::Acquire)
+    }
+
+    /// The newest version, for a replica that has `known`. `None` if an earlier run may have seen a newer one.
+    pub fn newest_since(&self, known: Version) -> Option<Newest> {
+        self.has_read_head().then(|| {
+            let version = self.newest.borrow().version;
+            Newest { version, commits: if version > known { self.recent.lock().after(known) } else { Vec::new() } }
+        })
+    }
+
+    /// A number that changes when another catalog takes deep storage over.
+    pub fn owner(&self) -> u64 {
+        self.snapshots.owner()
     }
 
     pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
@@ -137,20 +177,33 @@ impl Replica {
                 catalog = self.snapshots.newest_after(catalog.version).await?.ok_or_else(lost)?;
                 continue;
             };
-            for bytes in commits {
-                let position = catalog.version.next();
-                let damaged = |why: String| CatalogError::Damaged(format!("commit {position}: {why}"));
-                let commit = codec::decode(&bytes).map_err(|error| match error {
-                    Damaged::Format(FormatError::TooNew(format)) => CatalogError::TooNew(format),
-                    error => damaged(error.to_string()),
-                })?;
-                catalog = Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?);
-            }
-            self.publish(&catalog);
+            catalog = self.extend(catalog, commits)?;
             if head {
+                self.has_read_head.store(true, Ordering::Release);
                 return Ok(catalog);
             }
         }
+    }
+
+    /// Applies the commits that follow `base`, unless that has been done meanwhile, and returns the newest version.
+    pub fn extend(&self, base: Arc<Catalog>, commits: Vec<Bytes>) -> Head {
+        let mut recent = self.recent.lock();
+        let newest = self.newest();
+        let applied = newest.version.0.checked_sub(base.version.0);
+        let mut catalog = if applied.is_some() { newest } else { base };
+        for bytes in commits.into_iter().skip(applied.unwrap_or(0) as usize) {
+            let position = catalog.version.next();
+            let damaged = |why: String| CatalogError::Damaged(format!("commit {position}: {why}"));
+            let commit = codec::decode(&bytes).map_err(|error| match error {
+                Damaged::Format(FormatError::TooNew(format)) => CatalogError::TooNew(format),
+                error => damaged(error.to_string()),
+            })?;
+            catalog = Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?);
+            // A copy, since the bytes may be a small part of a connection's buffer.
+            recent.push(position, Bytes::copy_from_slice(&bytes));
+        }
+        self.publish(&catalog);
+        Ok(catalog)
     }
 
     fn publish(&self, catalog: &Arc<Catalog>) {
@@ -169,10 +222,11 @@ impl Replica {
     pub async fn commit(&self, draft: Draft) -> Head {
         let position = draft.commit.version;
         let bytes = codec::encode_at_least(draft.next.format, &draft.commit);
-        let outcome = self.append(position, bytes).await;
+        let outcome = self.append(position, bytes.clone()).await;
         *self.commit_failure.lock() = None;
         outcome?;
         let catalog = Arc::new(draft.next);
+        self.recent.lock().push(position, bytes);
         self.publish(&catalog);
         Ok(catalog)
     }
@@ -187,7 +241,13 @@ impl Replica {
             match found {
                 Ok(Read::Commits { commits, .. }) if commits.first() == Some(&bytes) => return Ok(()),
                 Ok(Read::Commits { commits, .. }) if commits.is_empty() => {}
-                Ok(_) => return Err(CatalogError::Superseded),
+                Ok(Read::Commits { commits, .. }) => {
+                    let base = self.newest();
+                    let unknown =
+                        commits.into_iter().skip(base.version.next().0.saturating_sub(position.0) as usize).collect();
+                    return self.extend(base, unknown).and(Err(CatalogError::Superseded));
+                }
+                Ok(Read::Trimmed) => return Err(CatalogError::Superseded),
                 Err(error) => {
                     tracing::warn!(%position, %error, "a commit's outcome is unknown; trying again");
                     *self.commit_failure.lock() = Some(error);

@@ -30,6 +30,10 @@ impl Snapshots {
         Self { successor: (owner.generation > 1).then(|| owner.clone()), ..Self::new(env, store, &owner.snapshots) }
     }
 
+    pub(crate) fn owner(&self) -> u64 {
+        self.successor.as_ref().map_or(0, |owner| owner.membership.token)
+    }
+
     pub(crate) fn has_former_owner(&self) -> bool {
         self.successor.is_some()
     }

@@ -229,6 +229,8 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "For mirrors of busy tables' tails, and the scans of them; 0MiB for none" mirror_memory: Size = mirror_bytes in 15,
     "One query's groups on each server or ingester, in one table; larger group-bys are partitioned" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
+    "For how long a broker that cannot tell the catalog's head answers queries with allow_stale; 0s for never" max_stale: Span = pin.max_stale,
+    "How long a busy broker's queries may wait to share one look at the catalog's head" pin_linger: Span = pin.linger,
     "For a broker's sample of the scans that it was asked; reading the whole log takes up to four times this" query_log_memory: Size = tuning.log_bytes in 1,
     "How long a scan, with its literals, may stay in the query log" query_log_retention: Span = tuning.log_retention,
     "Between two saves of the query log, and two rounds of tuning" tuning_interval: Span = tuning.interval,

@@ -34,6 +34,10 @@ pub struct Args {
     /// Fail if a table may lack events that were logged longer ago than this
     #[arg(long, value_name = "DURATION")]
     max_lag: Option<Span>,
+    // This switch is explained at `allow_stale` in crates/broker/src/lib.rs.
+    /// If the broker cannot tell that its catalog is current, take an answer that is marked stale, instead of failing
+    #[arg(long, conflicts_with = "is_async")]
+    allow_stale: bool,
     /// [default: 30s, or 24h with --async]
     #[arg(long, value_name = "DURATION")]
     timeout: Option<Span>,
@@ -161,6 +165,9 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     });
     if let Some(Span(millis)) = args.max_lag {
         body["max_lag_ms"] = millis.into();
+    }
+    if args.allow_stale {
+        body["allow_stale"] = true.into();
     }
     let started = Instant::now();
     // A query changes nothing, so its outcome is never in doubt.

@@ -19,6 +19,7 @@ use crate::{
     retention, status,
     suspects::{self, Suspects},
     term::{TICK, Term},
+    witnesses,
 };
 use baton_catalog::{Catalog, Op, Refusal, Role, TableOp, Tail};
 use baton_types::Version;
@@ -72,6 +73,7 @@ impl Leadership {
             }
         });
         term.spawn(register_nodes(term.clone()));
+        term.spawn(witnesses::keep_adding(term.clone()));
         term.spawn(partitions::assign(term.clone(), caught_up.clone()));
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
@@ -112,6 +114,10 @@ impl Leadership {
     }
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {
+        // Forgetting the witnesses is how an operator goes on without them.
+        if !matches!(proposal.op, Op::Forget(_)) {
+            self.term.during(witnesses::until_polled(&self.term)).await?;
+        }
         let version = propose::run(&self.term, &self.loader, proposal).await?;
         // A repeat has its first copy's version, which may be so old that a note of it alone would look like another history.
         self.term.replica.confirm(version.max(self.term.catalog().version)).await.map_err(CallError::unnoted)?;
@@ -161,6 +167,7 @@ impl Leadership {
                 if *its == partition => {}
             _ => return Err(Refusal::Invalid("only a partition's own progress is saved".into()).into()),
         }
+        self.term.during(witnesses::until_polled(&self.term)).await?;
         let catalog = self.term.commit(table, vec![op]).await?;
         let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
         Ok(tail.ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?.clone())

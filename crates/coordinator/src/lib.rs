@@ -17,8 +17,8 @@
 //! Modules depend one way. `lib` uses `election`, which uses `leadership`, which starts the duties. The duties use `placer`
 //! and `term`, and those use `commit` and `context`. `members`, `placement`, `upkeep` and `condemned` decide, and do no I/O.
 //!
-//! Nothing here but `commit`, `propose` and `garbage` can break a promise: the catalog checks every op, and a deposed leader
-//! cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
+//! Nothing here but `commit`, `propose`, `witnesses` and `garbage` can break a promise: the catalog checks every op, and a deposed
+//! leader cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
 mod caught_up;
 mod cold_scrub;
@@ -53,6 +53,7 @@ mod suspects;
 mod term;
 mod upgrade;
 pub mod upkeep;
+mod witnesses;
 
 pub use config::Config;
 pub use cpu_budget::BackfillPace;
@@ -64,8 +65,8 @@ use baton_log::Log;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt};
 use baton_wire::{
-    CallError, CannotStart, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, IsInUse, Leader, MarkStorage, Ping,
-    Propose, Report, Request, Save, Transport, WatchTails, answer,
+    CallError, CannotStart, GetCatalog, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, IsInUse, Leader,
+    MarkStorage, Ping, Propose, Report, Request, Save, Transport, WatchTails, answer,
 };
 use bytes::Bytes;
 use condemned::Garbage;
@@ -171,6 +172,11 @@ impl Handler for Coordinator {
             Request::IsInUse(IsInUse(file)) => {
                 let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
                 answer::<IsInUse>(!head.files_among(&[file].into()).is_empty())
+            }
+            Request::GetNewest(request) => request.answer(&self.context.config.node.name, &self.context.replica),
+            Request::GetCatalog(_) => {
+                let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
+                answer::<GetCatalog>(self.context.env.compute(move || baton_catalog::encode(&*head)).await)
             }
             other => Err(other.misdirected()),
         }

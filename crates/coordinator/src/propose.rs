@@ -52,6 +52,7 @@ pub(crate) async fn run(
         | Op::Receipt(_)
         | Op::StartClocks(_)
         | Op::ColdScrubbed(..)
+        | Op::AddWitnesses(_)
         | Op::Table(_, TableOp::Tick(_)) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }

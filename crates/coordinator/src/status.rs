@@ -120,6 +120,11 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         jobs: jobs.statuses(),
         server_threads: servers.iter().filter(|it| it.liveness == Liveness::Up).map(|it| it.threads).sum(),
         settled,
-        problems: term.cluster_problems().into_iter().chain(term.sweep_problem.lock().clone()).collect(),
+        problems: term
+            .cluster_problems()
+            .into_iter()
+            .chain(term.sweep_problem.lock().clone())
+            .chain(crate::witnesses::problem(term))
+            .collect(),
     })
 }

@@ -22,6 +22,7 @@ pub use sequence::{
 pub use store::{
     Store, StoreError,
     bucket::{BucketStore, Provider},
+    deferred::DeferredStore,
     dir::DirStore,
     foreign::ForeignObject,
     memory::MemoryStore,

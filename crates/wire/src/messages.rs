@@ -2,9 +2,9 @@
 
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
-    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetUsage, IdentifyLog, KeepRuns, ListLog, ListQueries, ListedQuery,
-    LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping,
-    Usage,
+    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepRuns, ListLog,
+    ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater,
+    RoutedReply, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -102,6 +102,10 @@ requests! {
     // To the built-in log
     AppendInRun -> Result<Result<Offsets, String>, baton_catalog::NewRun>;
     AppendRouted -> RoutedReply;
+    // To brokers and coordinators
+    GetNewest -> baton_catalog::Newest;
+    // To the coordinator
+    GetCatalog -> bytes::Bytes;
 }
 
 impl Request {

@@ -2,6 +2,7 @@
 
 use crate::{
     check::{History, Ledger},
+    outages::{NEWCOMERS, Outages},
     scenario::{Fault, Scenario},
     world::{Files, Kafka, KafkaClient, Network, Process, Volume, World, ms},
 };
@@ -55,6 +56,7 @@ pub struct Cluster {
     /// The files that faults have damaged in deep storage, with the fingerprint that this left.
     pub damaged: Mutex<BTreeSet<(FileId, Option<u64>)>>,
     pub network: Arc<Network>,
+    pub newcomers_start: tokio_util::sync::CancellationToken,
 }
 
 impl Cluster {
@@ -70,15 +72,17 @@ impl Cluster {
             let process = Mutex::new(world.process(name));
             Machine { name, role, disk: Volume::disk(name), process, broker: Mutex::default() }
         };
-        let machines = roles.iter().flat_map(|(role, names)| names.iter().map(|name| machine(*role, *name))).collect();
+        let machines = roles.iter().flat_map(|(role, names)| names.iter().map(|name| machine(*role, *name)));
+        let newcomers = NEWCOMERS.into_iter().filter(|_| scenario.outages == Some(Outages::AmongFaults));
+        let machines = machines.chain(newcomers.map(|(role, name)| machine(role, name))).collect();
         let (kafka, ledger) = (Arc::new(Kafka::default()), Ledger::new(world.clone(), scenario.garbage_grace));
         for _ in 0..scenario.partitions {
             kafka.add_partition(Offset(world.dice.one_of([0, 0, 1_000])));
         }
         let witness = ledger.clone();
         let deep = Volume::deep(DEEP, move |path| witness.note_deletion(path));
-        let (history, damaged, network) = Default::default();
-        Arc::new(Self { world, scenario, machines, deep, kafka, ledger, history, damaged, network })
+        let (history, damaged, network, newcomers_start) = Default::default();
+        Arc::new(Self { world, scenario, machines, deep, kafka, ledger, history, damaged, network, newcomers_start })
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -108,7 +112,10 @@ impl Cluster {
 
     /// The producers reach the log without a broker, so the brokers are told as if an append had passed them.
     pub fn note_append(&self, table: baton_types::TableId) {
-        self.machines.iter().filter_map(|it| it.broker.lock().clone()).for_each(|broker| drop(broker.note_append(table)));
+        self.machines
+            .iter()
+            .filter_map(|it| it.broker.lock().clone())
+            .for_each(|broker| drop(broker.note_append(table)));
     }
 
     pub fn log(&self, process: &Arc<Process>) -> Arc<dyn Log> {
@@ -124,6 +131,9 @@ impl Cluster {
             let (this, process) = (self.clone(), machine.process());
             process.start(async move {
                 let machine = &this.machines[index];
+                if machine.is_newcomer() {
+                    this.world.calm.run_until_cancelled(this.newcomers_start.cancelled()).await;
+                }
                 // As a service manager would, when the program exits because its storage fails.
                 while this.boot(machine).await.is_err() {
                     sleep(ms(500)).await;
@@ -189,7 +199,7 @@ impl Cluster {
 
     async fn replica(&self, process: &Arc<Process>) -> Result<Arc<Replica>, StoreError> {
         let deep = self.deep.mount(process);
-        let sequence = self.ledger.watch(FileSequence::in_store(deep.clone()).await?);
+        let sequence = self.ledger.watch(process.name, FileSequence::in_store(deep.clone()).await?);
         Ok(Replica::start(process.clone(), sequence, deep))
     }
 }

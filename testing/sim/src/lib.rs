@@ -9,12 +9,15 @@ mod clients;
 mod cluster;
 mod deadly;
 mod faults;
+mod outages;
 mod scenario;
 mod swapped_log;
 mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
-pub use scenario::{FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED};
+pub use scenario::{
+    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED,
+};
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
 
@@ -82,6 +85,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = if seed >= FIRST_SHAPED_SEED { scenario.shaping() } else { scenario };
     let scenario =
         if seed % (2 * FIRST_DEDUPE_SEED) >= FIRST_DEDUPE_SEED { scenario.deduplicating() } else { scenario };
+    let has_outages = (FIRST_OUTAGE_SEED..FIRST_BUSY_SEED).contains(&(seed % FIRST_ROLL_UP_SEED));
+    let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);
@@ -116,7 +121,7 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     world.start(admin::keep_skipping(cluster.clone()));
     let phases = async {
         let storm = async {
-            tokio::join!(biased; faults::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster))
+            tokio::join!(biased; faults::inflict(cluster), outages::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster))
         };
         sleep(ms(world.dice.below(4_000))).await;
         _ = timeout(cluster.scenario.storm, storm).await;

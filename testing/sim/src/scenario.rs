@@ -1,7 +1,10 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
-use crate::world::{Dice, Weather, ms};
-use baton_broker::{BackgroundRefresh, BusyConfig, Partitioning, SieveSizes, TuningConfig};
+use crate::{
+    outages::Outages,
+    world::{Dice, Weather, ms},
+};
+use baton_broker::{BackgroundRefresh, BusyConfig, Partitioning, PinConfig, SieveSizes, TuningConfig};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -82,6 +85,7 @@ pub struct Scenario {
     pub shaped: bool,
     /// Events have ids, many of them repeats, and the table has `dedupe`.
     pub dedupes: bool,
+    pub outages: Option<Outages>,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -98,8 +102,12 @@ pub const FIRST_BUSY_SEED: u64 = 900_000;
 
 /// In each hundred thousand seeds, those from this one on have tables with `dedupe`.
 pub const FIRST_DEDUPE_SEED: u64 = 50_000;
+/// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
+pub const FIRST_OUTAGE_SEED: u64 = 800_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
+
+pub const MAX_STALE: Duration = ms(8_000);
 
 /// The first of a month, at midnight.
 const MONTH_START: Millis = 1_798_761_600_000;
@@ -159,6 +167,7 @@ impl Scenario {
             busy: false,
             shaped: false,
             dedupes: false,
+            outages: None,
         }
     }
 
@@ -175,6 +184,12 @@ impl Scenario {
     pub fn deduplicating(mut self) -> Self {
         self.changes.extend([Change::Dedupe; 2]);
         Self { dedupes: true, ..self }
+    }
+
+    /// The outages take the place of a gentle seed's faults.
+    pub fn with_outages(self, dice: &Dice) -> Self {
+        let outages = Some(if self.gentle { Outages::Alone } else { Outages::AmongFaults });
+        Self { outages, gentle: false, zone_cut: false, busy: dice.chance(0.3), ..self }
     }
 
     /// Whether the log can always give a tail's files again, byte for byte.
@@ -252,6 +267,7 @@ impl Scenario {
         };
         let config = baton_broker::Config {
             tuning,
+            pin: PinConfig { is_sequence_remote: dice.chance(0.5), max_stale: MAX_STALE, ..PinConfig::default() },
             round_rows: 200,
             cache_bytes,
             sieves,

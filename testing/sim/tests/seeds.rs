@@ -1,5 +1,6 @@
 use baton_sim::{
-    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, run, run_all,
+    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED,
+    run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -47,6 +48,7 @@ const MUST_HAPPEN: [&str; 36] = [
 
 const ROLL_UP_SEEDS: u64 = 200;
 const SHAPED_SEEDS: u64 = 200;
+const OUTAGE_SEEDS: u64 = 200;
 const BUSY_SEEDS: u64 = 200;
 
 const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
@@ -105,6 +107,15 @@ fn exactly_the_repeats_within_the_window_are_dropped() {
     assert_promises_hold(FIRST_DEDUPE_SEED..FIRST_DEDUPE_SEED + 200, &must_happen, 20);
 }
 
+#[test]
+fn the_promises_hold_while_the_catalog_cannot_be_read() {
+    let must_happen =
+        ["answers without the sequence", "answers from an old version", "islands of all old brokers and coordinators"];
+    // Half of these seeds have `dedupe` too.
+    let first = FIRST_OUTAGE_SEED + FIRST_DEDUPE_SEED - OUTAGE_SEEDS / 2;
+    assert_promises_hold(first..first + OUTAGE_SEEDS, &must_happen, 50);
+}
+
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
@@ -122,7 +133,10 @@ fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
 fn a_seed_gives_the_same_run_every_time() {
     let ranges = [0, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED];
     std::thread::scope(|threads| {
-        for first in ranges.into_iter().flat_map(|first| [first, first + FIRST_BUSY_SEED, first + FIRST_DEDUPE_SEED]) {
+        for first in ranges
+            .into_iter()
+            .flat_map(|first| [first, first + FIRST_OUTAGE_SEED, first + FIRST_BUSY_SEED, first + FIRST_DEDUPE_SEED])
+        {
             threads.spawn(move || {
                 for seed in first..first + 12 {
                     assert_eq!(run(seed), std::thread::spawn(move || run(seed)).join().unwrap());

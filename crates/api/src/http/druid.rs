@@ -68,6 +68,9 @@ pub struct Context {
     timeout: Option<Json>,
     #[serde(alias = "max_lag_ms")]
     max_lag_ms: Option<Json>,
+    // This switch is explained at `allow_stale` in crates/broker/src/lib.rs.
+    #[serde(alias = "allow_stale")]
+    allow_stale: Option<Json>,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     estimate: Option<Json>,
     #[serde(alias = "estimate_rows")]
@@ -94,6 +97,7 @@ impl Context {
             given => given.map_or(query.options.timeout, Duration::from_millis),
         };
         query.options.max_lag = setting("maxLagMs", &self.max_lag_ms)?.map(Duration::from_millis);
+        query.options.allow_stale = setting("allowStale", &self.allow_stale)?.unwrap_or(false);
         query.estimate = setting("estimate", &self.estimate)?.unwrap_or(false);
         query.estimate_rows = setting("estimateRows", &self.estimate_rows)?;
         query.time_zone = self.sql_time_zone.as_deref().map(parse_zone).transpose()?.flatten();

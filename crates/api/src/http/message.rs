@@ -61,7 +61,10 @@ fn announced_bytes(body: &Body, limit: usize) -> Result<Option<usize>, ApiError>
 
 async fn next_chunk(body: &mut Body, deadline: Instant) -> Result<Option<Bytes>, ApiError> {
     let frame = timeout_at(deadline, body.frame()).await;
-    let frame = frame.map_err(|_| Code::BadRequest.because("the body came too slowly"))?.transpose();
+    // The cluster may have held the body up, by a pause or a backlog, so the status is one that clients retry.
+    let frame = frame
+        .map_err(|_| Code::Unavailable.because("the body came too slowly, and nothing was done; send it again"))?
+        .transpose();
     let frame = frame.map_err(|error| Code::BadRequest.because(format!("the body broke off: {error}")))?;
     Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
 }

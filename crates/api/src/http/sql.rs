@@ -39,6 +39,9 @@ pub struct Request<'a> {
     allow_partial: bool,
     timeout_ms: Option<u64>,
     max_lag_ms: Option<u64>,
+    // This switch is explained at `allow_stale` in crates/broker/src/lib.rs.
+    #[serde(default)]
+    allow_stale: bool,
     // Turning this off is explained at `no_cache` in crates/cli/src/sql.rs.
     cache: Option<bool>,
     // Turning this off is explained at `no_summaries` in crates/cli/src/sql.rs.
@@ -67,6 +70,7 @@ impl Request<'_> {
         query.options.allow_partial = self.allow_partial;
         query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
         query.options.max_lag = self.max_lag_ms.map(Duration::from_millis);
+        query.options.allow_stale = self.allow_stale;
         query.join_rewrites = self.join_rewrites.unwrap_or(true);
         query.options.cache = self.cache.unwrap_or(true);
         query.options.summaries = self.summaries.unwrap_or(true);
@@ -84,7 +88,7 @@ impl Request<'_> {
     /// A query that waits until this one's tables meet its limit on the lag, if it has one.
     pub fn waiting_query<'a>(&'a self, by: &'a Credential) -> Option<Query<'a>> {
         let mut query = self.query(by);
-        query.options = QueryOptions { only_waits: true, is_logged: false, ..query.options };
+        query.options = QueryOptions { only_waits: true, allow_stale: false, is_logged: false, ..query.options };
         self.max_lag_ms.map(|_| query)
     }
 

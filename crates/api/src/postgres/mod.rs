@@ -102,13 +102,16 @@ async fn handshake(
     Ok(admitted.ok().map(|session| (session, link)))
 }
 
+/// How long a login waits to learn that the cluster no longer has users, before it asks for a password.
+const OPEN_CLUSTER_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(250);
+
 async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io::Result<Result<Session, ApiError>> {
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         link.send(NegotiateProtocolVersion::new(3 << 16, extensions))?;
     }
     let mut credential = Credential::default();
-    if service.recognise(&credential).await.is_err() {
+    if !matches!(tokio::time::timeout(OPEN_CLUSTER_TIMEOUT, service.recognise(&credential)).await, Ok(Ok(()))) {
         // The password is asked for in clear text because only a hash of each token is stored, and it is not the hash
         // that SCRAM needs.
         link.send(Authentication::CleartextPassword)?;

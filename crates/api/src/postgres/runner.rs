@@ -69,6 +69,7 @@ impl Runner {
         let mut query = Query { label: Some(label), time_zone: settings.zone, ..Query::new(credential, sql) };
         query.estimate_rows = settings.estimate_rows;
         query.options.max_lag = settings.max_lag;
+        query.options.allow_stale = settings.allow_stale;
         query.options.timeout = settings.timeout.unwrap_or(query.options.timeout);
         query
     }
@@ -155,9 +156,15 @@ impl Runner {
         rights.require_of(&authenticator.identify(&self.client.credential, broker.newest())?)
     }
 
-    /// Fails if the client's rights have changed by the catalog's head.
+    /// Fails if the client's rights have changed by the version that a new query would read.
     pub async fn require_current(&self, rights: Rights) -> Result<(), ApiError> {
-        rights.require_of(&self.service.identify(&self.client.credential).await?)
+        rights.require_of(&self.identify().await?)
+    }
+
+    /// Authenticates the client as a new query of this session would.
+    pub async fn identify(&self) -> Result<Caller, ApiError> {
+        let pin = self.service.broker.pin(self.settings.current.allow_stale).await?;
+        self.service.authenticator.identify(&self.client.credential, pin.catalog)
     }
 
     /// Answers a query of `pg_catalog`, or returns `None` if the query is not one. `text` is `sql` after [`expand`].

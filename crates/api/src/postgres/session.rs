@@ -497,7 +497,7 @@ impl Session {
             Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),
             Command::Copy(sql, format) => {
                 if portal.statement.inference.is_some() {
-                    self.runner.service.identify(&self.runner.client.credential).await?;
+                    self.runner.identify().await?;
                     link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
                 }
                 format!("COPY {}", Box::pin(copy::send(&mut self.runner, sql, &portal.arguments, format, link)).await?)

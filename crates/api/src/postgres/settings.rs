@@ -54,6 +54,8 @@ pub struct Values {
     pub timeout: Option<Duration>,
     /// See [`baton_broker::QueryOptions::max_lag`].
     pub max_lag: Option<Duration>,
+    /// See [`baton_broker::QueryOptions::allow_stale`].
+    pub allow_stale: bool,
     /// The row budget of queries with `ESTIMATE(...)`.
     pub estimate_rows: Option<NonZeroU64>,
     harmless: BTreeMap<&'static str, String>,
@@ -77,6 +79,7 @@ impl Values {
                     duration(value)?.0.try_into().map_err(|_| Code::InvalidQuery.because("max_lag cannot be negative"));
                 self.max_lag = Some(Duration::from_millis(millis?));
             }
+            "allow_stale" => self.allow_stale = if is_default { defaults.allow_stale } else { boolean(value)? },
             "estimate_rows" if is_default => self.estimate_rows = defaults.estimate_rows,
             "estimate_rows" => {
                 let refusal = |_| Code::InvalidQuery.because("estimate_rows must be a positive whole number");
@@ -90,7 +93,7 @@ impl Values {
             _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
             _ => {
                 return Err(Code::Unsupported.because(format!(
-                    "{name} cannot be set; TimeZone, statement_timeout, max_lag and estimate_rows can"
+                    "{name} cannot be set; TimeZone, statement_timeout, max_lag, allow_stale and estimate_rows can"
                 )));
             }
         }
@@ -114,12 +117,21 @@ impl Values {
         let limits = [
             ("statement_timeout", timeout),
             ("max_lag", self.max_lag.map(|it| format!("{}ms", it.as_millis()))),
+            ("allow_stale", Some(if self.allow_stale { "on" } else { "off" }.into())),
             ("estimate_rows", self.estimate_rows.map(|it| it.to_string())),
         ];
         let owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
         let mut all: Vec<_> = self.reported().chain(FIXED).map(owned).chain(harmless.map(owned)).collect();
         all.extend(limits.map(|(name, value)| (name.into(), value.unwrap_or_else(|| DEFAULT.into()))));
         all
+    }
+}
+
+fn boolean(value: &str) -> Result<bool, ApiError> {
+    match value.to_lowercase().as_str() {
+        "on" | "true" | "yes" | "1" => Ok(true),
+        "off" | "false" | "no" | "0" => Ok(false),
+        _ => Err(Code::InvalidQuery.because(format!("{value:?} is neither on nor off"))),
     }
 }
 

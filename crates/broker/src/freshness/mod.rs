@@ -71,6 +71,9 @@ pub enum StaleReason {
     LogSilent,
     #[error("the log has not yet told the broker where it ends")]
     Unknown,
+    /// See [`crate::QueryOptions::allow_stale`].
+    #[error("the broker cannot tell that its version of the catalog is the newest")]
+    NotCurrent,
 }
 
 /// What a broker knows of how fresh all tables are.
@@ -118,6 +121,8 @@ impl Freshness {
 pub(crate) struct Check {
     arrived: Instant,
     max_lag: Option<Duration>,
+    /// See [`crate::PinnedVersion::is_current`].
+    is_current: bool,
     /// Until when it may wait to learn more.
     give_up: Instant,
     /// Whether the query can start again on a newer version, and whether it must.
@@ -127,12 +132,13 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    pub fn new(arrived: Instant, options: &crate::QueryOptions) -> Self {
+    pub fn new(arrived: Instant, options: &crate::QueryOptions, is_current: bool) -> Self {
         // Most of the timeout is kept for the query itself, unless that would be refused.
         let spare_time = options.timeout / 4 * if options.max_lag.is_some() { 3 } else { 1 };
         Self {
             arrived,
             max_lag: options.max_lag,
+            is_current,
             give_up: Instant::now() + CATCH_UP_TIME.min(spare_time),
             may_restart: !options.is_long,
             must_restart: AtomicBool::new(false),
@@ -143,7 +149,7 @@ impl Check {
     /// Notes `table` if it is stale in the `pinned` version. Fails if the query must not read it there.
     pub async fn admit(&self, broker: &Broker, pinned: &Catalog, table: &Table) -> Result<(), QueryError> {
         let needed = self.arrived - self.max_lag.map_or(STALE_AFTER, |lag| lag.min(STALE_AFTER));
-        if broker.freshness.reaches(pinned, table, needed).is_ok() {
+        if self.is_current && broker.freshness.reaches(pinned, table, needed).is_ok() {
             return Ok(());
         }
         let Some(reason) = Box::pin(self.resolve(broker, pinned, table, needed)).await? else { return Ok(()) };
@@ -169,6 +175,9 @@ impl Check {
         table: &Table,
         needed: Instant,
     ) -> Result<Option<StaleReason>, QueryError> {
+        if !self.is_current {
+            return Ok(Some(StaleReason::NotCurrent));
+        }
         let freshness = &broker.freshness;
         let (mut readings, mut versions) = (freshness.has_read.subscribe(), broker.replica.watch());
         loop {
@@ -176,6 +185,7 @@ impl Check {
             let newest = broker.newest();
             if self.may_restart
                 && newest.version > pinned.version
+                && broker.may_answer_from(&newest)
                 && newest.tables.get(&table.id).is_some_and(|now| freshness.reaches(&newest, now, needed).is_ok())
             {
                 self.must_restart.store(true, Relaxed);
@@ -207,6 +217,10 @@ impl Check {
     /// Ends a run of the query. Returns the stale tables that it read, or `None` if it must start again on a newer version.
     pub fn end_run(&self) -> Option<Vec<Stale>> {
         let mut stale = std::mem::take(&mut *self.stale.lock());
+        if stale.is_empty() && !self.is_current {
+            // It has read no table's rows, but what it says of tables and rights may be outdated too.
+            stale.push(Stale { table: "sys".into(), fresh_to: 0, lag: None, reason: StaleReason::NotCurrent });
+        }
         stale.sort_by(|one, other| one.table.cmp(&other.table));
         (!self.must_restart.swap(false, Relaxed)).then_some(stale)
     }

@@ -34,9 +34,16 @@ const KAFKA_TIMEOUT: Duration = Duration::from_secs(10);
 /// What one round has learned of the built-in log, for all tables.
 enum Builtin {
     /// The ends of the partitions that have records. The others' records have been released, so `later` has saved them.
-    Listed { log: LogIdentity, ends: BTreeMap<(TableId, Partition), Offset>, later: Arc<Catalog> },
+    Listed {
+        log: LogIdentity,
+        ends: BTreeMap<(TableId, Partition), Offset>,
+        later: Arc<Catalog>,
+    },
     /// It does not answer, but the brokers can tell that `later` has saved all its records except those of `appended`.
-    Silent { appended: BTreeSet<TableId>, later: Arc<Catalog> },
+    Silent {
+        appended: BTreeSet<TableId>,
+        later: Arc<Catalog>,
+    },
     Unknown,
 }
 
@@ -45,7 +52,7 @@ struct Round {
     broker: Arc<Broker>,
     log: Arc<dyn Log>,
     at: Moment,
-    /// The head, as read after `at` and before any log is asked.
+    /// A version that was pinned after `at` and before any log is asked.
     catalog: Arc<Catalog>,
     builtin: OnceCell<Builtin>,
 }
@@ -56,7 +63,7 @@ pub async fn keep_watching(broker: Arc<Broker>, log: Arc<dyn Log>) {
     loop {
         // The wall clock is cut to a millisecond, in the rest of which more may be logged.
         let at = Moment { instant: Instant::now(), wall: broker.env.now() - 1 };
-        if let Ok(catalog) = broker.replica.head().await {
+        if let Ok(catalog) = broker.current().await {
             let round =
                 Arc::new(Round { broker: broker.clone(), log: log.clone(), at, catalog, builtin: OnceCell::new() });
             for table in round.tables_due(last_round.replace(at)) {
@@ -165,8 +172,9 @@ impl Round {
             _ => return self.ask_brokers().await.unwrap_or(Builtin::Unknown),
         };
         let ends = contents.ends.into_iter().map(|(table, partition, end)| ((table, partition), end)).collect();
-        let later = self.broker.replica.head().await.ok();
-        let is_drained = |id| later.iter().filter_map(|it| it.tables.get(id)).any(|it| is_drained(it, contents.log, &ends));
+        let later = self.broker.current().await.ok();
+        let is_drained =
+            |id| later.iter().filter_map(|it| it.tables.get(id)).any(|it| is_drained(it, contents.log, &ends));
         appends.lock().note_listed(&before, contents.partitions.iter().map(|(id, _)| (*id, is_drained(id))));
         later.map_or(Builtin::Unknown, |later| Builtin::Listed { log: contents.log, ends, later })
     }
@@ -178,7 +186,7 @@ impl Round {
         for (_, theirs) in join_all(self.broker.ask_other_brokers(&self.catalog, ListAppended)).await {
             appended.extend(theirs.ok()??);
         }
-        Some(Builtin::Silent { appended, later: self.broker.replica.head().await.ok()? })
+        Some(Builtin::Silent { appended, later: self.broker.current().await.ok()? })
     }
 }
 

@@ -1,7 +1,9 @@
 //! Checks that a node belongs to its cluster and is recent enough for it, at start-up and while the node runs.
 
 use super::{
-    Args, lone_log,
+    Args,
+    early_start::{self, EarlyStart},
+    lone_log,
     storage::{CatalogUse, Joined, Storage},
 };
 use anyhow::anyhow;
@@ -29,6 +31,7 @@ const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs
 /// The result of a node's successful check at start-up.
 pub enum Admitted {
     WithStorage(Joined),
+    Early(EarlyStart),
     /// A log node that has not reached its deep storage, with the identity that its folder records. One that was given no
     /// deep storage has none, and learns it from its coordinators. So does one that has done that since it last reached
     /// deep storage, since a restore may have outdated its folder's identity.
@@ -38,6 +41,14 @@ pub enum Admitted {
 /// Joins the cluster, waiting without a timeout for one to be founded. Each failure is reported to the coordinators, so
 /// that `baton status` can show it.
 pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
+    tokio::select! {
+        biased;
+        admitted = keep_trying_to_join(node, args, tls.clone()) => admitted,
+        early = early_start::when_possible(node, args, tls) => Ok(Admitted::Early(early)),
+    }
+}
+
+async fn keep_trying_to_join(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
     let transport = TcpTransport::new(Credentials { tls, membership: None });
     loop {
         let error = match try_to_join(node, args).await {
@@ -57,7 +68,12 @@ pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result
 /// start, since a node must be able to serve while no coordinator answers.
 pub async fn misfit(node: Node, args: &Args, credentials: Credentials, admitted: &Admitted) -> anyhow::Error {
     let transport = TcpTransport::new(credentials);
-    let Err(reason) = compare_with_coordinators(&transport, &node, args, admitted).await else {
+    let reach_storage = async {
+        let Admitted::Early(early) = admitted else { return Ok(()) };
+        early.finish(&node, args).await
+    };
+    let Err(reason) = tokio::try_join!(reach_storage, compare_with_coordinators(&transport, &node, args, admitted))
+    else {
         drop(transport);
         return pending().await;
     };
@@ -87,7 +103,10 @@ async fn compare_with_coordinators(
         sleep(REPORT_TIMEOUT).await;
     };
     format.readable().map_err(|error| anyhow!("this node is too old for its cluster: {error}"))?;
-    let Admitted::WithStorage(Joined { deep, .. }) = admitted else { return Ok(()) };
+    if let Admitted::LogAlone(_) = admitted {
+        return Ok(());
+    }
+    let deep = &admitted.storage().deep;
     let others = args.coordinators.iter().filter(|address| Some(*address) != own);
     // A copy of deep storage has the same identity as the original, but not a file that has only just been written.
     for coordinator in others.cycle() {
@@ -126,11 +145,7 @@ async fn ask_to_migrate(transport: &TcpTransport, coordinator: &str) -> Result<(
 async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
     let join = |catalog_use, time_limit| args.storage.join(&args.dir, catalog_use, &args.settings.security, time_limit);
     args.storage.require_apart_from(&args.data_dir())?;
-    let catalog_use = match node.role {
-        Role::Coordinator => CatalogUse::Write(&node.name),
-        Role::Broker => CatalogUse::Read,
-        Role::Ingester | Role::Server | Role::Log => CatalogUse::None,
-    };
+    let catalog_use = CatalogUse::of(node);
     if node.role == Role::Log {
         if args.storage.deep_storage.is_none() {
             return Ok(Admitted::LogAlone(None));
@@ -165,7 +180,7 @@ async fn require_storage_of(served: Membership, storage: &Storage) -> anyhow::Re
 impl Admitted {
     pub fn membership(&self) -> Option<Membership> {
         match self {
-            Self::WithStorage(joined) => Some(joined.identity.membership),
+            Self::WithStorage(joined) | Self::Early(EarlyStart { joined, .. }) => Some(joined.identity.membership),
             Self::LogAlone(identity) => identity.as_ref().map(|identity| identity.membership),
         }
     }
@@ -173,7 +188,7 @@ impl Admitted {
     /// The storage that the node has joined. Only a log node may have none, and then this panics.
     pub fn storage(&self) -> &Joined {
         match self {
-            Self::WithStorage(joined) => joined,
+            Self::WithStorage(joined) | Self::Early(EarlyStart { joined, .. }) => joined,
             Self::LogAlone(_) => unreachable!("only a log node starts without deep storage"),
         }
     }
@@ -181,7 +196,7 @@ impl Admitted {
     /// Returns, with the reason why the node must stop, only if its deep storage is taken over by another owner.
     pub async fn revoked(&self, storage: &Storage) -> anyhow::Error {
         match self {
-            Self::WithStorage(joined) => joined.deep.taken_over().await.into(),
+            Self::WithStorage(joined) | Self::Early(EarlyStart { joined, .. }) => joined.deep.taken_over().await.into(),
             Self::LogAlone(Some(identity)) => {
                 storage.taken_over(identity.clone()).await.map_or_else(|error| error, Into::into)
             }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod drain;
+mod early_start;
 mod hangs;
 mod lone_log;
 mod memory;
@@ -9,6 +10,7 @@ mod observe;
 #[cfg(target_os = "linux")]
 mod pressure;
 mod roles;
+mod starting;
 mod storage;
 
 pub use storage::{CatalogUse, Storage};
@@ -161,6 +163,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
 
     let (leaving, stop) = (CancellationToken::new(), CancellationToken::new());
     let serve = async {
+        let host_names = security.host_names(args.advertise.as_deref());
+        let site = Site { router: starting::routes(metrics.clone()), tls: tls.clone(), host_names };
+        let starting = starting::turn_clients_away(&clients, postgres.as_ref(), site.clone(), args.settings.memory())?;
         let admit = admission::admit(&node, &args, node_tls.clone());
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
         let admitted = admitted?;
@@ -174,6 +179,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let start = roles::start(node, &args, Arc::new(transport), &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
+        drop(starting);
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
         let postgres = postgres.zip(service.clone());
         let postgres =
@@ -193,7 +199,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
             std::future::pending().await
         };
-        let site = Site { router, tls, host_names: security.host_names(args.advertise.as_deref()) };
+        let site = Site { router, ..site };
         let serving = futures::future::join(
             http::serve(clients, site, args.settings.memory(), stop.clone()),
             OptionFuture::from(postgres),

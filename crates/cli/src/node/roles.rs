@@ -117,7 +117,8 @@ pub async fn start(
             )
         }
         Role::Broker => {
-            let config = plan.broker(baton_broker::Config::new(node, coordinators));
+            let mut config = plan.broker(baton_broker::Config::new(node, coordinators));
+            config.pin.is_sequence_remote = !args.storage.etcd.is_empty() || args.storage.has_catalog_in_bucket();
             let (replica, deep) = catalog(&env, args, admitted);
             let pool = Pool::new(threads, config.mirror_pool_bytes());
             let log = log();
@@ -140,7 +141,8 @@ fn catalog(env: &Arc<dyn Env>, args: &Args, admitted: &Admitted) -> (Arc<Replica
     let sequence = joined.catalog.clone().expect("coordinators and brokers open the catalog");
     let snapshots = Snapshots::of_owner(env.clone(), joined.deep.clone(), &joined.identity);
     let tasks = if args.storage.etcd.is_empty() { Handle::current() } else { etcd_runtime().clone() };
-    (Replica::start_with(&NodeEnv { tasks, compute: None }, sequence, snapshots), joined.deep.clone())
+    let first = if let Admitted::Early(early) = admitted { early.take_catalog() } else { Arc::default() };
+    (Replica::start_from(first, &NodeEnv { tasks, compute: None }, sequence, snapshots), joined.deep.clone())
 }
 
 /// The [`Env`] of a real node. If one of a role's own tasks panics, the process aborts so that it can be restarted,

@@ -2,6 +2,7 @@
 
 use crate::security::Security;
 use anyhow::Context;
+use baton_catalog::{Node, Role};
 use baton_storage::{
     CatalogHome, ConfirmingSequence, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, JoiningNode, Location,
     Mismatch, OWNERS, Sequence, Store, StoreError,
@@ -54,12 +55,29 @@ pub enum CatalogUse<'a> {
     Write(&'a str),
 }
 
+impl<'a> CatalogUse<'a> {
+    pub(super) fn of(node: &'a Node) -> Self {
+        match node.role {
+            Role::Coordinator => Self::Write(&node.name),
+            Role::Broker => Self::Read,
+            Role::Ingester | Role::Server | Role::Log => Self::None,
+        }
+    }
+}
+
 /// Storage that belongs to the same cluster as the node's folder.
 pub struct Joined {
     pub identity: Identity,
     pub deep: Arc<GuardedStore>,
     /// The catalog's sequence, or `None` if the node does not use the catalog.
     pub catalog: Option<Arc<dyn Sequence>>,
+}
+
+/// A cluster's identity, with the places that are taken to be its own.
+pub(super) struct Places {
+    pub identity: Identity,
+    pub deep: Arc<dyn Store>,
+    pub home: Option<CatalogHome>,
 }
 
 impl Storage {
@@ -127,6 +145,18 @@ impl Storage {
         security: &Security,
         time_limit: Duration,
     ) -> anyhow::Result<Joined> {
+        let places = self.verify(dir, catalog_use, security, time_limit).await?;
+        self.guard(places, dir, catalog_use, time_limit).await
+    }
+
+    /// The part of [`Self::join`] that opens the places and compares them.
+    pub(super) async fn verify(
+        &self,
+        dir: &Path,
+        catalog_use: CatalogUse<'_>,
+        security: &Security,
+        time_limit: Duration,
+    ) -> anyhow::Result<Places> {
         let (location, folder, deep) = (self.location()?, DirStore::shared(dir)?, self.open_deep(time_limit).await?);
         let (home, founder) = match catalog_use {
             CatalogUse::None => (None, None),
@@ -146,6 +176,18 @@ impl Storage {
         let identity = admit(&applicant, time_limit).await;
         let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
         retry_open(time_limit, || deep.anchor(OWNERS)).await.context("cannot use --deep-storage")?;
+        Ok(Places { identity, deep, home })
+    }
+
+    /// The rest of [`Self::join`], which makes no call to deep storage unless the catalog is there.
+    pub(super) async fn guard(
+        &self,
+        Places { identity, deep, home }: Places,
+        dir: &Path,
+        catalog_use: CatalogUse<'_>,
+        time_limit: Duration,
+    ) -> anyhow::Result<Joined> {
+        let (location, folder) = (self.location()?, DirStore::shared(dir)?);
         let etcd = match (&home, catalog_use) {
             (Some(CatalogHome::Etcd(etcd)), CatalogUse::Write(_)) => Some(etcd.clone()),
             _ => None,
@@ -169,11 +211,14 @@ impl Storage {
     }
 }
 
+fn silence() -> StoreError {
+    StoreError::Failed("it does not answer".into())
+}
+
 async fn admit(applicant: &JoiningNode<'_>, time_limit: Duration) -> Result<Identity, JoinError> {
     let started = Instant::now();
     loop {
-        let silent = |_| Err(StoreError::Failed("it does not answer".into()).into());
-        match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(silent) {
+        match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(|_| Err(silence().into())) {
             Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(time_limit) => {
                 sleep(FOUNDING_POLL).await;
             }
@@ -193,7 +238,7 @@ where
 {
     let started = Instant::now();
     loop {
-        match open().await {
+        match timeout(JOIN_TIMEOUT, open()).await.unwrap_or_else(|_| Err(silence())) {
             Err(error) if started.elapsed() < time_limit => tracing::warn!(%error, "cannot start yet; trying again"),
             outcome => return outcome,
         }

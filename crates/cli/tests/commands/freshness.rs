@@ -33,7 +33,7 @@ fn wait_until_fresh(cluster: &Cluster, table: &str, count: u64) {
 }
 
 /// What `psql` writes to standard error for these statements.
-fn psql_errors(port: &str, statements: &[&str]) -> String {
+pub fn psql_errors(port: &str, statements: &[&str]) -> String {
     let mut psql = Command::new("psql");
     psql.args([&format!("postgresql://baton@127.0.0.1:{port}/druid"), "-wX"]);
     String::from_utf8(psql.args(statements.iter().flat_map(|it| ["-c", it])).output().unwrap().stderr).unwrap()

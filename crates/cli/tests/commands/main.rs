@@ -10,6 +10,7 @@ mod infer;
 mod kafka;
 mod long_queries;
 mod native;
+mod outages;
 mod problems;
 mod repeats;
 mod round_trip;

@@ -267,7 +267,7 @@ impl CatalogHome {
         }
     }
 
-    async fn identity(&self, deep: &dyn Store) -> Result<Option<Identity>, StoreError> {
+    pub async fn identity(&self, deep: &dyn Store) -> Result<Option<Identity>, StoreError> {
         let bytes = match self {
             Self::Files => deep.get_if_exists(IN_FILE_CATALOG).await?,
             Self::Etcd(etcd) => etcd.identity().await?,

@@ -1,6 +1,7 @@
 //! The [`Store`] trait, for write-once files that are named by paths with `/` in them, and its implementations.
 
 pub mod bucket;
+pub mod deferred;
 mod deletion_pace;
 pub mod dir;
 pub mod foreign;

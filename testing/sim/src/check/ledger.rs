@@ -1,9 +1,13 @@
 //! Every commit, from the moment that any node learns of it, and every deletion from deep storage.
 
 use super::{Violation, ensure, horizons::Horizons};
-use crate::{clients::TABLE, world::World};
+use crate::{
+    clients::TABLE,
+    outages::SEQUENCE,
+    world::{World, ms},
+};
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Commit, IdChange, Op, Table, TableOp};
+use baton_catalog::{Catalog, Commit, IdChange, Op, Role, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
 use baton_types::{FileId, Interval, Intervals, QueryId, Version};
 use bytes::Bytes;
@@ -13,7 +17,7 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::sync::SetOnce;
+use tokio::{sync::SetOnce, time::sleep};
 
 const ONE_HISTORY: &str = "one history of commits";
 const NEEDED_FILE: &str = "no needed file is deleted";
@@ -30,6 +34,7 @@ pub struct Ledger {
 struct State {
     commits: Vec<(Bytes, Commit)>,
     catalog: Arc<Catalog>,
+    witnessed: Version,
     in_use: BTreeSet<FileId>,
     /// When each file that was once in use ceased to be.
     retired: BTreeMap<FileId, Duration>,
@@ -45,12 +50,24 @@ impl Ledger {
         Arc::new(Self { world, grace, state: Mutex::default(), violation: SetOnce::new() })
     }
 
-    pub fn watch(self: &Arc<Self>, sequence: FileSequence) -> Arc<dyn Sequence> {
-        Arc::new(Watched { sequence, ledger: self.clone() })
+    pub fn watch(self: &Arc<Self>, node: &'static str, sequence: FileSequence) -> Arc<dyn Sequence> {
+        Arc::new(Watched { node, sequence, ledger: self.clone() })
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
         self.state.lock().catalog.clone()
+    }
+
+    /// The newest version that any node has read or made, but for a new one that may tell nobody yet.
+    pub fn witnessed(&self) -> Version {
+        self.state.lock().witnessed
+    }
+
+    fn note_seen_by(&self, node: &str, version: Version) {
+        let State { catalog, witnessed, .. } = &mut *self.state.lock();
+        if catalog.witnesses(0).any(|it| it.name == node) || catalog.witnesses(0).all(|it| it.role != Role::Broker) {
+            *witnessed = version.max(*witnessed);
+        }
     }
 
     pub fn partly_expired_days(&self, table: &Table) -> Intervals {
@@ -191,27 +208,47 @@ fn name(op: &Op) -> &'static str {
 }
 
 struct Watched {
+    node: &'static str,
     sequence: FileSequence,
     ledger: Arc<Ledger>,
+}
+
+impl Watched {
+    /// An outage holds up a request, or its reply.
+    async fn call<T>(&self, call: impl Future<Output = T>) -> T {
+        let reach = async || {
+            while self.ledger.world.is_cut(self.node, SEQUENCE) {
+                sleep(ms(100)).await;
+            }
+        };
+        reach().await;
+        let reply = call.await;
+        reach().await;
+        reply
+    }
 }
 
 #[async_trait]
 impl Sequence for Watched {
     async fn append(&self, position: Version, commit: Bytes) -> Result<Appended, StoreError> {
-        let appended = self.sequence.append(position, commit.clone()).await?;
+        let appended = self.call(self.sequence.append(position, commit.clone())).await?;
         if appended == Appended::Yes {
             self.ledger.note_commit(position, &commit);
+            self.ledger.note_seen_by(self.node, position);
         }
         Ok(appended)
     }
 
     async fn read(&self, from: Version) -> Result<Read, StoreError> {
-        let read = self.sequence.read(from).await?;
+        let read = self.call(self.sequence.read(from)).await?;
         match &read {
             Read::Commits { commits, .. } => {
                 (from.0..)
                     .zip(commits)
                     .for_each(|(position, commit)| self.ledger.note_commit(Version(position), commit));
+                if !commits.is_empty() {
+                    self.ledger.note_seen_by(self.node, Version(from.0 + commits.len() as u64 - 1));
+                }
             }
             Read::Trimmed => self.ledger.world.count("readers overtaken by a trim"),
         }
@@ -220,6 +257,6 @@ impl Sequence for Watched {
 
     async fn trim(&self, through: Version) -> Result<(), StoreError> {
         self.ledger.world.count("trims");
-        self.sequence.trim(through).await
+        self.call(self.sequence.trim(through)).await
     }
 }

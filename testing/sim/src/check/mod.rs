@@ -75,7 +75,7 @@ pub struct Asked {
     pub window: Interval,
     pub options: QueryOptions,
     pub at: Duration,
-    /// The newest version that any node had seen when it was asked.
+    /// The newest version that had been witnessed, or acknowledged to a client, when it was asked.
     pub head: Version,
     /// How many queries had been answered by then.
     pub answers_before: usize,
@@ -93,6 +93,13 @@ pub struct Answered {
     pub sampling_if_complete: Option<Sampling>,
     pub lines: Lines,
     pub explained: Vec<String>,
+}
+
+impl Answered {
+    /// Whether it says that it is the exception to promise 6.
+    pub fn is_of_old_version(&self) -> bool {
+        self.stale.as_ref().is_some_and(|stale| stale.reason == baton_broker::StaleReason::NotCurrent)
+    }
 }
 
 /// A client's request to change the catalog. Its outcome is unknown if it was neither refused nor acknowledged.

@@ -1,7 +1,13 @@
 //! Holds the history against the promises. Promise 4 needs a node to be lost, and is in `settling`.
 
 use super::{Answered, Asked, History, Logged, Proposal, Violation, ensure, model::Model};
-use crate::{clients::samples::keeps, cluster::Cluster, scenario::Fault, world::ms};
+use crate::{
+    clients::samples::keeps,
+    cluster::Cluster,
+    outages::Outages,
+    scenario::{Fault, MAX_STALE},
+    world::ms,
+};
 use baton_catalog::{Catalog, Commit, Op, TableOp};
 use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError, Version};
 use std::{collections::BTreeMap, time::Duration};
@@ -52,6 +58,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
                 (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(&history, &model, asked, RECOVERY),
                 (true, _) => is_complete_and_fresh(&history, &model, asked, VISIBLE_ACROSS_A_FAULT),
                 (_, true) => is_complete_and_fresh(&history, &model, asked, RECOVERY),
+                _ if cluster.scenario.outages == Some(Outages::Alone) => outlasts_the_sequence(&model, asked),
                 _ => Ok(()),
             }
         };
@@ -117,11 +124,21 @@ fn is_honest(model: &Model, asked: &Asked) -> Result<(), Violation> {
 
 fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
     let version = answered.version;
+    if answered.is_of_old_version() {
+        ensure!(asked.options.allow_stale, FORWARDS, "an unwanted answer from an old version");
+        // The version was current at most MAX_STALE ago, so it has what any query before then had to have.
+        let long_ago = history.queries.iter().filter(|earlier| earlier.at + MAX_STALE < asked.at);
+        let needed = long_ago.map(|earlier| earlier.head).max().unwrap_or_default();
+        ensure!(version >= needed, FORWARDS, "it is of version {version}, though {needed} is older than the bound");
+        return Ok(());
+    }
     let earlier = history.queries[..asked.answers_before].iter().filter_map(|earlier| earlier.outcome.as_ref().ok());
-    if let Some(earlier) = earlier.max_by_key(|earlier| earlier.version) {
+    if let Some(earlier) = earlier.filter(|earlier| !earlier.is_of_old_version()).max_by_key(|earlier| earlier.version)
+    {
         let (theirs, ours) = (&earlier.offsets, &answered.offsets);
         let reaches = theirs.len() <= ours.len() && theirs.iter().zip(ours).all(|(theirs, ours)| theirs <= ours);
         ensure!(reaches, FORWARDS, "it has read {ours:?}, and an earlier answer {theirs:?}");
+        ensure!(version >= earlier.version, FORWARDS, "it is of version {version}, after one of {}", earlier.version);
     }
     ensure!(version >= asked.head, FORWARDS, "it is of version {version}, but the head was at {}", asked.head);
     Ok(())
@@ -158,6 +175,19 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
     let what =
         format!("at version {version} it has {wrong:?} and lacks {lacking:?}\n  missing [{missing}], {explained:?}");
     Err(Violation { checker, what })
+}
+
+/// Only a lease, or a limit on the lag, needs the sequence.
+fn outlasts_the_sequence(model: &Model, asked: &Asked) -> Result<(), Violation> {
+    match &asked.outcome {
+        Ok(answered) => {
+            let lacking = answered.missing.subtract(&may_be_gone(model, asked));
+            ensure!(lacking.is_empty() && !answered.is_of_old_version(), AVAILABLE, "it is old, or lacks {lacking}");
+        }
+        Err(QueryError::RowsGone(_) | QueryError::Stale(_)) => {}
+        Err(error) => ensure!(asked.options.is_long, AVAILABLE, "{error}"),
+    }
+    Ok(())
 }
 
 fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within: Duration) -> Result<(), Violation> {

@@ -223,6 +223,11 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
                 let options = QueryOptions { id, max_lag, ..options };
                 world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
             }
+            if cluster.scenario.outages.is_some() && dice.chance(0.3) {
+                let max_lag = dice.chance(0.2).then(|| ms(dice.one_of([0, 4_000])));
+                let options = QueryOptions { id: QueryId(dice.word()), allow_stale: true, max_lag, ..options };
+                world.start(ask(cluster.clone(), shape, sample.clone(), window.at(world.now()), options));
+            }
             if options.id.0.is_multiple_of(LONG_QUERY_EVERY) {
                 let (id, timeout) = (QueryId(!options.id.0), timeout + ms(LONG_QUERY_MAX_WAIT_MS));
                 let options = QueryOptions { id, timeout, is_long: true, allow_partial: false, ..options };
@@ -289,7 +294,11 @@ async fn run(
 }
 
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, window: Interval, options: QueryOptions) {
-    let (world, head) = (&cluster.world, cluster.ledger.catalog().version);
+    let acknowledged = cluster.history.lock().proposals.iter().filter_map(|proposal| proposal.acknowledged).max();
+    let (world, head) = (&cluster.world, cluster.ledger.witnessed().max(acknowledged.unwrap_or_default()));
+    let has_no_sequence =
+        || cluster.with_role(baton_catalog::Role::Broker).all(|it| world.is_cut(it.name, crate::outages::SEQUENCE));
+    let had_no_sequence = has_no_sequence();
     let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
     let scan = TableScan {
         table: TABLE.into(),
@@ -304,6 +313,11 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         let (lines, sampling, explained) = answer.value;
         if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {
             world.count("answers from a sample that the broker chose");
+        }
+        if answer.stale.iter().any(|stale| stale.reason == baton_broker::StaleReason::NotCurrent) {
+            world.count("answers from an old version");
+        } else if had_no_sequence && has_no_sequence() {
+            world.count("answers without the sequence");
         }
         if options.is_long {
             world.count("answers of long queries");

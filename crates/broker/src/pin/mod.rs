@@ -1,0 +1,106 @@
+//! Chooses a query's version (rule 2): one that has every change which was acknowledged, and is no older than any answer
+//! which was given, before the query arrived.
+//!
+//! The catalog's head is such a version. So is the newest that any broker or coordinator has (`poll`). Queries share the
+//! *rounds* in which the broker learns one or the other, whichever comes first (`rounds`).
+
+mod poll;
+mod rounds;
+
+pub(crate) use rounds::{PinRounds, keep_running};
+
+use crate::{Broker, HEAD_TIMEOUT};
+use baton_catalog::Catalog;
+use baton_types::QueryError;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep_until, timeout};
+
+/// When one way to learn a version has taken this long, the other is tried too. Either usually takes under a millisecond.
+const HEDGE_AFTER: Duration = Duration::from_millis(20);
+/// A query that allows a stale answer gets one when a round has taken this long.
+const STALE_ANSWER_AFTER: Duration = Duration::from_millis(150);
+
+/// How a broker pins versions.
+#[derive(Clone, Copy, Debug)]
+pub struct PinConfig {
+    /// Whether the sequence is in etcd or a bucket, where a read costs more than a poll.
+    pub is_sequence_remote: bool,
+    /// How long a busy broker's queries may then wait for others to share a round with.
+    pub linger: Duration,
+    /// For how long after its last round the broker answers queries that allow a stale answer.
+    pub max_stale: Duration,
+}
+
+impl Default for PinConfig {
+    fn default() -> Self {
+        // With the longest query, `max_stale` is within the default `--garbage-grace`, so the version still has its files.
+        Self { is_sequence_remote: false, linger: Duration::from_millis(5), max_stale: Duration::from_secs(300) }
+    }
+}
+
+/// A query's version.
+pub struct PinnedVersion {
+    pub catalog: Arc<Catalog>,
+    /// Whether it keeps rule 2. If not, it is merely the newest that the broker has, and its answer must say so.
+    pub is_current: bool,
+}
+
+impl Broker {
+    /// A version that keeps rule 2, for a request that is no query. A new broker has one before it may answer queries.
+    pub async fn current(&self) -> Result<Arc<Catalog>, QueryError> {
+        let catalog = self.current_where(|catalog| !catalog.needs_migration());
+        timeout(HEAD_TIMEOUT, catalog).await.map_err(|_| self.cannot_pin())
+    }
+
+    /// The version for a query that has just arrived. See [`crate::QueryOptions::allow_stale`].
+    pub async fn pin(&self, allow_stale: bool) -> Result<PinnedVersion, QueryError> {
+        let current = timeout(HEAD_TIMEOUT, self.current_where(|catalog| self.may_answer_from(catalog)));
+        tokio::select! {
+            biased;
+            catalog = current => Ok(PinnedVersion { catalog: catalog.map_err(|_| self.cannot_pin())?, is_current: true }),
+            Some(catalog) = async { Box::pin(self.newest_once_overdue()).await }, if allow_stale => {
+                metrics::counter!("baton_broker_stale_pins_total").increment(1);
+                Ok(PinnedVersion { catalog, is_current: false })
+            }
+        }
+    }
+
+    pub(crate) fn may_answer_from(&self, catalog: &Catalog) -> bool {
+        !catalog.needs_migration() && catalog.may_be_exposed_by(self.replica.owner(), &self.pins.node)
+    }
+
+    /// Waits for a version that keeps rule 2 and is fit for use.
+    async fn current_where(&self, is_fit: impl Fn(&Catalog) -> bool) -> Arc<Catalog> {
+        // A read of files takes microseconds, which is less than the way through a round.
+        let has_read = !self.pins.config.is_sequence_remote
+            && matches!(timeout(HEDGE_AFTER, self.replica.head()).await, Ok(Ok(_)));
+        if !has_read {
+            self.pins.next().await;
+        }
+        let catalog = self.newest();
+        if is_fit(&catalog) {
+            return catalog;
+        }
+        let mut versions = self.replica.watch();
+        Box::pin(versions.wait_for(|catalog| is_fit(catalog))).await.expect("the replica has the sender").clone()
+    }
+
+    /// Waits until rounds take too long, and returns the newest version unless the last round is too long ago.
+    async fn newest_once_overdue(&self) -> Option<Arc<Catalog>> {
+        sleep_until(self.pins.under_way_since().unwrap_or_else(Instant::now) + STALE_ANSWER_AFTER).await;
+        let (age, catalog) = (self.pins.last_began()?.elapsed(), self.newest());
+        (age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
+    }
+
+    fn cannot_pin(&self) -> QueryError {
+        let catalog = self.newest();
+        QueryError::Unavailable(if catalog.needs_migration() {
+            crate::NOT_MIGRATED.into()
+        } else if !self.may_answer_from(&catalog) && self.replica.problem().is_none() {
+            catalog.describe_missing_witnesses(self.replica.owner(), &self.pins.node)
+        } else {
+            let read = self.replica.problem().unwrap_or_else(|| "the catalog does not answer".into());
+            self.pins.poll_failure().map_or_else(|| read.clone(), |poll| format!("{read}, and {poll}"))
+        })
+    }
+}
