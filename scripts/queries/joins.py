@@ -17,7 +17,7 @@ from typing import Any
 import duckdb
 
 from .harness import Checker, Query, Table, comparable, is_close, wait_until
-from .joins_grammar import COLUMNS, Generator
+from .joins_grammar import COLUMNS, Generator, StarGenerator
 
 SETTINGS = "--servers 2 --ingesters 1 --threads 2 --summary-rows 300 --expiry-undo 2s --admin-token-file TOKEN_FILE"
 SUMMARY = {"by": ["k", "s", "b"], "aggregates": ["SUM(n)", "SUM(x)", "MAX(n)", "SUM(n * n)", "MIN(id)"]}
@@ -26,6 +26,8 @@ START_MS, HOUR_MS = int(START.replace(tzinfo=datetime.UTC).timestamp() * 1000), 
 FACT_ROWS = 3_000
 # The rows of each dimension, and the share of its values that are null. Only the last two are joined as further ones.
 DIMENSIONS = [(20, 0.2), (70, 0.1), (0, 0), (2, 0.6), (9, 0), (6, 0.2)]
+# The same for dimensions with enough keys for a look-up.
+STAR_DIMENSIONS = [(2_000, 0.3), (300, 0), (300, 0.1)]
 # From 262,144 rows on a dimension is read only for the facts' keys, and over 65,536 keys make no filter.
 LARGE_ROWS = 270_000
 LARGE_SHARE = 0.02
@@ -36,6 +38,7 @@ QUERIES_PER_CHANGE = 150
 # One query in so many is also run asynchronously, and exported.
 LONG_QUERY_EVERY = 20
 REWRITES = {"rewrite: aggregated below": "aggregation below a join", "rewrite: only rows whose": "a key filter"}
+REWRITES |= {"rewrite: looked": "a look-up", "rewrite: counted distinct": "a distinct count below a join"}
 # The plan without rewrites is refused in the same way.
 REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column|this subquery must be in")
 PARAMETER = re.compile(r"\?(\d+|'\w*')")
@@ -44,13 +47,18 @@ PARAMETER = re.compile(r"\?(\d+|'\w*')")
 Answer = list[Any] | str
 
 
+def text_of(number: object) -> str | None:
+    """Many such strings differ only after their first eight bytes."""
+    return None if number is None else f"{str(number)[-1]}-customer-{number}"
+
+
 def events(draw: random.Random, ids: range, null_share: float) -> list[dict[str, Any]]:
     def maybe(*values: object) -> object:
         return None if draw.random() < null_share else draw.choice(values)
 
     def event(number: int) -> dict[str, Any]:
         key = maybe(0, 1, 1, 1, 2, 2, 3, 4, 5, draw.randrange(12))
-        return {
+        row = {
             "__time": START_MS + draw.randrange(DAYS * 4) * 6 * HOUR_MS + draw.choice([0, 0, 1, 60_000]),
             "id": number,
             "ref": maybe(draw.randrange(LARGE_ROWS + 1000), draw.randrange(100)),
@@ -68,6 +76,7 @@ def events(draw: random.Random, ids: range, null_share: float) -> list[dict[str,
             "txt": "z" if key == 0 else maybe("1", "2", "3"),
             "tags": maybe([], [1], [1, 1, 2], [3, None]),
         }
+        return row | {"id_text": text_of(number), "ref_text": text_of(row["ref"])}
 
     return [event(number) for number in ids]
 
@@ -194,14 +203,24 @@ def check(checker: Checker, draw: random.Random, count: int) -> None:
     facts = make_table(checker, draw, FACT_ROWS, 0.1, summaries=[SUMMARY], sort_by=[draw.choice("ks")], indexes=["txt"])
     dimensions = [make_table(checker, draw, *shape) for shape in DIMENSIONS]
     large = [make_table(checker, draw, LARGE_ROWS, 0.1) for _ in range(2)]
-    token = make_user(checker, draw, [rolled_up, facts, *dimensions, *large])
+    stars = [make_table(checker, draw, *shape) for shape in STAR_DIMENSIONS]
+    token = make_user(checker, draw, [rolled_up, facts, *dimensions, *large, *stars])
     wait_until("days are rolled up", lambda: "rows" not in checker.cluster.ask(f"SELECT id FROM {rolled_up.name}"))
     facts.settle()
     checker.mechanisms |= REWRITES
 
     def case(table: Table, others: list[Table], kind: str) -> Case:
-        query = Generator(draw, table.name, [it.name for it in others], kind)
+        query = (StarGenerator if kind == "star" else Generator)(draw, table.name, [it.name for it in others], kind)
         return Case(checker, draw, query, token if draw.random() < 0.25 else None)
+
+    def judge_changes(dimension: Table, new_rows: int, first_id: int, kinds: list[str]) -> None:
+        rows, more = events(draw, range(new_rows), 0.2), events(draw, range(first_id, first_id + 40), 0.1)
+        for change in (
+            functools.partial(dimension.replace, START, START + datetime.timedelta(days=DAYS), rows),
+            functools.partial(dimension.stream, more[:2]),
+            functools.partial(facts.stream, more),
+        ):
+            judge_during(change, [case(facts, [dimension], draw.choice(kinds)) for _ in range(PANELS)])
 
     # The facts are the larger side, although none of their raw rows are left.
     sql = f"SELECT d.s, SUM(f.n) FROM {dimensions[0].name} d JOIN {rolled_up.name} f ON f.k = d.k GROUP BY 1"
@@ -215,14 +234,11 @@ def check(checker: Checker, draw: random.Random, count: int) -> None:
     small += [(facts, dimensions, "summarised"), (rolled_up, dimensions, "summarised")]
     for number in range(1, count + 1):
         case(*((large[0], [*large, facts], "large") if draw.random() < LARGE_SHARE else draw.choice(small))).judge()
+        if number % 2 == 0:
+            case(facts, stars, "star").judge()
         if number % QUERIES_PER_CHANGE == 0:
-            changed, first_id = draw.choice([dimensions[0], *dimensions[-2:]]), FACT_ROWS + number
-            rows, more = events(draw, range(draw.randint(3, 18)), 0.2), events(draw, range(first_id, first_id + 40), 0.1)
-            for change in (
-                functools.partial(changed.replace, START, START + datetime.timedelta(days=DAYS), rows),
-                functools.partial(changed.stream, more[:2]),
-                functools.partial(facts.stream, more),
-            ):
-                judge_during(change, [case(facts, [changed], draw.choice(["any", "summarised"])) for _ in range(PANELS)])
+            changed = draw.choice([dimensions[0], *dimensions[-2:]])
+            judge_changes(changed, draw.randint(3, 18), FACT_ROWS + number, ["any", "summarised"])
+            judge_changes(draw.choice(stars[1:]), draw.randint(200, 400), FACT_ROWS + number + 50, ["star"])
     unused = [it for it in REWRITES.values() if not checker.used[it]]
     assert count < 100 or not unused, f"no query used {unused}"

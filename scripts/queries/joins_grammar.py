@@ -4,6 +4,7 @@ import random
 
 COLUMNS = {"id": "long", "ref": "long", "k": "long", "s": "string", "x": "double", "b": "boolean", "d": "date"}
 COLUMNS |= {"t": "timestamp", "j": "json", "w": "long", "n": "long", "big": "long", "txt": "string", "tags": "long[]"}
+COLUMNS |= {"id_text": "string", "ref_text": "string"}
 # `@` stands for a table. The terms of one list can equal each other.
 KEYS = [
     *[["@.k"]] * 5,
@@ -39,6 +40,9 @@ OTHER_AGGREGATES = ["MIN(@.s)", "MAX(@.__time)", "COUNT(@.__time)", "MIN(@.d)", 
 OTHER_AGGREGATES += ["COUNT(@.tags)", "COUNT(DISTINCT @.j)"]
 CALLS = ["SUM(#)"] * 6 + ["AVG(#)", "COUNT(#)", "MIN(#)", "MAX(#)", "COUNT(DISTINCT #)", "SUM(DISTINCT #)"]
 CALLS += ["MEDIAN(CAST(# AS DOUBLE))", "VAR_POP(#) + 1"]
+# A fact's key and a dimension's. Ids are unique, and references are scattered, repeated or null.
+STAR_KEYS = [("ref", "id")] * 3 + [("ref_text", "id_text")] * 2 + [("id", "id"), ("ref", "ref"), ("ref_text", "ref_text")]
+COUNTED = ["@.ref", "@.ref", "@.id", "@.k", "@.ref_text", "@.s", "@.x", "@.d", "@.id % 50", "COALESCE(@.n, 5)"]
 JOINS = ["JOIN"] * 4 + ["LEFT JOIN"] * 2 + ["RIGHT JOIN", "FULL JOIN"]
 
 
@@ -189,6 +193,26 @@ class Generator:
             "window": f"SELECT *, COUNT(v0) OVER (ORDER BY g0) FROM ({first}) p",
             "scalar": f"SELECT *, (SELECT MAX(q.v0) FROM ({totals}) q WHERE q.g0 = p.g0) FROM ({first}) p",
         }[form]
+
+
+class StarGenerator(Generator):
+    """Its joins have many keys and mostly few groups, so that the facts' scan looks them up, and counts distinct values itself."""
+
+    def keys(self, ours: list[str], theirs: str) -> tuple[str, str]:
+        reference, key = self.draw.choice(STAR_KEYS)
+        return f"{self.draw.choice([ours[0], *ours])}.{reference}", f"{theirs}.{key}"
+
+    def relation(self, table: str) -> str:
+        return super().relation(table) if self.one_in(3) else table
+
+    def aggregate(self, scope: list[str]) -> str:
+        if self.one_in(2):
+            return super().aggregate(scope)
+        only = f" FILTER (WHERE {self.condition(scope)})" * self.one_in(5)
+        return f"COUNT(DISTINCT {self.term(COUNTED, scope[:1])}){only}"
+
+    def statement(self) -> str:
+        return super().statement() if self.one_in(4) else self.groups(self.draw.choice([0, 1, 1, 2, 2]), GROUPS[:9])
 
 
 def replaced(**values: str) -> str:

@@ -106,9 +106,11 @@ impl From<CallError> for ApiError {
             CallError::Refused(Refusal::Invalid(why)) => Code::BadRequest.because(why),
             CallError::Refused(refusal) => Code::Conflict.because(refusal),
             CallError::Query(error) => error.into(),
-            CallError::Unreachable(_) | CallError::NotLeader | CallError::Failed(_) | CallError::Outdated(_) => {
-                Code::OutcomeUnknown.because(format!("{error}{MAY_YET_HAPPEN}"))
-            }
+            CallError::Unreachable(_)
+            | CallError::NotLeader
+            | CallError::Failed(_)
+            | CallError::Outdated(_)
+            | CallError::LacksLookup(_) => Code::OutcomeUnknown.because(format!("{error}{MAY_YET_HAPPEN}")),
         }
     }
 }

@@ -15,9 +15,10 @@ use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
-    EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    DimensionClasses, EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary,
+    TableScan, TableSpec,
     sample::{Need, Sampling},
-    scan::{Filter, Scan},
+    scan::{Demand, Dimension, Filter, Scan},
 };
 use std::{
     borrow::Cow,
@@ -116,6 +117,11 @@ impl Snapshot for RestrictedSnapshot {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await.map_err(|error| self.conceal(scan, error))
+    }
+
+    async fn key_classes(&self, asked: &Dimension, demand: Demand) -> Result<DimensionClasses, QueryError> {
+        let dimension = Dimension { scan: self.restrict(&asked.scan)?.into_owned(), ..*asked };
+        self.pinned.key_classes(&dimension, demand).await.map_err(|error| self.conceal(&asked.scan, error))
     }
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {

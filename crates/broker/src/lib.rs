@@ -12,6 +12,7 @@ mod former_rows;
 mod freshness;
 mod gather;
 mod lease;
+mod lookups;
 mod memory;
 mod miss_throttle;
 mod overload;
@@ -268,6 +269,7 @@ pub struct Broker {
     /// Scans the mirrors of tails.
     pool: Arc<Pool>,
     windows: WindowCache,
+    classes: lookups::ClassCache,
     erased_rows: Arc<corrections::ErasedRowsCache>,
     merging: Arc<memory::MergeMemory>,
     quarantine: quarantine::Quarantine,
@@ -301,6 +303,7 @@ impl Broker {
         pool: Arc<Pool>,
     ) -> Arc<Self> {
         let name = config.node.name.clone();
+        let class_bytes = config.cache_bytes / lookups::ClassCache::SHARE;
         let broker = Arc::new(Self {
             busy: busy::BusyTables::new(
                 config.busy,
@@ -311,8 +314,9 @@ impl Broker {
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
             upload_checks: Budget::new(config.upload_bytes / UPLOAD_COPIES),
+            classes: lookups::ClassCache::new(class_bytes),
             windows: WindowCache::new(
-                config.cache_bytes,
+                config.cache_bytes - class_bytes,
                 config.background_refresh,
                 config.least_prefetched_step,
                 env.random(),
@@ -478,6 +482,7 @@ impl Broker {
                     named: Default::default(),
                     finished: Default::default(),
                     system_memory: Default::default(),
+                    lookup_tables: Default::default(),
                 });
                 let outcome = query(pinned.clone(), catalog.clone()).await;
                 let Some(stale) = check.end_run() else {

@@ -59,6 +59,7 @@ pub(crate) struct Peer {
     outstanding: AtomicU32,
     /// Those of them that are scans, and have taken many times as long as they should.
     overdue: AtomicU32,
+    pub sent_lookups: crate::lookups::SentLookups,
 }
 
 #[derive(Default)]
@@ -85,8 +86,8 @@ impl Peers {
         let known = self.known.read().get(&id).filter(|peer| peer.address == node.address).cloned();
         known.or_else(|| {
             let (name, address) = (node.name.clone(), node.address.clone());
-            let (health, outstanding, overdue) = Default::default();
-            let peer = Arc::new(Peer { name, address, health, outstanding, overdue });
+            let (health, outstanding, overdue, sent_lookups) = Default::default();
+            let peer = Arc::new(Peer { name, address, health, outstanding, overdue, sent_lookups });
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })

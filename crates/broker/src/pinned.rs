@@ -14,12 +14,12 @@ use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Role, Sampler, Table};
-use baton_scan::{partitioned::ExchangePlan, run_stage, summary};
+use baton_scan::{Classes, LookupTable, partitioned::ExchangePlan, run_stage, summary};
 use baton_types::{
-    EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId, TableScan, TableSpec,
-    in_flight,
+    DimensionClasses, EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId,
+    TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
-    scan::{Output, Scan},
+    scan::{Classified, Demand, Dimension, Output, Scan},
 };
 use baton_wire::Span;
 use parking_lot::Mutex;
@@ -59,6 +59,8 @@ pub(crate) struct Pinned {
     pub finished: Mutex<Vec<(TableScan, Trace)>>,
     /// The memory of the system tables that were read, which is held until the query ends.
     pub system_memory: Mutex<Vec<in_flight::Reservation>>,
+    /// The tables that its scans may look keys up in, which are held until the query ends.
+    pub lookup_tables: Mutex<Vec<Arc<LookupTable>>>,
 }
 
 impl Pinned {
@@ -286,6 +288,20 @@ impl Snapshot for Pinned {
         Ok(())
     }
 
+    async fn key_classes(&self, asked: &Dimension, demand: Demand) -> Result<DimensionClasses, QueryError> {
+        if self.catalog.format < Format::V0_4 || self.options.is_of_stored_rows {
+            return Ok(Classified::Unavailable);
+        }
+        self.check_freshness(&asked.scan).await?;
+        let (reader, intervals) = self.reader(&asked.scan)?;
+        let dimension = Dimension { scan: TableScan { intervals, ..asked.scan.clone() }, ..*asked };
+        let classified = self.broker.classes.classes(&reader, &dimension, demand, || self.scan(&asked.scan)).await?;
+        Ok(classified.map(|Classes { table, about, rows }| {
+            self.lookup_tables.lock().push(table);
+            (about, rows)
+        }))
+    }
+
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {
         let (reader, all) = self.reader_of_all(scan)?;
         let sampling = self.sampling_within(reader.table, scan, &all, need, row_budget).await?;
@@ -321,7 +337,7 @@ impl Snapshot for Pinned {
             }
         };
         if raw_rows >= self.broker.tuning.min_rows {
-            lines.extend(baton_tuning::suggestions(&scan.scan, reader.table, is_admin));
+            lines.extend(baton_tuning::suggestions(&scan.scan.without_lookups(), reader.table, is_admin));
         }
         lines
     }

@@ -1,6 +1,6 @@
 //! Builds the reply to a scan request, from one or more rounds of scanning.
 
-use crate::Exchange;
+use crate::{Exchange, lookups::KeptLookup};
 use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
 use baton_wire::{CallError, RowsRead, RunScan, Scanned};
@@ -19,10 +19,12 @@ pub struct ScanAnswer {
     partial: Option<(Partial, Held)>,
     stats: Stats,
     declined: Vec<(u32, String)>,
+    _lookups: Vec<Arc<KeptLookup>>,
 }
 
 impl ScanAnswer {
-    pub fn new(request: &RunScan) -> Self {
+    /// Fails if the node lacks one of the scan's look-up tables.
+    pub fn new(request: &RunScan, exchange: &Exchange) -> Result<Self, CallError> {
         let memory_bytes = usize::try_from(request.memory_bytes).unwrap_or(usize::MAX);
         let limits = Limits {
             memory_bytes,
@@ -31,7 +33,7 @@ impl ScanAnswer {
             grouping: request.grouping,
             query: Some(request.query),
         };
-        Self {
+        Ok(Self {
             query: request.query,
             scan: request.scan.clone(),
             asked: request.pieces.len(),
@@ -39,7 +41,8 @@ impl ScanAnswer {
             partial: None,
             stats: Stats::default(),
             declined: Vec::new(),
-        }
+            _lookups: exchange.lookups.of(&request.scan)?,
+        })
     }
 
     /// Tells the broker that the piece at this position of the request is not in the answer, and why.

@@ -4,15 +4,15 @@
 //! for as long as their query lasts, hands out their partitions, and merges the partitions that a broker assigns to this
 //! node. It also encodes the reply to every scan.
 
-use crate::refusal;
+use crate::{lookups::Lookups, refusal};
 use baton_scan::{
     Held, Limits, Partial, Pool, Reduction,
     partitioned::{PARTITIONS, Runs, Slice},
 };
 use baton_types::{Env, EnvExt, scan::Grouping};
 use baton_wire::{
-    Call, CallError, FetchRuns, FetchedRuns, GetProgress, GetUptime, GetUsage, KeepRuns, Produced, Reduce, Request,
-    RunsId, Transport, TransportExt, answer,
+    Call, CallError, FetchRuns, FetchedRuns, GetProgress, GetUptime, GetUsage, KeepLookup, KeepRuns, Produced, Reduce,
+    Request, RunsId, Transport, TransportExt, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,6 +37,7 @@ pub struct Exchange {
     pool: Arc<Pool>,
     transport: Arc<dyn Transport>,
     kept: Mutex<BTreeMap<RunsId, Kept>>,
+    pub(crate) lookups: Lookups,
     started: Instant,
 }
 
@@ -74,13 +75,15 @@ fn checked(partitions: &Range<u16>) -> Result<Range<usize>, CallError> {
 
 impl Exchange {
     pub fn new(env: Arc<dyn Env>, pool: Arc<Pool>, transport: Arc<dyn Transport>) -> Arc<Self> {
-        Arc::new(Self { env, pool, transport, kept: Mutex::default(), started: Instant::now() })
+        let lookups = Lookups::new(&pool);
+        Arc::new(Self { env, pool, lookups, transport, kept: Mutex::default(), started: Instant::now() })
     }
 
     /// Answers the requests of an exchange, and refuses all others.
     pub async fn handle(self: &Arc<Self>, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::KeepRuns(keep) => answer::<KeepRuns>(self.keep(keep).await?),
+            Request::KeepLookup(table) => answer::<KeepLookup>(self.lookups.keep(&*self.env, &self.pool, table).await?),
             Request::FetchRuns(fetch) => self.hand_out(fetch).await,
             Request::Reduce(reduce) => self.reduce(reduce).await,
             Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),

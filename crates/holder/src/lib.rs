@@ -3,6 +3,7 @@
 mod answer;
 mod deep;
 mod exchange;
+mod lookups;
 mod pack;
 pub mod tail;
 mod timeout;

@@ -39,7 +39,7 @@ pub struct Responder {
 impl Responder {
     /// Scans the pieces that this node holds in full, and declines the others.
     pub async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let mut answer = ScanAnswer::new(&request);
+        let mut answer = ScanAnswer::new(&request, &self.exchange)?;
         let mut inputs = TailInputs::default();
         let mut deadline = None;
         for (position, piece) in request.pieces.iter().enumerate() {

@@ -55,7 +55,7 @@ impl<'a> Ranking<'a> {
         let (order, limit) = (top.order.first().filter(|it| it.descending)?, top.limit.filter(|&it| it > 0)?);
         let aggregate = aggregates.get(order.column.checked_sub(keys.len()).filter(|_| !keys.is_empty())?)?;
         let function = match &aggregate.function {
-            Function::CountDistinct(_) => &Function::Rows,
+            Function::CountDistinct(..) => &Function::Rows,
             function @ (Function::Rows | Function::Count(_)) => function,
             // No ceiling would hold a null that comes first.
             function @ Function::Sum(_) if !order.nulls_first => function,

@@ -58,7 +58,7 @@ async fn other_scans_of_any_cost_end_while_a_function_keeps_its_thread() {
     let arguments = vec![column.clone()];
     let call = Call::new("runaway", arguments, ColumnType::Long, false);
     let (runaway, plain) =
-        (scan_of(Function::Sum(Expr::Call(Box::new(call)))), scan_of(Function::CountDistinct(column)));
+        (scan_of(Function::Sum(Expr::Call(Box::new(call)))), scan_of(Function::count_distinct(column)));
 
     let standings = [Priority::New, Priority::Foreseen, Priority::Dashboard, Priority::Refresh];
     for priority in standings {

@@ -288,7 +288,7 @@ async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_i
     let output = Output::Groups { keys: vec![column("name"), column("id")], aggregates };
     let scan = Arc::new(Scan { filter: Filter::TRUE, output, top: None, sieve: None });
     let [name, id, rows, _] = scan.result_columns().try_into().map(|all: [_; 4]| all.map(Expr::Column)).unwrap();
-    let functions = [Function::Rows, Function::Sum(id), Function::Sum(rows), Function::CountDistinct(name)];
+    let functions = [Function::Rows, Function::Sum(id), Function::Sum(rows), Function::count_distinct(name)];
     let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
     let totals = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::clone(&scan) };
     let plan = ExchangePlan::new(&scan, &[Arc::new(totals)]).unwrap();

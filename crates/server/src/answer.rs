@@ -43,7 +43,7 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
 
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
-        let mut answer = ScanAnswer::new(&request);
+        let mut answer = ScanAnswer::new(&request, &self.exchange)?;
         let mut asked = Vec::with_capacity(request.pieces.len());
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {

@@ -4,15 +4,15 @@
 use crate::{
     Parameter, Statement,
     catalog::SourceKind,
-    joins::Sizes,
+    joins::{KnownSizes, Rewritten, Sizes},
     parse::Mode,
     plan::{Attempt, Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
 };
-use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, in_flight::Reservation, work_budget};
+use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
 use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// The number of entries that the cache sizes its tables for. Its capacity is set in bytes.
 const EXPECTED_PLANS: usize = 4_096;
@@ -22,8 +22,8 @@ pub struct BoundPlan {
     pub plan: Arc<QueryPlan>,
     /// For each of the plan's sources, its scan, or `None` if the source is not a user's table.
     pub scans: Vec<Option<TableScan>>,
-    /// The same scans with their key filters, once those are known. It is empty if the plan has none.
-    pub narrowed: Vec<OnceLock<(TableScan, Reservation)>>,
+    /// How each source is read, once that is known. It is empty if the plan has neither key filters nor look-ups.
+    pub rewritten: Vec<Rewritten>,
     /// The steps of the work budget that making this value took. That is about the bytes that it holds outside the
     /// cache.
     pub steps: u64,
@@ -37,21 +37,27 @@ impl BoundPlan {
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
-        let places = if plan.key_filters.is_empty() { 0 } else { plan.sources.len() };
-        let narrowed = (0..places).map(|_| OnceLock::new()).collect();
-        Ok(Self { plan, scans, narrowed, steps: before - work_budget::left() })
+        let places = if plan.key_filters.is_empty() && plan.lookups.is_empty() { 0 } else { plan.sources.len() };
+        let rewritten = (0..places).map(|_| Rewritten::default()).collect();
+        Ok(Self { plan, scans, rewritten, steps: before - work_budget::left() })
     }
 
-    /// The scan of the source at `place`, as it is read.
+    /// The scan of the source at `place`, as it is read. `None` if the operators do not get that scan's result.
     pub fn scan(&self, place: usize) -> Option<&TableScan> {
-        self.narrowed.get(place).and_then(OnceLock::get).map(|(scan, _)| scan).or(self.scans[place].as_ref())
+        match self.rewritten.get(place) {
+            Some(Rewritten { classes, .. }) if classes.get().is_some() => None,
+            Some(Rewritten { scan, .. }) if let Some((scan, _)) = scan.get() => Some(scan),
+            _ => self.scans[place].as_ref(),
+        }
     }
 
     /// The scans that running the plan is certain to read: none for a plain `EXPLAIN`, or if the answer may be
     /// estimated.
     pub fn scans_to_run(&self) -> Vec<TableScan> {
         let is_sure = self.plan.mode != Mode::Explain && self.plan.estimable.is_none();
-        let is_known = |place: &usize| is_sure && self.plan.key_filters.iter().all(|it| it.to != *place);
+        let is_known = |place: &usize| {
+            is_sure && self.plan.key_filters.iter().all(|it| it.to != *place) && !self.plan.lookups.may_change(*place)
+        };
         (0..self.scans.len()).filter(is_known).filter_map(|place| self.scans[place].clone()).collect()
     }
 }
@@ -60,7 +66,7 @@ impl BoundPlan {
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct Key {
     shape: Shape,
-    goes_by_sizes: bool,
+    known_sizes: KnownSizes,
 }
 
 #[derive(Clone)]
@@ -163,9 +169,9 @@ impl PlanCache {
             slots.extend(parameters.iter().map(Parameter::value));
             let shape = shape::of(sql, parameters, *options, lift, &mut slots)?;
             slots.push(Value::Long(snapshot.now()));
-            let mut key = Key { shape, goes_by_sizes: false };
-            let found = [false, true].into_iter().find_map(|goes_by_sizes| {
-                key.goes_by_sizes = goes_by_sizes;
+            let mut key = Key { shape, known_sizes: KnownSizes::None };
+            let found = [KnownSizes::None, KnownSizes::All, KnownSizes::Some].into_iter().find_map(|known_sizes| {
+                key.known_sizes = known_sizes;
                 self.entries.get(&key).filter(is_usable)
             });
             let entry = match found {
@@ -186,8 +192,8 @@ impl PlanCache {
         // DataFusion swallows the errors of constants that it folds, so a plan made without a budget left is unfinished.
         work_budget::spend(0).ok()?;
         let entry = Entry { plan, steps: before - work_budget::left(), format: snapshot.format() };
-        let goes_by_sizes = entry.plan.as_ref().is_some_and(|it| it.sizes.has_magnitudes());
-        self.entries.insert(Key { shape, goes_by_sizes }, entry.clone());
+        let known_sizes = entry.plan.as_ref().map_or(KnownSizes::None, |it| it.sizes.known());
+        self.entries.insert(Key { shape, known_sizes }, entry.clone());
         Some(entry)
     }
 }

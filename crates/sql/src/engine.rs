@@ -34,11 +34,7 @@ use baton_types::{
     work_budget,
 };
 use datafusion::arrow::array::RecordBatch;
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, Shared, join_all, try_join},
-    stream,
-};
+use futures::{StreamExt, future::try_join, stream};
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -84,8 +80,6 @@ impl Fetched {
         }
     }
 }
-
-type SharedRead<'a> = Shared<BoxFuture<'a, Result<RecordBatch, QueryError>>>;
 
 /// Where a statement can be planned safely.
 enum Prepared {
@@ -466,9 +460,12 @@ impl Engine {
             let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
-        } else if !plan.key_filters.is_empty() {
-            let mut started = vec![None; scans.len()];
-            let read = |(place, scan)| (self.read_by_keys(bound, place, snapshot, &mut started), Option::as_ref(scan));
+        } else if !bound.rewritten.is_empty() {
+            let reading = crate::joins::Reading::new(self, bound, snapshot);
+            if let Some(rows) = self.join_rows_if_faster(&reading, statement, snapshot).await? {
+                return Ok(rows);
+            }
+            let read = |(place, scan)| (reading.input(place), Option::as_ref(scan));
             Box::pin(self.fetch(scans.iter().enumerate().map(read).collect())).await?
         } else {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
@@ -528,40 +525,8 @@ impl Engine {
         Box::pin(processes.run(statement, &prefetched, snapshot)).await
     }
 
-    /// Reads the source at `place`, after the scans that give it [keys](crate::joins::KeyFilter). `started` has each read once.
-    fn read_by_keys<'a>(
-        &'a self,
-        bound: &'a BoundPlan,
-        place: usize,
-        snapshot: &'a Arc<dyn Snapshot>,
-        started: &mut [Option<SharedRead<'a>>],
-    ) -> SharedRead<'a> {
-        if let Some(read) = &started[place] {
-            return read.clone();
-        }
-        let filters = move || bound.plan.key_filters.iter().filter(move |it| it.to == place);
-        let keys = join_all(filters().map(|it| self.read_by_keys(bound, it.from, snapshot, started)));
-        let read = async move {
-            let keys = keys.await;
-            if let Some(mut scan) = bound.scans[place].clone() {
-                let mut held = Reservation::default();
-                for (filter, rows) in filters().zip(keys) {
-                    match rows {
-                        Ok(rows) => filter.apply(&rows, &mut scan, &mut held)?,
-                        // It may yet be read in shares, which have far too many keys.
-                        Err(QueryError::TooLarge(_)) => {}
-                        Err(error) => return Err(error),
-                    }
-                }
-                _ = bound.narrowed[place].set((scan, held));
-            }
-            self.read(&bound.plan.sources[place], bound.scan(place), snapshot).await
-        };
-        started[place].insert(read.boxed().shared()).clone()
-    }
-
     /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.
-    async fn read(
+    pub(crate) async fn read(
         &self,
         source: &PlanSource,
         scan: Option<&TableScan>,

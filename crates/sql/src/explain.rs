@@ -58,12 +58,39 @@ pub fn rows(
                     "rewrite: only rows whose {key} is among the keys in c{column} of the scan of {table}"
                 ));
             }
-            Some([lines, snapshot.explain(bound.scan(place)?)].concat())
+            lines.extend(lookup_lines(bound, place));
+            Some([lines, bound.scan(place).map(|scan| snapshot.explain(scan)).unwrap_or_default()].concat())
         };
         operator(&plan.logical, 0, &describe, &mut lines)?;
     }
     lines.extend(result.map(|it| format!("Result: {} rows", it.count())));
     Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
+}
+
+/// Which look-ups the scan at `place` may make or, once it has been read, what it made of them.
+fn lookup_lines(BoundPlan { plan, scans, rewritten, .. }: &BoundPlan, place: usize) -> Vec<String> {
+    let Some(Output::Groups { keys, aggregates }) = scans[place].as_ref().map(|it| &it.scan.output) else {
+        return Vec::new();
+    };
+    let as_read = rewritten.get(place).and_then(|it| it.scan.get());
+    let joins = plan.lookups.joins.iter().filter(|it| it.facts.source == place);
+    let lookups = joins.filter_map(|join| {
+        let (key, table) = (&keys[join.facts.column], &scans[join.dimension.source].as_ref()?.table);
+        match rewritten[join.dimension.source].classes.get() {
+            Some(it) => {
+                Some(format!("rewrite: looked {key} up in {table}, whose {} keys make {} groups", it.keys, it.classes))
+            }
+            None => as_read.is_none().then(|| format!("rewrite: may look {key} up in {table}")),
+        }
+    });
+    let counts = match as_read {
+        Some((read, _)) => matches!(&read.scan.output, Output::Groups { aggregates: its, .. } if its != aggregates)
+            .then_some("rewrite: counted distinct values in the scan"),
+        None => {
+            plan.lookups.counting_scans.contains(&place).then_some("rewrite: may count distinct values in the scan")
+        }
+    };
+    lookups.chain(counts.map(String::from)).collect()
 }
 
 type Describe<'a> = &'a dyn Fn(&Arc<PlanSource>) -> Option<Vec<String>>;

@@ -7,7 +7,7 @@
 use crate::{
     error::{flow, invalid},
     from_clause::{self, Merged, Relations},
-    functions, walk,
+    functions, implied_time, walk,
 };
 use datafusion::{
     common::Column,
@@ -49,6 +49,9 @@ impl Qualifier<'_> {
     }
 
     fn qualify_select(&mut self, select: &mut Select, inputs: &[Merged]) -> Result<()> {
+        self.has_changed |= implied_time::qualify(&mut select.projection, inputs)?;
+        self.has_changed |= implied_time::qualify(&mut select.having, inputs)?;
+        self.has_changed |= implied_time::qualify(&mut select.qualify, inputs)?;
         self.replace(&mut select.projection, |name, _| shared(inputs, name))?;
         self.replace(&mut select.selection, |name, _| shared(inputs, name))?;
         self.replace(&mut select.named_window, |name, _| shared(inputs, name))?;
@@ -112,7 +115,7 @@ fn last_part(name: &ObjectName) -> Option<&Ident> {
     name.0.last()?.as_ident()
 }
 
-fn is_of(column: &Column, table: &str) -> bool {
+pub fn is_of(column: &Column, table: &str) -> bool {
     column.relation.as_ref().is_some_and(|relation| relation.table() == table)
 }
 
@@ -147,6 +150,7 @@ impl VisitorMut for Qualifier<'_> {
         let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
             return ControlFlow::Continue(());
         };
+        flow(implied_time::qualify(keys, &inputs).map(|found| self.has_changed |= found)).map_break(Err)?;
         let items = &select.projection;
         let qualify = |key: &mut OrderByExpr| match key.expr {
             Expr::Identifier(_) => self.replace(key, |name, _| Ok(sort_key(items, &inputs, name))),
@@ -156,7 +160,7 @@ impl VisitorMut for Qualifier<'_> {
     }
 }
 
-fn reference(column: &Column) -> Expr {
+pub fn reference(column: &Column) -> Expr {
     let name = |name: &str| Ident::with_quote('"', name);
     match &column.relation {
         Some(table) => Expr::CompoundIdentifier(vec![name(table.table()), name(&column.name)]),

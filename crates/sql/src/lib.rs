@@ -28,6 +28,7 @@ mod formulas;
 mod from_clause;
 mod functions;
 mod grammar;
+mod implied_time;
 mod information;
 mod input_names;
 mod joins;

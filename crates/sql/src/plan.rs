@@ -14,7 +14,7 @@ use crate::{
     from_clause::{self, Relations},
     functions::Library,
     input_names,
-    joins::{self, KeyFilter, Sizes},
+    joins::{self, KeyFilter, Lookups, Sizes},
     nested,
     optimizer::{LogicalOptimizer, guards, physical},
     parse::{self, Mode},
@@ -73,6 +73,7 @@ pub struct QueryPlan {
     /// The leaves of `logical`, those of its subqueries included.
     pub sources: Vec<Arc<PlanSource>>,
     pub key_filters: Vec<KeyFilter>,
+    pub lookups: Lookups,
     /// Set if the result can be computed without DataFusion's operators.
     pub direct: Option<DirectPlan>,
     /// See [`is_projection`].
@@ -458,6 +459,7 @@ impl Planner {
             row_bytes,
             cost: Cost::of(&logical, &sources)?,
             key_filters,
+            lookups: Lookups::of(&logical, &sources, &sizes)?,
             sizes,
             logical,
             sources,

@@ -5,12 +5,14 @@ use crate::{
     cache::BoundPlan,
     catalog::{PlanSource, SourceKind},
     estimate::{self, Decision},
+    joins::Reading,
 };
 use baton_types::{QueryError, Snapshot, scan::Output};
 use datafusion::{
     common::tree_node::TreeNodeRecursion,
     logical_expr::{Expr, LogicalPlan},
 };
+use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,13 +53,39 @@ impl Engine {
             return Err(QueryError::TooLarge(why));
         };
         // Groups by a unique key are as many as the rows, and may be wider.
-        if has_join_rewrites {
-            match self.run_as_planned(sql, parameters, Options { join_rewrites: false, ..options }, snapshot).await {
-                Err(QueryError::TooLarge(_) | QueryError::RowsGone(_)) => {}
-                result => return result,
-            }
+        if has_join_rewrites && let Some(rows) = self.run_without_rewrites(&statement, snapshot).await? {
+            return Ok(rows);
         }
         Err(QueryError::TooLarge(why + &advice))
+    }
+
+    /// Answers the statement without the rewrites of joins, if `reading` shows that they gain nothing and the rows fit in memory.
+    pub(crate) fn join_rows_if_faster<'a>(
+        &'a self,
+        reading: &'a Reading,
+        statement: &'a Statement,
+        snapshot: &'a Arc<dyn Snapshot>,
+    ) -> BoxFuture<'a, Result<Option<Rows>, QueryError>> {
+        async move {
+            // A worker process would not survive the refusal.
+            if self.processes.is_none() || !reading.is_grouping_futile().await? {
+                return Ok(None);
+            }
+            Box::pin(self.run_without_rewrites(statement, snapshot.clone())).await
+        }
+        .boxed()
+    }
+
+    /// `None` if that is refused.
+    async fn run_without_rewrites(
+        &self,
+        Statement { sql, parameters, options }: &Statement<'_>,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Option<Rows>, QueryError> {
+        match self.run_as_planned(sql, parameters, Options { join_rewrites: false, ..*options }, snapshot).await {
+            Err(QueryError::TooLarge(_) | QueryError::RowsGone(_)) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     pub(crate) async fn diagnose(

@@ -58,8 +58,9 @@ const MACROS: &[Macro] = &[
     (&["string_to_array", "string_to_mv"], &[2], "string_to_array($1, java_pattern($2))"),
     (&["truncate"], &[1], "trunc($1)"),
     (&["truncate"], &[2], "trunc($1, $2)"),
-    (&["earliest"], &[1, 2], "first_value($1 ORDER BY __time ASC NULLS LAST)"),
-    (&["latest"], &[1, 2], "first_value($1 ORDER BY __time DESC NULLS LAST)"),
+    // The brackets are for `implied_time`.
+    (&["earliest"], &[1, 2], "first_value($1 ORDER BY ((__time)) ASC NULLS LAST)"),
+    (&["latest"], &[1, 2], "first_value($1 ORDER BY ((__time)) DESC NULLS LAST)"),
     (&["earliest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 ASC NULLS LAST)"),
     (&["latest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 DESC NULLS LAST)"),
     (&["any_value"], &[1, 2, 3], "min($1)"),

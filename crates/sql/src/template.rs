@@ -32,6 +32,7 @@ pub struct Template {
     stages: Vec<Arc<Scan>>,
     /// Whether its groups are joined in the place of its rows.
     pub is_below_joins: bool,
+    pub distinct_counts: Vec<crate::pushdown::DistinctCount>,
 }
 
 /// A value that is known once the query's literals, parameters and time are.
@@ -74,7 +75,15 @@ impl Template {
         let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
         scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;
         let since_1970 = buckets::coarser_since_1970(&scan).map(Arc::new);
-        Self { table, condition, since_1970, scan: Arc::new(scan), stages, is_below_joins: false }
+        Self {
+            table,
+            condition,
+            since_1970,
+            scan: Arc::new(scan),
+            stages,
+            is_below_joins: false,
+            distinct_counts: Vec::new(),
+        }
     }
 
     pub fn table(&self) -> &str {

@@ -99,7 +99,7 @@ pub(crate) fn summary_for(family: &[&Scan], columns: &[FilterColumn]) -> Option<
     let conditions = Conditions::of(family, columns);
     let mut keys: Vec<_> = conditions.varying.iter().flat_map(|forms| keys_for(forms)).collect();
     keys.extend(grouped.iter().cloned());
-    keys.retain(|key| !is_time_bucket(key));
+    keys.retain(|key| !is_time_bucket(key) && !matches!(key, Expr::Literal(..)));
 
     let asked = family.iter().flat_map(|scan| aggregates_of(scan));
     let mut aggregates = Vec::new();
@@ -108,10 +108,11 @@ pub(crate) fn summary_for(family: &[&Scan], columns: &[FilterColumn]) -> Option<
             return None;
         }
         match &aggregate.function {
-            Function::CountDistinct(value) => {
+            Function::CountDistinct(value, _) => {
                 keys.push(value.clone());
                 keys.extend(filter_columns(&aggregate.filter).into_iter().cloned().map(Expr::Column));
             }
+            Function::Rows if aggregate.filter == Filter::FALSE => {}
             _ => aggregates.push(aggregate.clone()),
         }
     }

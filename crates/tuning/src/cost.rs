@@ -63,7 +63,7 @@ pub(crate) fn penalty(nanos: f64) -> f64 {
 fn is_sketch(aggregate: &&Aggregate) -> bool {
     matches!(
         aggregate.function,
-        Function::ApproxDistinct(_) | Function::ApproxQuantile(..) | Function::CountDistinct(_)
+        Function::ApproxDistinct(_) | Function::ApproxQuantile(..) | Function::CountDistinct(..)
     )
 }
 

@@ -44,7 +44,7 @@ pub use layout::{Choices, Layout, TuningMode};
 pub use segment_meta::{
     Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,
 };
-pub use snapshot::{EstimateBasis, Snapshot, TableScan};
+pub use snapshot::{DimensionClasses, EstimateBasis, Snapshot, TableScan};
 pub use source::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source, Start};
 pub use summary::{DeclaredSummary, Summary, SummaryShape};
 pub use table::{Column, Keep, Span, SpecError, TableSpec};

@@ -6,11 +6,13 @@
 mod claim;
 mod function;
 mod implies;
+mod lookup;
 mod text;
 mod zone_rules;
 
 pub use claim::Claim;
-pub use function::{Function, Precision, Statistic};
+pub use function::{Function, Precision, SetForm, Statistic};
+pub use lookup::{Classified, Demand, Dimension, KeyClasses, Lookup, LookupId, Partners};
 pub use text::Sql;
 
 use crate::{Column, ColumnType, Grain, Value, Zone, ZoneRules};
@@ -161,6 +163,8 @@ pub enum Expr {
     ),
     Call(Box<Call>),
     Sample(Box<SampleCall>),
+    /// It stands only as a whole key of a query's scan, and is never stored.
+    Lookup(Box<Lookup>),
 }
 
 /// A function that defines a sample. [`crate::sample::Sampling`] builds these.
@@ -275,6 +279,7 @@ pub type Replace<'a, T> = &'a mut dyn FnMut(&T) -> Option<T>;
 
 impl Filter {
     pub const TRUE: Self = Self::All(Vec::new());
+    pub const FALSE: Self = Self::Any(Vec::new());
 
     pub fn is_true(&self) -> bool {
         matches!(self, Self::All(parts) if parts.is_empty())
@@ -431,6 +436,7 @@ impl Expr {
                 let arguments = call.arguments.iter().map(expr).collect::<Option<_>>()?;
                 Self::Sample(Box::new(SampleCall { function: call.function.clone(), arguments }))
             }
+            Self::Lookup(it) => Self::Lookup(Box::new(Lookup { table: it.table, key: expr(&it.key)? })),
             Self::ToDouble(inner) => Self::ToDouble(Box::new(expr(inner)?)),
             Self::Arithmetic(left, operator, right) => {
                 Self::Arithmetic(Box::new(expr(left)?), *operator, Box::new(expr(right)?))
@@ -453,6 +459,7 @@ impl Expr {
                 SampleFunction::InverseProbability { .. } => ColumnType::Double,
                 SampleFunction::RowLevel { .. } | SampleFunction::ValueLevel => ColumnType::Long,
             },
+            Self::Lookup(lookup) => lookup.key.kind(),
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
             Self::Arithmetic(..) => ColumnType::Long,
@@ -466,6 +473,7 @@ impl Expr {
             Self::Column(_) | Self::Literal(..) | Self::TimeFloor(_) => false,
             Self::Call(call) => call.can_fail || call.arguments.iter().any(Self::can_fail),
             Self::Sample(call) => call.arguments.iter().any(Self::can_fail),
+            Self::Lookup(lookup) => lookup.key.can_fail(),
             Self::ToDouble(inner) => inner.can_fail(),
             Self::Arithmetic(left, operator, right) => {
                 let divides = matches!(operator, Operator::Divide | Operator::Remainder);
@@ -498,6 +506,7 @@ impl Expr {
             Self::Column(_) | Self::TimeFloor(_) | Self::Literal(..) => {}
             Self::Call(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
             Self::Sample(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
+            Self::Lookup(lookup) => lookup.key.walk(visit),
             Self::ToDouble(inner) => inner.walk(visit),
             Self::Arithmetic(left, _, right) => {
                 left.walk(visit);

@@ -3,7 +3,7 @@
 use crate::{
     Format, Intervals, Millis, QueryError, TableSpec,
     sample::{Need, Sampling, ValueRanges},
-    scan::{Output, Scan},
+    scan::{Classified, Demand, Dimension, KeyClasses, Output, Scan},
 };
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
 /// A scan over some of a table's time. The scan itself is the same however a window slides, so it can key caches.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableScan {
     pub table: String,
     pub intervals: Intervals,
@@ -47,6 +47,9 @@ pub struct EstimateBasis {
     /// Bounds on every value that the table has.
     pub ranges: ValueRanges,
 }
+
+/// A dimension's classes, and the rows of their representatives.
+pub type DimensionClasses = Classified<(Arc<KeyClasses>, RecordBatch)>;
 
 /// The tables as of one catalog version. Every scan of one query goes through the same snapshot.
 #[async_trait]
@@ -92,6 +95,11 @@ pub trait Snapshot: Send + Sync {
     /// sent is no answer. A long query can read a scan that [`TableScan::is_plain_rows`] in this way too.
     async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {
         Err(QueryError::TooLarge("the query has too many groups".into()))
+    }
+
+    /// Puts the dimension's keys into classes. If they are found, this snapshot's scans may look keys up in their table.
+    async fn key_classes(&self, _: &Dimension, _: Demand) -> Result<DimensionClasses, QueryError> {
+        Ok(Classified::Unavailable)
     }
 
     /// The densest sample that brings an exact scan within about `row_budget` rows read. `None` if the exact scan is

@@ -3,7 +3,7 @@
 use crate::{Request, Span};
 use async_trait::async_trait;
 use baton_catalog::Refusal;
-use baton_types::{QueryError, cpu_usage, format};
+use baton_types::{QueryError, cpu_usage, format, scan::LookupId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -32,6 +32,9 @@ pub enum CallError {
          all with the new binary (docs/guides/upgrading.md)"
     )]
     Outdated(String),
+    /// The scan names a table that the node must first be sent, with [`crate::KeepLookup`].
+    #[error("the node lacks a look-up table")]
+    LacksLookup(LookupId),
 }
 
 impl CallError {

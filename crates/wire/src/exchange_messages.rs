@@ -38,6 +38,10 @@ pub struct KeepRuns {
     pub at_most: Duration,
 }
 
+/// Gives a node an encoded `baton_scan::LookupTable`, which it keeps for as long as it has room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepLookup(pub Bytes);
+
 /// Asks for some partitions of as many runs, from `first_run` on, as make a reply of a few megabytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FetchRuns {

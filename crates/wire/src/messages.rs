@@ -2,8 +2,8 @@
 
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
-    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepRuns, ListLog,
-    ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater,
+    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
+    ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater,
     RoutedReply, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
@@ -106,6 +106,8 @@ requests! {
     GetNewest -> baton_catalog::Newest;
     // To the coordinator
     GetCatalog -> bytes::Bytes;
+    // To servers and ingesters
+    KeepLookup -> ();
 }
 
 impl Request {

@@ -112,7 +112,7 @@ pub fn scans() -> Vec<Scan> {
     let top = Top { order: vec![Order { column: 0, descending: true, nulls_first: false }], limit: Some(5) };
     for column in &TABLE.columns {
         let it = Expr::Column(column.clone());
-        let any = [Function::Count, Function::Min, Function::Max, Function::CountDistinct, Function::ApproxDistinct];
+        let any = [Function::Count, Function::Min, Function::Max, Function::count_distinct, Function::ApproxDistinct];
         let numeric = [Function::Sum, Function::Avg, |it| Function::ApproxQuantile(it, 500_000, Precision::Fine)];
         let functions = any.iter().chain(numeric.iter().filter(|_| column.kind.is_number()));
         let aggregates = functions.map(|function| Aggregate { function: function(it.clone()), filter: Filter::TRUE });

@@ -355,7 +355,9 @@ impl<'a> Round<'_, 'a> {
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
         let asked_at = Instant::now();
-        let reply = peer.await_reply(self.overdue_after(target, sub_requests), self.reader.call(peer, request)).await;
+        let reply = peer
+            .await_reply(self.overdue_after(target, sub_requests), self.reader.call_with_lookups(peer, request))
+            .await;
         if let Ok(Scanned { read, declined, .. }) = &reply {
             let mut longest = self.reader.longest_request.lock();
             *longest = asked_at.elapsed().max(*longest);

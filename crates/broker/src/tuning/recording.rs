@@ -63,7 +63,7 @@ impl<'a> Recording<'a> {
             at: self.at,
             table: self.table,
             user: self.user,
-            scan: self.scan.clone(),
+            scan: self.scan.without_lookups(),
             window: self.window.clone(),
             read: if cache == CacheUse::Hit { Vec::new() } else { uncached.unwrap_or(self.window.as_slice()).to_vec() },
             cache,

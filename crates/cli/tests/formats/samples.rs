@@ -176,7 +176,8 @@ fn scans() -> [Scan; 2] {
     let columns = [("__time", Timestamp), ("t", String), ("l", Long), ("d", Double), ("b", Boolean)];
     let columns = columns.map(|(name, kind)| Expr::Column(Column { name: name.into(), kind }));
     let [_, text, long, double, boolean] = columns.clone();
-    let of_any = [Function::Count, Function::Min, Function::Max, Function::CountDistinct, Function::ApproxDistinct];
+    let distinct = |value| Function::CountDistinct(value, Default::default());
+    let of_any = [Function::Count, Function::Min, Function::Max, distinct, Function::ApproxDistinct];
     let of_numbers =
         [Function::Sum, Function::Avg, |value| Function::ApproxQuantile(value, 500_000, Default::default())];
     let mut functions = vec![Function::Rows];

@@ -2,6 +2,7 @@
 //! values or the states that a summary has stored.
 
 use super::{
+    key::{Key, KeyScratch},
     tables::CodeHashes,
     text_sources::{ExtremeCodes, HashedCodes},
 };
@@ -61,6 +62,8 @@ enum AggregateInput<'a> {
     Shifted(&'a Column, i64),
     ExtremeText(ExtremeCodes<'a>),
     DistinctText(HashedCodes<'a>),
+    /// For an exact distinct count of a column's strings. Like a key, each is hashed once and then known by its code.
+    Members(&'a Column, Box<(Key<'a>, KeyScratch)>),
     /// Reuses the values that the previous aggregate has just read, in the same rows.
     SameAsPrevious,
     /// The columns that a summary has stored. `state` is absent if every value was null, or if only the count is
@@ -154,7 +157,7 @@ impl<'a> Feed<'a> {
     pub fn bind(
         function: &'a Function,
         filter: &'a Filter,
-        before: Option<&Aggregate>,
+        before: Option<&'a Aggregate>,
         columns: Columns<'a>,
     ) -> Result<Self> {
         let counts = |function: &Function| matches!(function, Function::Count(_));
@@ -193,7 +196,7 @@ impl<'a> Feed<'a> {
         cost.add(AGGREGATE_NANOS, AGGREGATE_BYTES);
         if matches!(
             function,
-            Function::CountDistinct(_)
+            Function::CountDistinct(..)
                 | Function::ApproxDistinct(_)
                 | Function::ApproxQuantile(..)
                 | Function::Moments(..)
@@ -225,6 +228,7 @@ impl<'a> Feed<'a> {
                 codes.add_cost(cost);
                 cost.add_value_of(codes.column);
             }
+            (AggregateInput::Members(_, key), _) => key.0.add_cost(cost),
             (AggregateInput::SameAsPrevious, Some(value)) if value.kind() == ColumnType::String => {
                 cost.add_text(BoundExpr::bind(value, columns)?.longest());
             }
@@ -266,7 +270,7 @@ impl<'a> Feed<'a> {
 impl<'a> AggregateInput<'a> {
     /// Returns a source that is quicker than reading every value, if there is one. Such a source leaves no values for
     /// [`Self::SameAsPrevious`] to reuse.
-    fn shortcut(function: &Function, columns: Columns<'a>) -> Option<Self> {
+    fn shortcut(function: &'a Function, columns: Columns<'a>) -> Option<Self> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
         let wanted = match (function, operand(function)?) {
             (_, Expr::Column(wanted)) => wanted,
@@ -278,6 +282,9 @@ impl<'a> AggregateInput<'a> {
             (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false))),
             (Kind::String, Function::Max(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, true))),
             (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column))),
+            (Kind::String, Function::CountDistinct(value, _)) => {
+                Some(Self::Members(column, Box::new((Key::bind(value, columns).ok()?, KeyScratch::default()))))
+            }
             _ if column.has_nulls() => None,
             (Kind::Long, Function::Sum(_) | Function::Avg(_)) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
             (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::ExtremeLong(column)),
@@ -353,6 +360,15 @@ impl<'a> AggregateInput<'a> {
             Self::ExtremeText(extreme) => {
                 let rows = read_codes(extreme.column, state, rows, (codes, present_codes), room);
                 extreme.feed(state, rows, present_codes, values);
+            }
+            Self::Members(column, key) => {
+                key.0.ids(batch, (state.members(), None), &mut key.1, codes)?;
+                let present = batch.valid(column);
+                compress(codes, &present, present_codes);
+                rows.uncount_nulls(&present, state, room);
+                if !present.is_empty() {
+                    state.add_members(groups, rows.only(&present, room).targets, present_codes);
+                }
             }
             Self::DistinctText(hashed) => {
                 let rows = read_codes(hashed.column, state, rows, (codes, present_codes), room);

@@ -1,6 +1,6 @@
 //! Finds each row's id in one key column of the partial, hashing each of a section's values at most once.
 
-use super::{computed_key::ComputedKey, vocabulary::Numbering};
+use super::{computed_key::ComputedKey, lookup_key::LookupKey, vocabulary::Numbering};
 use crate::{
     error::Result,
     partial::dictionary::{Dictionary, UNKNOWN},
@@ -28,6 +28,7 @@ const NUMBERED_ROWS_PER_SLOT: usize = 4;
 pub(super) enum Key<'a> {
     Stored(StoredKey<'a>),
     Computed(ComputedKey<'a>),
+    Lookup(LookupKey<'a>),
 }
 
 /// A key that is a column or a time bucket.
@@ -52,6 +53,7 @@ impl<'a> Key<'a> {
     pub fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
         match expr {
             Expr::Column(_) | Expr::TimeFloor(_) => StoredKey::bind(expr, columns).map(Self::Stored),
+            Expr::Lookup(lookup) => LookupKey::bind(lookup, columns).map(Self::Lookup),
             _ => ComputedKey::bind(expr, columns).map(Self::Computed),
         }
     }
@@ -73,6 +75,7 @@ impl<'a> Key<'a> {
         match self {
             Self::Stored(key) => key.bound_expr.longest(),
             Self::Computed(key) => key.longest(),
+            Self::Lookup(key) => key.longest(),
         }
     }
 
@@ -81,6 +84,7 @@ impl<'a> Key<'a> {
         match self {
             Self::Stored(key) => key.ids.fill(UNKNOWN),
             Self::Computed(key) => key.forget_ids(),
+            Self::Lookup(key) => key.forget_ids(),
         }
     }
 
@@ -97,6 +101,7 @@ impl<'a> Key<'a> {
             }
             Self::Stored(key) => key.bound_expr.add_cost(cost),
             Self::Computed(key) => key.add_cost(cost),
+            Self::Lookup(key) => key.add_cost(cost),
         }
     }
 
@@ -112,6 +117,7 @@ impl<'a> Key<'a> {
         match self {
             Self::Stored(key) => key.ids(batch, (dictionary, numbering), scratch, ids),
             Self::Computed(key) => key.ids(batch, dictionary, scratch, ids),
+            Self::Lookup(key) => key.ids(batch, dictionary, scratch, ids),
         }
     }
 }

@@ -9,6 +9,7 @@ mod computed_key;
 mod feed;
 pub(crate) mod group_limit;
 mod key;
+mod lookup_key;
 mod own_rows;
 mod partition;
 mod rows;

@@ -5,7 +5,7 @@
 
 pub(crate) mod ceilings;
 pub(crate) mod dictionary;
-mod keys;
+pub(crate) mod keys;
 mod rowwise;
 pub(crate) mod state;
 pub(crate) mod top;

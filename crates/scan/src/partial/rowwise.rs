@@ -1,9 +1,9 @@
-//! Adds rows to the states of moments and of picked values, and finishes those states.
+//! Adds rows to the states of moments, sets and picked values, and finishes those states.
 
 use super::totals::Targets;
 use crate::{
     codec::Malformed,
-    sketch::{Moments, Picked, Sketches},
+    sketch::{Moments, Picked, Sketches, WordSet},
     vector::{Cell, Vector, to_double, to_word},
 };
 use baton_segment::{BLOCK, vectorized};
@@ -61,6 +61,39 @@ pub(super) fn finish_moments<const N: usize>(
             _ => out.push(moments.statistic(statistic).map(to_word).map_or(Cell::Null, Cell::Word)),
         }
     }
+}
+
+/// `weights` is the sum of all the sets' [weights](WordSet::weight).
+pub(super) fn add_to_sets(each: &mut Sketches<WordSet>, weights: &mut usize, targets: Targets, members: &[i64]) {
+    /// Sets of up to this weight are likely to be in the processor's cache.
+    const CACHED_WEIGHT: usize = 2_048;
+    if *weights > CACHED_WEIGHT {
+        targets.for_each(
+            #[inline(always)]
+            |row, group| each.get(group).prefetch(members[row]),
+        );
+    }
+    targets.for_each(
+        #[inline(always)]
+        |row, group| {
+            if !each.get_mut(group).add_quickly(members[row]) {
+                change_set(each, weights, group, |set| set.add(members[row]));
+            }
+        },
+    );
+}
+
+/// Changes one group's set, and the sum of all sets' weights with it.
+#[inline(never)]
+pub(super) fn change_set(
+    each: &mut Sketches<WordSet>,
+    weights: &mut usize,
+    group: u32,
+    change: impl FnOnce(&mut WordSet),
+) {
+    let before = each.get(group).weight();
+    each.change(group, change);
+    *weights = *weights + each.get(group).weight() - before;
 }
 
 /// Adds the rows that have a time.

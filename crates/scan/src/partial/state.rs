@@ -3,21 +3,21 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
-    rowwise::{add_to_moments, add_to_picked, finish_moments, finish_picked},
+    rowwise::{add_to_moments, add_to_picked, add_to_sets, change_set, finish_moments, finish_picked},
     totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
 use crate::{
     codec::{Malformed, Reader, Writer},
     sketch::{
-        Distinct, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, hash_of_entry, hash_text, hash_word,
-        quantile_key,
+        Distinct, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet, hash_of_entry, hash_text,
+        hash_word, quantile_key,
     },
     vector::{Cell, Vector, to_double, to_word},
 };
 use baton_segment::{BLOCK, vectorized};
 use baton_types::{
     ColumnType, QueryError,
-    scan::{Aggregate, Expr, Function, Precision},
+    scan::{Aggregate, Expr, Function, Precision, SetForm},
 };
 use std::ops::Add;
 
@@ -59,6 +59,8 @@ enum Accumulator {
     GreatestText(Sketches<ExtremeText<true>>),
     /// For `COUNT(DISTINCT)`: all values, and the pairs of a group and a value that have occurred.
     Values(Box<(Dictionary, Pairs)>),
+    /// The same in [`SetForm::Bitmaps`], with the sum of the sets' weights.
+    Words(Sketches<WordSet>, usize),
     Distinct(Sketches<Distinct>),
     Quantiles {
         sketches: Sketches<Quantiles>,
@@ -80,6 +82,7 @@ macro_rules! match_accumulator {
         match $accumulator {
             Accumulator::LeastText($sketches) => $then,
             Accumulator::GreatestText($sketches) => $then,
+            Accumulator::Words($sketches, _) => $then,
             Accumulator::Distinct($sketches) => $then,
             Accumulator::Quantiles { sketches: $sketches, .. } => $then,
             Accumulator::Moments($sketches, _) => $then,
@@ -182,7 +185,12 @@ impl AggregateState {
             (Function::Max(_), ColumnType::String) => Accumulator::GreatestText(Sketches::default()),
             (Function::Min(_), _) => Accumulator::Extreme { words: Vec::new(), flip: !0 },
             (Function::Max(_), _) => Accumulator::Extreme { words: Vec::new(), flip: 0 },
-            (Function::CountDistinct(_), _) => Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default()))),
+            (Function::CountDistinct(_, SetForm::Bitmaps), _) if kind != ColumnType::String => {
+                Accumulator::Words(Sketches::default(), 0)
+            }
+            (Function::CountDistinct(..), _) => {
+                Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default())))
+            }
             (Function::ApproxDistinct(_), _) => Accumulator::Distinct(Sketches::default()),
             (Function::Moments(..), _) => Accumulator::Moments(Sketches::default(), [kind == ColumnType::Double]),
             (Function::Comoments(pair, _), _) => {
@@ -237,11 +245,11 @@ impl AggregateState {
                 targets.for_each(|row, group| each.change(group, |it| it.add(values.text(row))))
             }
             Accumulator::Values(accumulator) => {
-                let (mut owners, mut ids) = (Vec::with_capacity(values.len()), Vec::new());
-                targets.for_each(|_, group| owners.push(group));
+                let mut ids = Vec::new();
                 accumulator.0.intern(values, &mut ids);
-                accumulator.1.intern(&mut owners, &ids, [groups, accumulator.0.len()]);
+                self.add_members(groups, targets, &ids);
             }
+            Accumulator::Words(each, weights) => add_to_sets(each, weights, targets, words),
             Accumulator::Distinct(each) if values.is_text => {
                 let hashes: Vec<_> = (0..values.len()).map(|row| hash_text(values.text(row))).collect();
                 add_hashes(each, targets, &hashes, |hash| hash);
@@ -258,6 +266,20 @@ impl AggregateState {
                 unreachable!("it takes pairs")
             }
         }
+    }
+
+    /// For a distinct count in [`SetForm::Pairs`]: the values of all its sets. It may have others too.
+    pub fn members(&mut self) -> &mut Dictionary {
+        let Accumulator::Values(accumulator) = &mut self.accumulator else { unreachable!("it keeps pairs") };
+        &mut accumulator.0
+    }
+
+    /// As [`Self::add`], given the values' ids among the [`Self::members`].
+    pub fn add_members(&mut self, groups: usize, targets: Targets, ids: &[u32]) {
+        let Accumulator::Values(accumulator) = &mut self.accumulator else { unreachable!("it keeps pairs") };
+        let mut owners = vec![0; ids.len()];
+        targets.for_each(|row, group| owners[row] = group);
+        accumulator.1.intern(&mut owners, ids, [groups, accumulator.0.len()]);
     }
 
     /// As [`Self::add`] for a function of two arguments, which may be null. Such a function makes no use of `counted`.
@@ -385,6 +407,11 @@ impl AggregateState {
             (Accumulator::Comoments(mine, _), Accumulator::Comoments(theirs, _)) => mine.merge(theirs, targets),
             (Accumulator::Earliest(mine), Accumulator::Earliest(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Latest(mine), Accumulator::Latest(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Words(mine, weights), Accumulator::Words(theirs, _)) => {
+                for (group, &target) in (0..).zip(targets) {
+                    change_set(mine, weights, target, |set| set.merge(theirs.get(group)));
+                }
+            }
             (Accumulator::Values(mine), Accumulator::Values(theirs)) => {
                 let mut ids = Vec::new();
                 mine.0.intern(theirs.0.values(), &mut ids);
@@ -456,6 +483,7 @@ impl AggregateState {
                 let distinct = set_sizes(&accumulator.1);
                 out.words.extend(groups.map(|group| distinct.get(group)));
             }
+            Accumulator::Words(each, _) => out.words.extend(groups.map(|group| each.get(group).len() as i64)),
             Accumulator::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
             Accumulator::Quantiles { sketches, .. } => {
                 let &Function::ApproxQuantile(_, fraction, _) = function else { panic!("finished with another scan") };
@@ -482,9 +510,13 @@ impl AggregateState {
         }
     }
 
-    /// How many values its sets have, in all groups together.
+    /// How many values its sets have, in all groups together. A bitmap counts by its [weight](WordSet::weight).
     pub fn set_members(&self) -> usize {
-        if let Accumulator::Values(accumulator) = &self.accumulator { accumulator.1.as_slice().len() } else { 0 }
+        match &self.accumulator {
+            Accumulator::Values(accumulator) => accumulator.1.as_slice().len(),
+            Accumulator::Words(_, weights) => *weights,
+            _ => 0,
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -538,6 +570,9 @@ impl AggregateState {
                 accumulator.1 = Pairs::read([groups, accumulator.0.len()], from)?;
             }
         );
+        if let Accumulator::Words(each, weights) = &mut state.accumulator {
+            *weights = (0..groups as u32).map(|group| each.get(group).weight()).sum();
+        }
         Ok(state)
     }
 }

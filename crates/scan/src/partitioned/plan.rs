@@ -38,8 +38,6 @@ pub struct ExchangePlan {
     pub last: Arc<Scan>,
 }
 
-const FALSE: Filter = Filter::Any(Vec::new());
-
 fn groups(filter: Filter, keys: Vec<Expr>, aggregates: Vec<Aggregate>) -> Arc<Scan> {
     Arc::new(Scan { filter, output: Output::Groups { keys, aggregates }, top: None, sieve: None })
 }
@@ -50,13 +48,13 @@ fn not(filter: Filter) -> Filter {
 
 /// The values that an aggregate counts distinctly, if it does.
 fn distinct_value(aggregate: &Aggregate) -> Option<&Expr> {
-    if let Function::CountDistinct(value) = &aggregate.function { Some(value) } else { None }
+    if let Function::CountDistinct(value, _) = &aggregate.function { Some(value) } else { None }
 }
 
 /// Aggregates that no row goes into, whose states can be merged with those of `aggregates` if those have filters.
 fn empty_like(aggregates: &[Aggregate]) -> Vec<Aggregate> {
     // Neighbours must share a sketch exactly where the originals do. Two ways to write "never" keep the others apart.
-    let never = [FALSE, not(Filter::TRUE)];
+    let never = [Filter::FALSE, not(Filter::TRUE)];
     let mut empty = Vec::with_capacity(aggregates.len());
     for (sharing, filter) in aggregates.chunk_by(share_a_sketch).zip(never.iter().cycle()) {
         empty.extend(sharing.iter().map(|it| Aggregate { function: of_null(&it.function), filter: filter.clone() }));
@@ -115,8 +113,10 @@ impl ExchangePlan {
         // next to a distinct count every aggregate gets a filter, even if it is one that always holds.
         let has_distinct = aggregates.iter().any(|it| distinct_value(it).is_some());
         let without_sets = |aggregate: &Aggregate| match distinct_value(aggregate) {
-            Some(_) => Aggregate { function: Function::Rows, filter: FALSE },
-            None if has_distinct && aggregate.filter.is_true() => Aggregate { filter: not(FALSE), ..aggregate.clone() },
+            Some(_) => Aggregate { function: Function::Rows, filter: Filter::FALSE },
+            None if has_distinct && aggregate.filter.is_true() => {
+                Aggregate { filter: not(Filter::FALSE), ..aggregate.clone() }
+            }
             None => aggregate.clone(),
         };
         let plain: Vec<_> = aggregates.iter().map(without_sets).collect();

@@ -11,7 +11,7 @@ use crate::{
 use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
-    scan::{Expr, Filter, Function, Output, Priority, Scan},
+    scan::{Expr, Filter, Function, Output, Priority, Scan, SetForm},
     work_budget,
 };
 use std::time::Duration;
@@ -103,7 +103,8 @@ impl<'a> CostModel<'a> {
     pub fn new(scan: &'a Scan) -> Self {
         let price = |function: &Function| match function {
             Function::Rows => 0.2 * PER_VALUE,
-            Function::CountDistinct(_) | Function::ApproxQuantile(..) => 2.0 * PER_SLOW_VALUE,
+            Function::CountDistinct(_, SetForm::Bitmaps) => 3.0 * PER_VALUE,
+            Function::CountDistinct(..) | Function::ApproxQuantile(..) => 2.0 * PER_SLOW_VALUE,
             Function::Moments(..) => 2.0 * PER_VALUE,
             Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => PER_SLOW_VALUE,
             _ => PER_VALUE,
@@ -218,13 +219,13 @@ impl<'a> CostModel<'a> {
         })
     }
 
-    /// The keys, and the values that are counted distinctly.
+    /// The keys, and the values that are paired with them to be counted distinctly.
     fn grouped_by(&self) -> impl Iterator<Item = &'a Expr> {
         let (keys, aggregates) = match &self.scan.output {
             Output::Groups { keys, aggregates } => (&keys[..], &aggregates[..]),
             Output::Rows(_) => Default::default(),
         };
-        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_)));
+        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_, SetForm::Pairs)));
         keys.iter().chain(sets.flat_map(|it| it.function.arguments()))
     }
 

@@ -211,6 +211,11 @@ impl Pool {
         Self(None)
     }
 
+    /// What the partials of all scans may hold together.
+    pub fn memory_bytes(&self) -> usize {
+        self.0.as_ref().map_or(usize::MAX, |threads| threads.memory.budget)
+    }
+
     /// Reserves memory for a finished scan's result until it has been sent. Running scans get that much less.
     pub fn hold(&self, bytes: usize) -> Held {
         Held(self.0.as_ref().map(|threads| Account::new(&threads.memory, bytes)))
@@ -552,7 +557,7 @@ fn ends_early(scan: &Scan) -> bool {
 fn check_grouping(scan: &Scan, limits: Limits) -> Result<()> {
     let can_be_partitioned = match &scan.output {
         Output::Groups { aggregates, .. } => {
-            scan.sieve.is_none() && !aggregates.iter().any(|it| matches!(it.function, Function::CountDistinct(_)))
+            scan.sieve.is_none() && !aggregates.iter().any(|it| matches!(it.function, Function::CountDistinct(..)))
         }
         Output::Rows(_) => false,
     };

@@ -88,6 +88,7 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
     match expr {
         Expr::Column(_) | Expr::Literal(..) | Expr::TimeFloor(_) => false,
         Expr::ToDouble(inner) => can_fail(inner),
+        Expr::Lookup(lookup) => can_fail(&lookup.key),
         Expr::Sample(call) => call.arguments.iter().any(can_fail),
         Expr::Arithmetic(..) | Expr::Case(..) | Expr::Call(_) => true,
     }
@@ -128,6 +129,7 @@ impl<'a> BoundExpr<'a> {
                 let has_text = call.arguments.iter().any(|it| it.kind() == ColumnType::String);
                 if has_text { Memoized::wrap(bound_expr, expr, columns)? } else { bound_expr }
             }
+            Expr::Lookup(_) => return Err(ScanError::Internal("a look-up is out of place".into())),
             Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
                 same_kind(left, right)?;

@@ -10,6 +10,7 @@ pub(crate) mod bound_expr;
 mod call;
 pub(crate) mod columns_read;
 pub(crate) mod cost;
+mod key_set;
 mod like;
 mod like_codes;
 pub(crate) mod memo;

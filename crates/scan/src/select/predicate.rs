@@ -6,6 +6,7 @@ use super::{
     batch::{Batch, Picked, is_cached},
     bound_expr::{BoundExpr, can_fail, same_kind},
     cost::RowCost,
+    key_set::KeySet,
     like::Pattern,
     like_codes::LikeCodes,
     memo::{Inputs, Memo},
@@ -32,8 +33,6 @@ use std::{
 const FEW_KEYS: usize = 12;
 /// How many blocks ahead of the one being tested a column is prefetched.
 const BLOCKS_AHEAD: usize = 4;
-/// The worst-case time for one row whose key is looked up in a list.
-const LOOKUP_NANOS: usize = 20;
 /// The worst-case time for one row whose value is computed and checked.
 const CHECK_NANOS: usize = 50;
 /// What a [`Computed`] predicate holds however few its rows are: its batch, and the bitmap of an `IN`.
@@ -46,8 +45,8 @@ pub(crate) enum Predicate<'a> {
     Any(Vec<Self>),
     Not(Box<Self>),
     Between(&'a Column, RangeInclusive<i64>),
-    /// An `IN`: the sorted keys and, if the column is coded, a cache of which codes are among them.
-    AnyOf(&'a Column, SmallVec<[i64; 4]>, Verdicts),
+    /// An `IN`: the sorted keys and, for when they are many, a bitmap of them.
+    AnyOf(&'a Column, SmallVec<[i64; 4]>, KeySet),
     Like(Box<LikeCodes<'a>>),
     /// Any condition that cannot be decided from the keys of a single column.
     Computed(Box<Computed<'a>>),
@@ -73,29 +72,6 @@ enum Check<'a> {
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
     Like(Box<Pattern>),
     Compare(Ordering, BoundExpr<'a>),
-}
-
-/// A cache of whether each code of a dictionary passes. It is filled in as codes are met.
-#[derive(Default)]
-pub(crate) struct Verdicts {
-    known: Vec<Option<bool>>,
-    /// Set if there is no memory for the cache. Each row is then decided anew.
-    is_off: bool,
-}
-
-impl Verdicts {
-    fn add_cost(&mut self, column: &Column, cost: &mut RowCost) {
-        self.is_off = !cost.grant_table(column.dictionary().len());
-        cost.add(LOOKUP_NANOS, 0);
-    }
-
-    fn of(&mut self, column: &Column, code: i64, decide: impl FnOnce() -> bool) -> bool {
-        if self.is_off {
-            return decide();
-        }
-        self.known.resize(column.dictionary().len() + 1, None);
-        *self.known[code as usize].get_or_insert_with(decide)
-    }
 }
 
 impl<'a> Predicate<'a> {
@@ -187,7 +163,7 @@ impl<'a> Predicate<'a> {
         Ok(match (keys.first(), keys.last()) {
             (Some(&low), Some(&high)) if high.abs_diff(low) < keys.len() as u64 => Self::between(column, low..=high),
             (None, _) => Self::Always(false),
-            _ => Self::AnyOf(column, keys, Verdicts::default()),
+            _ => Self::AnyOf(column, keys, KeySet::default()),
         })
     }
 
@@ -251,7 +227,7 @@ impl<'a> Predicate<'a> {
             Self::Not(inner) => inner.add_cost(cost),
             Self::Between(..) => cost.add(1, 0),
             Self::AnyOf(_, keys, _) if keys.len() <= FEW_KEYS => cost.add(keys.len(), 0),
-            Self::AnyOf(column, _, verdicts) => verdicts.add_cost(column, cost),
+            Self::AnyOf(_, keys, set) => set.add_cost(keys, cost),
             Self::Like(like) => like.add_cost(cost),
             Self::Computed(computed) => {
                 let Computed { left, check, memo, .. } = &mut **computed;
@@ -332,26 +308,17 @@ impl<'a> Predicate<'a> {
                 keys.iter().for_each(|&key| found |= &batch.between(column, &(key..=key)));
                 picked[0].rows &= &found;
             }
-            (Self::AnyOf(column, keys, _), Some(batch)) if !column.kind().is_coded() => {
-                keep_in(batch, column, &mut picked[0].rows, |key| keys.binary_search(&key).is_ok());
-            }
-            (Self::AnyOf(column, keys, verdicts), Some(batch)) => keep_in(batch, column, &mut picked[0].rows, |code| {
-                verdicts.of(column, code, || keys.binary_search(&code).is_ok())
-            }),
-            (Self::AnyOf(column, keys, verdicts), None) => stream(
+            (Self::AnyOf(column, keys, set), Some(batch)) => set.narrow_batch(keys, column, batch, &mut picked[0].rows),
+            (Self::AnyOf(column, keys, set), None) => stream(
                 column,
                 picked,
                 |_| true,
                 #[inline(always)]
                 |block, rows| {
                     let near = within(keys, column.block_bounds(block));
-                    let listed = |key| near.binary_search(&key).is_ok();
                     match near.len() {
                         ..=FEW_KEYS => *rows &= &column.block(block).any_of(near),
-                        _ if column.kind().is_coded() => {
-                            keep_keys(column, block, rows, |code| verdicts.of(column, code, || listed(code)));
-                        }
-                        _ => keep_keys(column, block, rows, listed),
+                        _ => set.narrow_block(keys, column, block, rows),
                     }
                 },
             ),
@@ -448,21 +415,6 @@ fn add_cost_of_like(pattern: &Pattern, longest: usize, cost: &mut RowCost) {
 
 fn is_like(pattern: &mut Pattern, cell: Cell) -> bool {
     matches!(cell, Cell::Text(text) if str::from_utf8(text).is_ok_and(|text| pattern.matches(text)))
-}
-
-/// Keeps the rows that are not null and whose key passes.
-fn keep_keys(column: &Column, block: usize, rows: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
-    let (block, mut keys) = (column.block(block), [0; BLOCK]);
-    *rows &= &block.valid();
-    block.unpack(&mut keys);
-    keep(rows, |_, row| passes(keys[row]));
-}
-
-/// Like [`keep_keys`], for the positions of a batch.
-fn keep_in(batch: &Batch, column: &Column, positions: &mut Mask, mut passes: impl FnMut(i64) -> bool) {
-    let keys = batch.cached_keys(column);
-    *positions &= &batch.valid(column);
-    keep(positions, |_, position| passes(keys[position]));
 }
 
 /// `passes` is given each row's position among the rows, and the row.

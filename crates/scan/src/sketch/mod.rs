@@ -9,6 +9,7 @@ mod extreme;
 mod moments;
 mod picked;
 mod quantiles;
+mod word_set;
 
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use extreme::ExtremeText;
@@ -16,6 +17,7 @@ pub use moments::Moments;
 pub(crate) use picked::Picked;
 pub use quantiles::Quantiles;
 pub(crate) use quantiles::key as quantile_key;
+pub(crate) use word_set::WordSet;
 
 use crate::codec::{Malformed, Reader, Writer};
 
@@ -43,6 +45,12 @@ impl<S: Sketch> Sketches<S> {
         &self.each[group as usize]
     }
 
+    /// For a change that allocates nothing.
+    #[inline(always)]
+    pub fn get_mut(&mut self, group: u32) -> &mut S {
+        &mut self.each[group as usize]
+    }
+
     pub fn grow(&mut self, groups: usize) {
         self.each.resize_with(groups, S::default);
     }
@@ -58,7 +66,7 @@ impl<S: Sketch> Sketches<S> {
     /// Like [`Self::change`], but first tries `quick`, which must not allocate and returns whether it was enough.
     #[inline(always)]
     pub fn change_quickly(&mut self, group: u32, quick: impl FnOnce(&mut S) -> bool, slow: impl FnOnce(&mut S)) {
-        if !quick(&mut self.each[group as usize]) {
+        if !quick(self.get_mut(group)) {
             self.change(group, slow);
         }
     }

@@ -47,7 +47,7 @@ pub(crate) fn state_of(name: &str) -> Option<&str> {
 /// of nulls.
 fn state_field(function: &Function, column: &Column) -> Option<Field> {
     let (state, kind) = match function {
-        Function::Rows | Function::Count(_) | Function::CountDistinct(_) => return None,
+        Function::Rows | Function::Count(_) | Function::CountDistinct(..) => return None,
         Function::Sum(_) | Function::Avg(_) => ("SUM", column.kind.into()),
         Function::Min(_) => ("MIN", column.kind.into()),
         Function::Max(_) => ("MAX", column.kind.into()),
@@ -63,7 +63,7 @@ fn state_field(function: &Function, column: &Column) -> Option<Field> {
 /// Finds the columns of a summary that serve a function: its count of nulls, and its state. Returns `None` for a
 /// section of raw rows, and for a function of one of the summary's keys.
 pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option<(String, Option<Field>)>> {
-    let can_be_stored = section.summary().is_some() && !matches!(function, Function::CountDistinct(_));
+    let can_be_stored = section.summary().is_some() && !matches!(function, Function::CountDistinct(..));
     let column = match function.arguments() {
         [Expr::Column(first), _] => Some(first).filter(|it| it.name.starts_with(VALUE)),
         _ => operand(function).and_then(Expr::as_column),

@@ -7,7 +7,7 @@ use baton_segment::{Compression, Rows, Split};
 use baton_types::{
     Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
     sample::{DrawGenerator, Method, Sampling, Weight},
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, Statistic, Top},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, SetForm, Statistic, Top},
     time::{DAY, HOUR, MINUTE, Period},
 };
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
@@ -235,7 +235,7 @@ impl Draw {
             3 => Function::Avg(number),
             4 => Function::Min(any),
             5 => Function::Max(any),
-            6 => Function::CountDistinct(any),
+            6 => Function::CountDistinct(any, self.pick(&[SetForm::Pairs, SetForm::Bitmaps, SetForm::Bitmaps])),
             7 => Function::ApproxDistinct(any),
             8 => Function::Moments(number, self.pick(&OF_VALUES)),
             9 => Function::Comoments(
@@ -358,7 +358,7 @@ impl Draw {
             }
         }
         for Aggregate { function, filter } in aggregates {
-            let is_set = matches!(function, Function::CountDistinct(_));
+            let is_set = matches!(function, Function::CountDistinct(..));
             if is_set || self.below(3) == 0 {
                 keys.push(Expr::condition(filter.clone()));
                 kept.push(Aggregate { function: function.clone(), filter: Filter::TRUE });
@@ -367,7 +367,7 @@ impl Draw {
             }
             keys.extend(function.arguments().first().filter(|_| is_set).cloned());
         }
-        kept.retain(|it| !matches!(it.function, Function::CountDistinct(_)));
+        kept.retain(|it| !matches!(it.function, Function::CountDistinct(..)));
         let distinct = keys.iter().enumerate().filter(|(i, key)| !keys[..*i].contains(key));
         Some(Summary::groups(Filter::All(own_filter), distinct.map(|(_, key)| key.clone()).collect(), kept))
     }

@@ -39,7 +39,7 @@ fn stage(draw: &mut Draw, scan: &Scan) -> Scan {
         let top = Top { order: (0..2).map(order).collect(), limit: Some(draw.pick(&[1, 7, 300])) };
         return Scan { filter, output: Output::Rows(columns), top: Some(top), sieve: None };
     }
-    let functions = [Function::CountDistinct(third.clone()), Function::Rows, Function::Max(third)];
+    let functions = [Function::count_distinct(third.clone()), Function::Rows, Function::Max(third)];
     let aggregates =
         functions.into_iter().take(1 + draw.below(3)).map(|function| Aggregate { function, filter: Filter::TRUE });
     let output = Output::Groups { aggregates: aggregates.collect(), keys: vec![second; draw.below(2)] };

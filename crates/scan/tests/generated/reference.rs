@@ -46,6 +46,7 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
         Expr::Literal(value, _) => value.clone(),
         Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
         Expr::Call(_) => unreachable!("the tests of SQL draw calls, since the functions are there"),
+        Expr::Lookup(_) => unreachable!("none is drawn"),
         Expr::Sample(call) => {
             let arguments = call.arguments.iter().map(|it| value(it, row)).collect::<Result<Vec<_>, _>>()?;
             sample_function(&call.function, &arguments)
@@ -146,7 +147,7 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
     let exact = || values.iter().map(|it| if let Value::Long(it) = it { i128::from(*it) } else { 0 }).sum::<i128>();
     Ok(match function {
         Function::Rows | Function::Count(_) => (Value::Long(count as i64), 0.0),
-        Function::CountDistinct(_) => (Value::Long(distinct as i64), 0.0),
+        Function::CountDistinct(..) => (Value::Long(distinct as i64), 0.0),
         Function::ApproxDistinct(_) => (Value::Long(distinct as i64), distinct as f64 * 0.04),
         _ if count == 0 => (Value::Null, 0.0),
         Function::Sum(it) if it.kind() == ColumnType::Double => total(1.0),

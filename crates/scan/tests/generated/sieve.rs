@@ -160,7 +160,7 @@ pub fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     let (name, numbers) =
         (column(("name", ColumnType::String)), [("small", ColumnType::Long), ("ratio", ColumnType::Double)]);
     let function = draw.pick(&[Function::Rows, Function::Sum(column(numbers[0])), Function::Sum(column(numbers[1]))]);
-    let function = draw.pick(&[function.clone(), function, Function::CountDistinct(name.clone())]);
+    let function = draw.pick(&[function.clone(), function, Function::count_distinct(name.clone())]);
     keys.extend(Some(name).filter(|_| draw.below(2) == 0));
     let filter = aggregates.first().map_or(Filter::TRUE, |it| it.filter.clone());
     let column = keys.len() + aggregates.len();

@@ -137,7 +137,7 @@ impl SampleScan<'_> {
             },
             Function::ApproxQuantile(value, fraction, precision) => self.quantile(value, *fraction, *precision, filter),
             Function::Min(_) | Function::Max(_) => return Err(Obstacle::Extreme),
-            Function::CountDistinct(_) => return Err(Obstacle::ExactDistinct),
+            Function::CountDistinct(..) => return Err(Obstacle::ExactDistinct),
             Function::Moments(..) | Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => {
                 return Err(Obstacle::AlwaysExact);
             }

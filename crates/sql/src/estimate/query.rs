@@ -174,7 +174,7 @@ impl Chain {
 fn need(function: &Function) -> Result<Need, Obstacle> {
     match function {
         Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000, _) => Err(Obstacle::Extreme),
-        Function::CountDistinct(_) => Err(Obstacle::ExactDistinct),
+        Function::CountDistinct(..) => Err(Obstacle::ExactDistinct),
         Function::Moments(..) | Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => {
             Err(Obstacle::AlwaysExact)
         }

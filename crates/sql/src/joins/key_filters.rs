@@ -3,16 +3,16 @@
 //! The join itself stays. So the keys need only include those that reach it, and they are taken straight from a scan's
 //! result, with no operator run first. Leaving a filter out changes no answer.
 
-use super::sizes::{Magnitude, Sizes};
+use super::{Sizes, lookups::LookupJoin, template_of};
 use crate::{
-    catalog::{PlanSource, SourceKind},
+    catalog::PlanSource,
     template::{self, Template},
     values,
 };
 use baton_types::{
     QueryError, TIME, TableScan, Value,
     in_flight::Reservation,
-    scan::{self, Output, Scan},
+    scan::{self, KeyClasses, Output},
 };
 use datafusion::{
     arrow::array::{Array, RecordBatch},
@@ -23,15 +23,13 @@ use datafusion::{
 use std::sync::Arc;
 
 /// A filter is sent to every node and is part of a cache's key, so one with more keys is not used.
-const MAX_KEYS: usize = 1 << 16;
+const MAX_KEYS: usize = KeyClasses::MAX_LISTED;
 /// A plan's filters are made on a thread that serves other clients too, so they share this many keys.
 const MAX_KEYS_IN_PLAN: usize = 1 << 17;
 /// A filter may have so many bytes for each key that it may have.
 const KEY_BYTES: usize = 16;
 /// The scans that give keys may all run at once.
 const MAX_FILTERS: usize = 12;
-/// A table below this size is read whole, and then comes from the cache. A larger one is read only for the keys that occur.
-const TOO_LARGE_TO_READ_WHOLE: Magnitude = Magnitude::of(1 << 18);
 
 /// Says that one scan needs only the rows whose `key` is in a column of another scan's result.
 pub struct KeyFilter {
@@ -40,6 +38,8 @@ pub struct KeyFilter {
     pub to: usize,
     pub column: usize,
     pub key: scan::Expr,
+    /// The place of `key` in its own scan's result.
+    key_column: usize,
     max_keys: usize,
 }
 
@@ -48,20 +48,46 @@ impl KeyFilter {
     pub fn apply(&self, rows: &RecordBatch, scan: &mut TableScan, held: &mut Reservation) -> Result<(), QueryError> {
         let column = rows.column(self.column);
         let bytes = column.to_data().get_slice_memory_size().unwrap_or(usize::MAX);
-        if column.len() > self.max_keys || bytes > self.max_keys * KEY_BYTES {
-            return Ok(());
+        if self.has_room(column.len(), bytes, held)? {
+            let value = |row| values::value(&ScalarValue::try_from_array(column, row).ok()?);
+            let keys: Option<Vec<Value>> = (0..column.len()).filter(|row| column.is_valid(*row)).map(value).collect();
+            keys.into_iter().for_each(|keys| self.add(keys, scan));
         }
-        held.grow(bytes + column.len() * size_of::<Value>())?;
-        let value = |row| values::value(&ScalarValue::try_from_array(column, row).ok()?);
-        let keys: Option<Vec<Value>> = (0..column.len()).filter(|row| column.is_valid(*row)).map(value).collect();
-        let Some(keys) = keys else { return Ok(()) };
-        let Scan { filter, output, top, sieve } = Scan::clone(&scan.scan);
+        Ok(())
+    }
+
+    /// As [`Self::apply`], given the keys. Returns whether they were few enough.
+    pub fn apply_list(&self, keys: &[Value], scan: &mut TableScan, held: &mut Reservation) -> Result<bool, QueryError> {
+        let fits = self.has_room(keys.len(), keys.iter().map(Value::text_bytes).sum(), held)?;
+        if fits {
+            self.add(keys.to_vec(), scan);
+        }
+        Ok(fits)
+    }
+
+    /// Whether it hands the keys of that join's dimension to its facts.
+    pub fn is_of(&self, join: &LookupJoin) -> bool {
+        let LookupJoin { facts, dimension, .. } = join;
+        (self.from, self.column, self.to, self.key_column)
+            == (dimension.source, dimension.column, facts.source, facts.column)
+    }
+
+    /// Whether so many keys are few enough. If so, their memory is added to `held`.
+    fn has_room(&self, keys: usize, bytes: usize, held: &mut Reservation) -> Result<bool, QueryError> {
+        let fits = keys <= self.max_keys && bytes <= self.max_keys * KEY_BYTES;
+        if fits {
+            held.grow(bytes + keys * size_of::<Value>())?;
+        }
+        Ok(fits)
+    }
+
+    fn add(&self, keys: Vec<Value>, scan: &mut TableScan) {
+        let filter = &mut Arc::make_mut(&mut scan.scan).filter;
         // A condition guards those after it.
         let is_guard = filter.can_fail() && !self.key.can_fail();
-        let listed = template::one_of(self.key.clone(), keys);
-        let filter = template::all(if is_guard { [listed, filter] } else { [filter, listed] });
-        scan.scan = Arc::new(Scan { filter, output, top, sieve });
-        Ok(())
+        let (others, listed) =
+            (std::mem::replace(filter, scan::Filter::TRUE), template::one_of(self.key.clone(), keys));
+        *filter = template::all(if is_guard { [listed, others] } else { [others, listed] });
     }
 }
 
@@ -113,7 +139,7 @@ pub fn choose_key_filters(
     };
     let narrows_large_dimension = |it: &Candidate, chosen: &[KeyFilter]| {
         let (from, to) = (weight(it.from), weight(it.to));
-        is_narrowed(it, chosen) && to < from && to.magnitude >= TOO_LARGE_TO_READ_WHOLE
+        is_narrowed(it, chosen) && to < from && sizes.is_large(it.to.table())
     };
     let mut chosen = Vec::new();
     let reasons: [Reason; 3] = [&guards, &narrows_large_side, &narrows_large_dimension];
@@ -130,7 +156,7 @@ pub fn choose_key_filters(
     Ok(chosen.into_iter().map(|it| KeyFilter { max_keys: it.max_keys.min(share), ..it }).collect())
 }
 
-fn waits_for(scan: usize, other: usize, filters: &[KeyFilter]) -> bool {
+pub(super) fn waits_for(scan: usize, other: usize, filters: &[KeyFilter]) -> bool {
     let (mut awaited, mut next) = (vec![scan], 0);
     while let Some(&scan) = awaited.get(next) {
         for filter in filters.iter().filter(|it| it.to == scan) {
@@ -151,10 +177,7 @@ fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut V
     let filters_left = matches!(join.join_type, Inner | Right | LeftSemi | RightSemi);
     let filters_right = matches!(join.join_type, Inner | Left | LeftSemi | RightSemi | LeftAnti | LeftMark);
     let is_test = !matches!(join.join_type, Inner | Left | Right);
-    let template = |source: &Arc<PlanSource>| {
-        let place = sources.iter().position(|it| Arc::ptr_eq(it, source))?;
-        if let SourceKind::Scan(template) = &sources[place].origin { Some((place, &**template)) } else { None }
-    };
+    let template = |source: &Arc<PlanSource>| template_of(source, sources);
     for (left, right) in &join.on {
         let (left, right) = ((&*join.left, left), (&*join.right, right));
         for (is_allowed, giver, taker, is_right) in
@@ -166,7 +189,8 @@ fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut V
             found.extend(origins(taker.0, taker.1, Role::Takes).iter().filter_map(|(taker, place)| {
                 let ((from_place, from), (to_place, to)) = (template(&source)?, template(taker)?);
                 let key = to.filterable_output(*place).filter(|key| !reads_time(key))?.clone();
-                let filter = KeyFilter { from: from_place, to: to_place, column, key, max_keys: MAX_KEYS };
+                let filter =
+                    KeyFilter { from: from_place, to: to_place, column, key, key_column: *place, max_keys: MAX_KEYS };
                 // Pushdown turns a semi join round, so that its subquery is on the left.
                 Some(Candidate { filter, from, to, is_from_right: is_right != (join.join_type == RightSemi), is_test })
             }));

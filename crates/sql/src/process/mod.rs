@@ -402,6 +402,15 @@ impl Host<'_> {
                     };
                     send_rows(pipes, rows.map(Some)).await?;
                 }
+                Request::KeyClasses(dimension, demand) => {
+                    let mut rows = None;
+                    let set_aside = |(about, batch): (_, RecordBatch)| {
+                        rows = Some(Rows::exact(batch.schema(), vec![batch]));
+                        about
+                    };
+                    let answer = self.snapshot()?.key_classes(&dimension, demand).await.map(|it| it.map(set_aside));
+                    pipes.send(&answer, rows.as_ref()).await?;
+                }
                 Request::FirstShare(scan) => {
                     let (snapshot, (to, arriving)) = (self.snapshot()?.clone(), mpsc::channel(1));
                     // A task of its own, so that it goes on while the worker computes.

@@ -9,7 +9,7 @@ use crate::{Accuracy, Rows, Statement, pg_catalog};
 use baton_types::{
     ColumnType, Millis, QueryError, TableScan, TableSpec,
     sample::Need,
-    scan::{Expr, Filter},
+    scan::{Demand, Dimension, Expr, Filter},
 };
 use datafusion::arrow::{
     array::RecordBatch,
@@ -90,6 +90,8 @@ pub enum Request {
     FirstShare(TableScan),
     /// The same, with the next share.
     NextShare,
+    /// `Result<Classified<Arc<KeyClasses>>, QueryError>`. If they are found, the frame has the rows.
+    KeyClasses(Dimension, Demand),
     /// `Result<Option<Sampling>, QueryError>`
     Sampling(TableScan, Need, u64),
     /// `Intervals`

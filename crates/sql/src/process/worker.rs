@@ -7,8 +7,10 @@ use super::{
 use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
-    EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec, ThreadUsage,
+    DimensionClasses, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
+    ThreadUsage,
     sample::{Need, Sampling},
+    scan::{Classified, Demand, Dimension},
 };
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::FutureExt;
@@ -211,6 +213,13 @@ impl Snapshot for BrokerSnapshot {
             request = Request::NextShare;
         }
         Ok(())
+    }
+
+    async fn key_classes(&self, dimension: &Dimension, demand: Demand) -> Result<DimensionClasses, QueryError> {
+        let (answer, rows) =
+            self.ask::<Result<Classified<_>, QueryError>>(Request::KeyClasses(dimension.clone(), demand));
+        let rows = rows.and_then(|mut rows| rows.batches.pop());
+        Ok(answer?.map(|about| (about, rows.expect("classes come with their rows"))))
     }
 
     async fn sampling(&self, scan: &TableScan, need: &Need, row_budget: u64) -> Result<Option<Sampling>, QueryError> {

@@ -81,7 +81,7 @@ fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Func
     // stores.
     let uncast = |expr| number(expr).map(|value| if let scan::Expr::ToDouble(long) = value { *long } else { value });
     let function = match (name, &call.args[..], call.distinct) {
-        ("count", [value], true) => Function::CountDistinct(table.value(value)?),
+        ("count", [value], true) => count_distinct(table.value(value)?),
         ("count", [value], false) => Function::Count(table.value(value)?),
         ("sum", [value], false) => Function::Sum(number(value)?),
         ("avg", [value], false) => Function::Avg(uncast(value)?),
@@ -104,6 +104,12 @@ fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Func
     };
     let is_kept = call.args.first().and_then(Kept::of).is_some();
     Some(if is_kept { (function, filter) } else { without_case(function, filter) })
+}
+
+/// An exact distinct count, in the best form that all nodes know.
+fn count_distinct(value: scan::Expr) -> Function {
+    let best = Function::count_distinct(value.clone());
+    if super::upgrade::is_known_to_all_nodes(&best) { best } else { Function::CountDistinct(value, Default::default()) }
 }
 
 /// Translates the `first_value` that `EARLIEST`, `LATEST` or one of their `_BY` forms was rewritten to.
@@ -135,7 +141,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     | Avg(value)
     | Min(value)
     | Max(value)
-    | CountDistinct(value)
+    | CountDistinct(value, _)
     | ApproxDistinct(value)
     | Moments(value, _)
     | ApproxQuantile(value, ..) = &mut function

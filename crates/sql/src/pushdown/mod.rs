@@ -4,6 +4,7 @@
 //! translated like the first, with the result of the stage before for its table.
 
 mod aggregate;
+mod distinct;
 mod joined;
 mod regroup;
 mod totals;
@@ -12,6 +13,7 @@ mod unnest;
 mod upgrade;
 
 pub use aggregate::grouping;
+pub use distinct::DistinctCount;
 pub use translate::Translator;
 pub use upgrade::{FormatGuard, zone_rules};
 
@@ -79,6 +81,7 @@ struct OperatorChain {
     unnested: Vec<Expr>,
     /// The joins above all that, in a chain that is regrouped. See [`joined`].
     joins: Vec<joined::Above>,
+    distinct_counts: Vec<DistinctCount>,
     outputs: Outputs,
     grouped: bool,
     top: Option<Top>,
@@ -94,6 +97,8 @@ struct Outputs {
     values: Vec<scan::Expr>,
     /// Aggregates are numbered after the values, so none may be added before the last value has been.
     aggregates: Vec<scan::Aggregate>,
+    /// So many of the first aggregates belong to a [`DistinctCount`], which may put another in their place.
+    unshared_aggregates: usize,
 }
 
 /// Returns the index of `item` in `list`, appending it first if it is missing.
@@ -119,7 +124,10 @@ impl Outputs {
     }
 
     fn aggregate(&mut self, function: scan::Function, filter: Filter) -> Expr {
-        output(self.values.len() + place_in(&mut self.aggregates, scan::Aggregate { function, filter }))
+        let mut shared = self.aggregates.split_off(self.unshared_aggregates);
+        let place = self.unshared_aggregates + place_in(&mut shared, scan::Aggregate { function, filter });
+        self.aggregates.append(&mut shared);
+        output(self.values.len() + place)
     }
 
     /// Asks the scan for the columns that `expr` reads, as they are, and refers to those instead.
@@ -271,6 +279,7 @@ impl OperatorChain {
             residual: Vec::new(),
             unnested: Vec::new(),
             joins: Vec::new(),
+            distinct_counts: Vec::new(),
             outputs: Outputs::default(),
             grouped: false,
             top: None,
@@ -298,7 +307,7 @@ impl OperatorChain {
 
     /// Takes the current stage out of the chain, as its condition and a scan that has no filter yet.
     fn end_stage(&mut self) -> (Condition, Scan) {
-        let Outputs { values, aggregates } = std::mem::take(&mut self.outputs);
+        let Outputs { values, aggregates, .. } = std::mem::take(&mut self.outputs);
         let grouped = std::mem::take(&mut self.grouped);
         let output = if grouped { Output::Groups { keys: values, aggregates } } else { Output::Rows(values) };
         let top = self.top.take().filter(|top| top.limit.is_some() || !top.order.is_empty());
@@ -392,6 +401,7 @@ impl OperatorChain {
         let later = stages.map(later).collect::<Result<_>>()?;
         let mut template = Template::new(self.table.name.clone(), condition, first, later);
         template.is_below_joins = !self.joins.is_empty();
+        template.distinct_counts = self.distinct_counts;
         let origin = SourceKind::Scan(Box::new(template));
         // DataFusion compares scans by their names and columns alone, and computes subqueries that are equal only once.
         let table = self.table.name.as_str();

@@ -4,7 +4,10 @@
 //! In the first step the scan groups by every value that those constructs need, which gives finer groups than the query
 //! asks for. In the second step DataFusion groups the finer groups again.
 
-use super::{OperatorChain, Regrouping, Translator, aggregate, column, place_in, project_as, totals::Total, translate};
+use super::{
+    DistinctCount, OperatorChain, Regrouping, Translator, aggregate, column, output, place_in, project_as,
+    totals::Total, translate,
+};
 use crate::functions::{APPROX_DISTINCT, moments, percentile};
 use crate::typing::Type;
 use baton_types::{
@@ -15,7 +18,7 @@ use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{Transformed, TreeNode},
     error::Result,
-    functions_aggregate::expr_fn::{first_value, max, min, sum},
+    functions_aggregate::expr_fn::{count_distinct, first_value, max, min, sum},
     logical_expr::{
         Aggregate, AggregateUDF, Expr, ExprSchemable, LogicalPlan, Projection, cast, expr::AggregateFunction, lit, when,
     },
@@ -29,6 +32,8 @@ enum Step {
     Merge(Function, Filter, Option<Expr>),
     /// Duplicate rows do not change the aggregate, so its arguments become keys of the scan and it is applied to those.
     Reapply(AggregateFunction),
+    /// A [`DistinctCount`] with this aggregate.
+    Distinct(scan::Aggregate),
     /// What a weighted sum becomes once its inputs are read, with its `FILTER`.
     Sum(Total, Option<Expr>),
     /// A count, sum or average of something that a scan cannot compute: each value counts as often as it has rows.
@@ -70,6 +75,13 @@ pub fn in_two_steps(aggregate: &Aggregate, regrouping: Regrouping, scan_number: 
     let keys = keys.into_iter().map(|key| finer_key(key, &mut chain)).collect::<Result<Vec<_>>>()?;
     let steps = steps.into_iter().map(|step| step.read_inputs(&mut chain)).collect::<Result<Vec<_>>>()?;
     chain.read_residual()?;
+    for step in &steps {
+        if let Step::Distinct(whole) = step
+            && chain.distinct_counts.iter().all(|it| it.whole != *whole)
+        {
+            chain.distinct_counts.push(DistinctCount::add(whole.clone(), &mut chain.outputs));
+        }
+    }
     chain.grouped = true;
     if chain.outputs.values.is_empty() {
         // Without keys a scan gives a row even where there are none.
@@ -130,6 +142,9 @@ fn inputs_in_every_row(value: Expr, chain: &mut OperatorChain) -> Result<Expr> {
 /// Chooses how an aggregate call is computed from the finer groups, if it can be.
 fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
     let Expr::AggregateFunction(call) = expr else { return None };
+    if let Some(whole) = DistinctCount::whole(&call, chain) {
+        return Some(Step::Distinct(whole));
+    }
     let table = Translator(&chain.table);
     let mut pushed = call.clone();
     let above = pushed.params.filter.take_if(|filter| table.filter(filter).is_none()).map(|filter| *filter);
@@ -139,7 +154,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
         // The rows that a join adds have no time, and must not come first.
 && pushed.params.order_by.iter().all(|it| chain.may_precede_joins(&it.expr) && !(it.nulls_first && chain.may_be_absent()))
         && (sees_only_its_rows || !(filter.can_fail() || function.arguments().iter().any(scan::Expr::can_fail)))
-        && !matches!(function, Function::CountDistinct(_) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
+        && !matches!(function, Function::CountDistinct(..) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
     {
         return Some(Step::Merge(function, filter, above));
     }
@@ -167,7 +182,7 @@ impl Step {
         }
         let is_of_all_rows = matches!(&self, Self::Reapply(call) if call.params.filter.is_none());
         let inputs: Vec<&mut Expr> = match &mut self {
-            Self::Sum(..) => Vec::new(),
+            Self::Sum(..) | Self::Distinct(_) => Vec::new(),
             Self::Merge(_, _, above) => above.iter_mut().collect(),
             Self::ByTime(call) | Self::Percentile(call, _) => {
                 call.params.args.iter_mut().chain(call.params.filter.as_deref_mut()).collect()
@@ -211,6 +226,11 @@ impl SecondStep {
         let only_if = |filter: Option<Expr>, value: Expr| filter.map_or(Ok(value.clone()), |it| when(it, value).end());
         match step {
             Step::Reapply(call) => Ok(self.add(Expr::AggregateFunction(call), None)),
+            Step::Distinct(whole) => {
+                let added = self.chain.distinct_counts.iter().find(|it| it.whole == whole).expect("it has been added");
+                let (values, counts) = (output(added.value), output(self.chain.outputs.values.len() + added.count));
+                Ok(self.add(count_distinct(values), None) + or_zero(self.add(max(counts), None))?)
+            }
             Step::ByTime(mut call) => {
                 let order = &mut call.params.order_by[0];
                 let time = scan::Expr::Column(baton_types::Column {

@@ -16,7 +16,7 @@ pub enum Function {
     Avg(Expr),
     Min(Expr),
     Max(Expr),
-    CountDistinct(Expr),
+    CountDistinct(Expr, #[serde(with = "crate::format::Since0_4")] SetForm),
     ApproxDistinct(Expr),
     /// The result is a double. The fraction is in millionths.
     ApproxQuantile(Expr, u32, #[serde(with = "crate::format::Since0_3_1")] Precision),
@@ -81,7 +81,23 @@ pub enum Precision {
     Fine,
 }
 
+/// How the partials of an exact distinct count hold each group's values. It never changes a result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SetForm {
+    /// As pairs of a group and a value. Releases before 0.4 know no other form.
+    #[default]
+    Pairs,
+    /// As bitmaps, where they lie close together. Strings are still held as pairs.
+    Bitmaps,
+}
+
 impl Function {
+    /// In the form that suits its values.
+    pub fn count_distinct(value: Expr) -> Self {
+        let is_scattered = matches!(value.kind(), ColumnType::String | ColumnType::Double);
+        Self::CountDistinct(value, if is_scattered { SetForm::Pairs } else { SetForm::Bitmaps })
+    }
+
     pub fn arguments(&self) -> &[Expr] {
         use Function::*;
         match self {
@@ -91,7 +107,7 @@ impl Function {
             | Avg(it)
             | Min(it)
             | Max(it)
-            | CountDistinct(it)
+            | CountDistinct(it, _)
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
             | Moments(it, _) => std::slice::from_ref(it),
@@ -108,7 +124,7 @@ impl Function {
             | Avg(it)
             | Min(it)
             | Max(it)
-            | CountDistinct(it)
+            | CountDistinct(it, _)
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
             | Moments(it, _) => std::slice::from_mut(it),
@@ -133,14 +149,14 @@ impl Function {
             Self::Rows | Self::Count(_) | Self::Sum(Expr::ToDouble(_)) | Self::Avg(Expr::ToDouble(_)) => true,
             Self::Sum(value) | Self::Avg(value) => value.kind() != ColumnType::Double,
             Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
-            Self::CountDistinct(_) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
+            Self::CountDistinct(..) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
             Self::Moments(..) | Self::Comoments(..) | Self::Earliest(_) | Self::Latest(_) => false,
         }
     }
 
     pub fn kind(&self) -> ColumnType {
         match self {
-            Self::Rows | Self::Count(_) | Self::CountDistinct(_) | Self::ApproxDistinct(_) => ColumnType::Long,
+            Self::Rows | Self::Count(_) | Self::CountDistinct(..) | Self::ApproxDistinct(_) => ColumnType::Long,
             Self::Moments(_, Statistic::State) | Self::Comoments(_, Statistic::State) => ColumnType::String,
             Self::Avg(_) | Self::ApproxQuantile(..) | Self::Moments(..) | Self::Comoments(..) => ColumnType::Double,
             Self::Earliest(pair) | Self::Latest(pair) => pair[0].kind(),

@@ -48,7 +48,7 @@ impl Style {
             Function::Avg(_) => format!("AVG({argument})"),
             Function::Min(_) => format!("MIN({argument})"),
             Function::Max(_) => format!("MAX({argument})"),
-            Function::CountDistinct(_) => format!("COUNT(DISTINCT {argument})"),
+            Function::CountDistinct(..) => format!("COUNT(DISTINCT {argument})"),
             Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
             Function::Moments(_, statistic) | Function::Comoments(_, statistic) => {
                 format!("{}({argument})", statistic.name(function.arguments().len()).to_uppercase())
@@ -128,6 +128,7 @@ impl Style {
                 };
                 format!("{name}({})", join(call.arguments.iter().map(expr), ", "))
             }
+            Expr::Lookup(lookup) => format!("LOOKUP({})", expr(&lookup.key)),
             Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
             Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
             Expr::Arithmetic(left, operator, right) => {

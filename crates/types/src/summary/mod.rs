@@ -223,7 +223,7 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
     for (position, aggregate) in aggregates.iter().enumerate() {
         require!(!aggregates[..position].contains(aggregate), "{aggregate} is there twice; remove one");
         match &aggregate.function {
-            Function::CountDistinct(_) => {
+            Function::CountDistinct(..) => {
                 return Err(SpecError(format!(
                     "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key"
                 )));

@@ -91,7 +91,8 @@ impl Shape {
             Self::Series(step) => (key_is(SERIES_KEY), groups(Some(Expr::TimeFloor(Grain::every(step))), "value")),
             Self::Extra => (Filter::TRUE, groups(None, "extra")),
             Self::Distinct => {
-                let aggregates = unfiltered([Function::Rows, Function::CountDistinct(column("value"))]);
+                let aggregates =
+                    unfiltered([Function::Rows, Function::CountDistinct(column("value"), Default::default())]);
                 (Filter::TRUE, Output::Groups { keys: vec![column("origin")], aggregates })
             }
             Self::Singles => (Filter::TRUE, groups(Some(column("value")), "value")),

@@ -1,0 +1,116 @@
+//! Tests rows against a long list of keys, such as a join's, with one load for each row.
+
+use super::{batch::Batch, cost::RowCost};
+use baton_segment::{BLOCK, Column, Mask, vectorized};
+
+/// The worst-case time for one row, which is that of searching the list.
+const SEARCH_NANOS: usize = 20;
+/// The bitmap has a bit for each number between the least and the greatest key, if those are at most so many, and the next
+/// so many for each key.
+const FREE_BITS: u64 = 1 << 18;
+const EXACT_BITS_PER_KEY: u64 = 512;
+/// Otherwise keys are hashed into at least so many bits for each.
+const HASHED_BITS_PER_KEY: u64 = 64;
+/// With at least this many of a block's rows, unpacking all is faster than gathering them.
+const MANY_ROWS: usize = BLOCK / 2;
+
+/// A bitmap of a list of keys. Every method must be given that list, which is sorted and not empty.
+#[derive(Default)]
+pub(crate) struct KeySet {
+    /// It is made when it is first needed.
+    words: Vec<u64>,
+    /// Set if there is no memory for it. The list is then searched for each row.
+    is_off: bool,
+}
+
+/// Which bit stands for a key.
+#[derive(Clone, Copy)]
+enum Bits {
+    /// The key less `least`. The bit `beyond` is never set, and stands for all keys out of range.
+    Exact { least: i64, beyond: u64 },
+    /// The first so many bits of a hash. A key whose bit is set must still be searched for.
+    Hashed(u32),
+}
+
+impl Bits {
+    fn of(listed: &[i64]) -> Self {
+        let (least, count) = (listed[0], listed.len() as u64);
+        match listed[listed.len() - 1].abs_diff(least) {
+            last if last < FREE_BITS + count * EXACT_BITS_PER_KEY => Self::Exact { least, beyond: last + 1 },
+            _ => Self::Hashed((count * HASHED_BITS_PER_KEY).next_power_of_two().ilog2()),
+        }
+    }
+
+    fn words(self) -> usize {
+        match self {
+            Self::Exact { beyond, .. } => beyond as usize / 64 + 1,
+            Self::Hashed(bits) => (1 << bits) / 64,
+        }
+    }
+
+    /// It is within [`Self::words`].
+    #[inline(always)]
+    fn of_key(self, key: i64) -> usize {
+        match self {
+            Self::Exact { least, beyond } => (key.wrapping_sub(least) as u64).min(beyond) as usize,
+            Self::Hashed(bits) => ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - bits)) as usize,
+        }
+    }
+}
+
+impl KeySet {
+    pub fn add_cost(&mut self, listed: &[i64], cost: &mut RowCost) {
+        self.is_off = !cost.grant_table(Bits::of(listed).words() * size_of::<u64>());
+        cost.add(SEARCH_NANOS, 0);
+    }
+
+    /// Keeps those of a block's rows that are not null and whose key is listed.
+    pub fn narrow_block(&mut self, listed: &[i64], column: &Column, block: usize, rows: &mut Mask) {
+        let (block, mut keys) = (column.block(block), [0; BLOCK]);
+        *rows &= &block.valid();
+        match rows.count() {
+            0 => {}
+            MANY_ROWS.. => {
+                block.unpack(&mut keys);
+                *rows = self.passing(listed, &keys, rows);
+            }
+            count => {
+                block.gather(rows.list(&mut [0; BLOCK]), &mut keys[..count]);
+                *rows = rows.at_ranks(&self.passing(listed, &keys[..count], &Mask::first(count)));
+            }
+        }
+    }
+
+    /// The same for the positions of a batch.
+    pub fn narrow_batch(&mut self, listed: &[i64], column: &Column, batch: &Batch, positions: &mut Mask) {
+        *positions &= &batch.valid(column);
+        *positions = self.passing(listed, &batch.cached_keys(column), positions);
+    }
+
+    /// The positions `among` these at which `keys` has one that is listed.
+    fn passing(&mut self, listed: &[i64], keys: &[i64], among: &Mask) -> Mask {
+        let (bits, mut likely) = (Bits::of(listed), *among);
+        if !self.is_off {
+            if self.words.is_empty() {
+                self.words.resize(bits.words(), 0);
+                listed.iter().map(|&key| bits.of_key(key)).for_each(|bit| self.words[bit / 64] |= 1 << (bit % 64));
+            }
+            let (words, flags) = (&self.words[..bits.words()], &mut [false; BLOCK][..keys.len()]);
+            // SAFETY: every bit is within `words`. Without a check for each, this becomes vector gathers.
+            let is_set = |bit: usize| unsafe { *words.get_unchecked(bit / 64) } >> (bit % 64) & 1 == 1;
+            likely &= &vectorized(
+                #[inline(always)]
+                || {
+                    flags.iter_mut().zip(keys).for_each(|(flag, &key)| *flag = is_set(bits.of_key(key)));
+                    Mask::of(flags, |flag| flag)
+                },
+            );
+            if matches!(bits, Bits::Exact { .. }) {
+                return likely;
+            }
+        }
+        let mut found = Mask::NONE;
+        likely.for_each(|row| found.0[row / 64] |= u64::from(listed.binary_search(&keys[row]).is_ok()) << (row % 64));
+        found
+    }
+}
