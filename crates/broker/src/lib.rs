@@ -347,8 +347,7 @@ impl Broker {
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
         broker.env.start(quota::keep_collecting(broker.clone()));
-        broker.env.start(reuse::refresh_in_background(broker.clone()));
-        broker.env.start(reuse::keep_prefetching(broker.clone()));
+        reuse::start_tasks(&broker);
         broker.env.start(tuning::keep_saving_log(broker.clone()));
         broker.env.start(tuning::keep_tuning(broker.clone(), name));
         broker

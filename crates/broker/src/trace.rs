@@ -46,6 +46,8 @@ pub(crate) struct Trace {
     pub uncached: Option<SmallVec<[Interval; 2]>>,
     /// Whether the window's edge had been read before the query asked for it.
     pub is_prefetched: bool,
+    /// Whether new rows came from the cells of the scan's family.
+    pub is_shared: bool,
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
@@ -150,6 +152,9 @@ impl Trace {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         if self.is_prefetched {
             lines.push("prefetched: the window's edge was read before it slid".into());
+        }
+        if self.is_shared {
+            lines.push("family: the newest rows were read once, for all scans like this one".into());
         }
         if self.steps > 0 {
             let Self { steps, run_bytes, spilled_bytes, .. } = self;

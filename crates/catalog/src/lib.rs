@@ -78,7 +78,7 @@ pub use sampled_time::{SampledLoad, SampledTime};
 pub use sampling::Sampler;
 pub use snapshots::Snapshots;
 pub use source::{EarlierDefinition, LogPartition};
-pub use table::{Load, Table};
+pub use table::{Change, Load, Table};
 pub use tail::{
     Checkpoint, Cutoff, FormerLog, LogIdentity, Merge, NewRun, Rewrite, RowDigest, Skip, Stop, Tail, TailEntry,
 };

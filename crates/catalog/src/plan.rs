@@ -7,7 +7,7 @@ use baton_types::{
     scan::Scan,
 };
 use serde::{Deserialize, Serialize};
-use std::{cell::LazyCell, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 /// The rows of one section of a file that lie in `intervals` and `offsets` and are not hidden.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -253,23 +253,26 @@ impl Table {
     /// The rows in `intervals` that this version has and the older version `since` had not. `None` unless the only
     /// difference is events that are still in the tail. Expiry aside: the caller leaves out what has expired.
     pub fn plan_appended(&self, since: Version, intervals: &Intervals) -> Option<Vec<TailPiece>> {
-        self.plan_catch_up(since, intervals, None).map(|catch_up| catch_up.appended)
+        self.plan_catch_up(self.changes.after(since)?, intervals, None).map(|catch_up| catch_up.appended)
     }
 
-    /// As [`Self::plan_appended`], but the versions may also differ by deletions whose rows can be subtracted from a
-    /// partial of `subtractable`.
-    pub fn plan_catch_up(&self, since: Version, intervals: &Intervals, subtractable: Option<&Scan>) -> Option<CatchUp> {
-        let mut appended = Vec::<(Partition, Offsets)>::new();
+    /// As [`Self::plan_appended`], for these `changes`, newest first. They may also be deletions whose rows can be subtracted
+    /// from a partial of `subtractable`. Between the first and the last of them that append, none may be left out.
+    pub fn plan_catch_up<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a Change>,
+        intervals: &Intervals,
+        subtractable: Option<&Scan>,
+    ) -> Option<CatchUp> {
+        let mut appended = BTreeMap::<Partition, Offsets>::new();
         let mut has_erasures = false;
-        for change in self.changes.after(since)?.filter(|change| change.spans.meets(intervals)) {
-            if change.only_removes && subtractable.is_some_and(|scan| self.has_all_erased_rows(change.version, scan)) {
+        for change in changes.filter(|change| change.spans.meets(intervals)) {
+            if !change.only_removes {
+                let (partition, offsets) = self.appended_to_tail(change)?;
+                appended.entry(*partition).or_insert(offsets.clone()).start = offsets.start;
+            } else if self.changes.narrowed(change).meets(intervals) {
+                subtractable.filter(|scan| self.has_all_erased_rows(change.version, scan))?;
                 has_erasures = true;
-                continue;
-            }
-            let (partition, offsets) = self.appended_to_tail(change)?.clone();
-            match appended.iter_mut().find(|(known, _)| *known == partition) {
-                Some((_, later)) => later.start = offsets.start,
-                None => appended.push((partition, offsets)),
             }
         }
         // No tombstone is applied to the appended events. Any that one hides in `intervals` are among the rows that are

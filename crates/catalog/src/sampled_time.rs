@@ -23,7 +23,7 @@ pub struct SampledLoad {
 /// The time of one or more sampled loads of one rate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SampledTime {
-    time: Intervals,
+    pub(crate) time: Intervals,
     pub one_in: u32,
     /// The version of its last load. A later tombstone that hides all of an interval takes that interval out of `time`.
     version: Version,

@@ -15,7 +15,7 @@ use baton_types::{
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 /// Further unreadable segments are only logged. An operator who has so many will restore everything.
 const MAX_UNREADABLE: usize = 1_000;
@@ -218,6 +218,22 @@ impl Table {
         batches.any(|spans| spans.iter().any(|span| window.contains(span.to - 1)))
     }
 
+    /// The changes after `version` that the table remembers, newest first, and the version after which none is missing
+    /// from them.
+    pub fn changes_after(&self, version: Version) -> (impl Iterator<Item = &Change>, Version) {
+        let complete_after = version.max(self.changes.complete_after);
+        (self.changes.remembered_after(complete_after), complete_after)
+    }
+
+    /// Includes all time in which the table has rows or lacks some, and all time before `from`.
+    pub fn occupied_time(&self, from: Millis) -> Intervals {
+        let segments = self.timeline.children(None, Interval::new(from, Interval::ALL.to)).map(|it| &it.file);
+        let tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
+        let spans = segments.chain(tails).map(|file| &file.spans).chain(self.sampled.iter().map(|it| &it.time));
+        let later = spans.flat_map(Intervals::iter).filter(|span| span.to > from);
+        later.chain([Interval::new(Interval::ALL.from, from)]).collect()
+    }
+
     pub fn unreadable_segments(&self) -> impl Iterator<Item = (&Arc<SegmentEntry>, &str)> {
         self.unreadable.iter().filter_map(|(id, reason)| Some((self.timeline.get(*id)?, reason.as_str())))
     }
@@ -327,7 +343,7 @@ pub(crate) struct Changes {
 
 /// One change to the rows that a table has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Change {
+pub struct Change {
     pub version: Version,
     /// The time in which rows changed.
     pub spans: Intervals,
@@ -339,12 +355,12 @@ pub(crate) struct Change {
 
 impl Change {
     /// About what it takes in memory. All replicas must forget the same changes, so this does not ask the compiler.
-    fn bytes(&self) -> usize {
+    pub fn bytes(&self) -> usize {
         64 + 16 * self.spans.as_slice().len()
     }
 }
 
-/// The most changes that a table remembers. A cached partial that is older than these is computed again.
+/// The most changes that a table remembers. Brokers copy them, and remember them for longer.
 /// [`crate::Catalog::limit_changes`] bounds those of all tables together.
 const CHANGES_KEPT: usize = 16_384;
 
@@ -367,6 +383,14 @@ impl Changes {
         if let Some(change) = since.find(|it| it.version == version && it.only_removes) {
             change.spans = spans;
         }
+    }
+
+    /// A deletion's spans as they are now. They may have been [narrowed](Self::narrow) since `deletion` was copied.
+    pub fn narrowed<'a>(&'a self, deletion: &'a Change) -> &'a Intervals {
+        let first = self.recent.binary_search_by(|it| it.version.cmp(&deletion.version).then(Ordering::Greater));
+        let from_first = (first.unwrap_or_else(|first| first)..).map_while(|position| self.recent.get(position));
+        let mut of_commit = from_first.take_while(|it| it.version == deletion.version);
+        &of_commit.find(|it| it.only_removes).unwrap_or(deletion).spans
     }
 
     fn push(&mut self, change: Change) {

@@ -16,14 +16,16 @@ mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
-    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED,
+    DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
+    FIRST_SHAPED_SEED,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};
-use clients::{admin, events, queries, tuning};
+use clients::{admin, dashboards, events, queries, tuning};
 use cluster::Cluster;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use scenario::Scenario;
 use std::{
@@ -87,6 +89,7 @@ pub fn run(seed: u64) -> Outcome {
         if seed % (2 * FIRST_DEDUPE_SEED) >= FIRST_DEDUPE_SEED { scenario.deduplicating() } else { scenario };
     let has_outages = (FIRST_OUTAGE_SEED..FIRST_BUSY_SEED).contains(&(seed % FIRST_ROLL_UP_SEED));
     let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
+    let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);
@@ -138,7 +141,9 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
         calm
     };
     let asking = stop.run_until_cancelled(queries::keep_asking(cluster));
-    let (calm, ..) = tokio::join!(biased; phases, events::produce(cluster, &stop), asking);
+    let watching = cluster.scenario.dashboards.then(|| stop.run_until_cancelled(dashboards::keep_watching(cluster)));
+    let (calm, ..) =
+        tokio::join!(biased; phases, events::produce(cluster, &stop), asking, OptionFuture::from(watching));
     // Wrong answers say more than what they lead to.
     let settled = match settling::settle(cluster).await {
         Ok(()) => settling::lose_a_node(cluster).await,

@@ -10,7 +10,7 @@ use baton_types::{
     Millis,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -86,6 +86,8 @@ pub struct Scenario {
     /// Events have ids, many of them repeats, and the table has `dedupe`.
     pub dedupes: bool,
     pub outages: Option<Outages>,
+    /// Several tenants watch dashboards, beside the other queries.
+    pub dashboards: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -104,6 +106,9 @@ pub const FIRST_BUSY_SEED: u64 = 900_000;
 pub const FIRST_DEDUPE_SEED: u64 = 50_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
+
+/// In each ten thousand seeds, these have dashboards.
+pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -168,6 +173,7 @@ impl Scenario {
             shaped: false,
             dedupes: false,
             outages: None,
+            dashboards: false,
         }
     }
 
@@ -254,7 +260,9 @@ impl Scenario {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
-        let background_refresh = BackgroundRefresh { every: dice.duration(500, 5_000), rows_for_a_read: 5 };
+        let fewest_in_family = if self.dashboards { dice.one_of([1, 1, 3]) } else { 3 };
+        let background_refresh =
+            BackgroundRefresh { every: dice.duration(500, 5_000), rows_for_a_read: 5, fewest_in_family };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
         let interval = dice.duration(2_000, 8_000);

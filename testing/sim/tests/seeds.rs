@@ -1,6 +1,6 @@
 use baton_sim::{
-    FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED,
-    run, run_all,
+    DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
+    FIRST_SHAPED_SEED, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -116,6 +116,18 @@ fn the_promises_hold_while_the_catalog_cannot_be_read() {
     assert_promises_hold(first..first + OUTAGE_SEEDS, &must_happen, 50);
 }
 
+#[test]
+fn the_promises_hold_when_panels_share_their_refreshes() {
+    let must_happen = [
+        "answers that used a family's cells",
+        "answers that repaired a cached window",
+        "answers that took both cells and a deletion",
+    ];
+    for first in [0, FIRST_ROLL_UP_SEED, FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED] {
+        assert_promises_hold(first + DASHBOARD_SEEDS.start..first + DASHBOARD_SEEDS.start + 100, &must_happen, 1);
+    }
+}
+
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
@@ -136,6 +148,7 @@ fn a_seed_gives_the_same_run_every_time() {
         for first in ranges
             .into_iter()
             .flat_map(|first| [first, first + FIRST_OUTAGE_SEED, first + FIRST_BUSY_SEED, first + FIRST_DEDUPE_SEED])
+            .chain([DASHBOARD_SEEDS.start])
         {
             threads.spawn(move || {
                 for seed in first..first + 12 {

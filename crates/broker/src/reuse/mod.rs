@@ -1,41 +1,52 @@
-//! Cached partials, so that a sliding window computes only its edges.
+//! Cached partials, so that a refresh of a sliding window reads little or nothing. See docs/concepts/caching.md.
 //!
 //! ```text
-//! from ── edge ── anchor ────────────── body ──────────────── to
+//! from ── edge ── anchor ────────── settled ────────── split ── recent ── to
 //! ```
 //!
-//! The anchor stays put while the window slides towards it. The body only grows: by the time that `to` has gained, and
-//! by the events that have been saved since. The short edge is read again when `from` moves. A partial is named by the
-//! rows that it stands for (an interval, at some versions), never by files, so seals and compaction do not touch it.
+//! The anchor stays put while the window slides towards it, and the short edge is read again when `from` moves. The other
+//! parts only grow: by the time that `to` has gained, and by the events that have been saved since. Those rows mostly come
+//! from the cells of the scan's [`family`]. A part that cannot be brought up to date is read again by itself.
 //!
-//! Between queries, [`background`] keeps costly bodies usable, and [`prefetch`] reads what a window will need when it next slides.
+//! A partial is named by the rows that it stands for (an interval, at some versions), never by files or offsets, so seals,
+//! handoffs and compaction do not touch it.
+//!
+//! Between queries, [`background`] keeps windows usable, and [`prefetch`] reads what one will need when it next slides.
 
 mod background;
+mod family;
+mod feed;
+mod history;
+mod motion;
 mod prefetch;
+mod schedule;
+mod update;
 mod window;
 
-use crate::{gather::Reader, miss_throttle::MissThrottle, shapes::ShapeKind, strategy::Strategy};
+use crate::{Broker, gather::Reader, miss_throttle::MissThrottle, shapes::ShapeKind, strategy::Strategy};
 use arrow_array::RecordBatch;
-use background::RefreshQueue;
+use baton_catalog::Table;
 use baton_types::{
-    Interval, Millis, QueryError, TableId,
-    scan::{Priority, Scan},
+    EnvExt, Interval, Millis, QueryError, TableId,
+    scan::{Output, Priority, Scan},
     time::{DAY, HOUR, MINUTE},
 };
+use feed::{Feed, Feeds};
 use foldhash::fast::FixedState;
-use futures::future::try_join;
-use prefetch::Prefetcher;
+use motion::Motion;
 use quick_cache::{Weighter, sync::Cache};
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::{
-    sync::{Mutex, OwnedMutexGuard},
-    time::Instant,
+use schedule::{Schedule, SharedWindow};
+use std::{
+    convert::Infallible,
+    hash::{Hash, Hasher},
+    sync::Arc,
+    time::Duration,
 };
-use window::{Update, Window};
+use tokio::{sync::OwnedMutexGuard, time::Instant};
+use update::Update;
+use window::{EDGE, Keeping, RECENT, SETTLED, Window};
 
 pub use background::BackgroundRefresh;
-pub(crate) use background::refresh_in_background;
-pub(crate) use prefetch::keep_prefetching;
 
 /// The lengths that an edge may grow to, longest first. Each comes with the step by which the anchors of different
 /// scans are staggered, so that they do not all move at once.
@@ -46,38 +57,46 @@ const LARGEST_SHARE: u64 = 8;
 /// fault of memory has changed.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
 
-#[derive(Clone, PartialEq, Eq, Hash)]
+/// A window's recent part is its last quarter, but at most this long. Few events come later than that.
+const LONGEST_RECENT: Millis = 7 * DAY;
+
+#[derive(Clone, PartialEq, Eq)]
 struct WindowKey {
     table: TableId,
-    scan: Arc<Scan>,
+    /// The scan's hash.
+    affinity: u64,
     anchor: Millis,
     /// Kept apart so that a query that turns summaries off sees nothing that came from them.
     summaries: bool,
+    scan: Arc<Scan>,
+}
+
+impl Hash for WindowKey {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        (self.table, self.affinity, self.anchor, self.summaries).hash(hasher);
+    }
 }
 
 impl WindowKey {
-    /// The window's key, and the key that it had before it slid to this anchor.
-    fn of(reader: &Reader, window: Interval, now: Millis) -> (Self, Option<Self>) {
-        let (closed_end, local_from) = (reader.table.closing.end(), reader.table.expiry.local_from);
-        let (anchor, former) = anchor(window, now, reader.affinity, closed_end, local_from);
-        let key = |anchor| Self {
-            table: reader.table.id,
-            scan: reader.scan.clone(),
-            anchor,
-            summaries: reader.uses_summaries(),
-        };
-        (key(anchor), former.map(key))
+    /// The window's key, and the anchor that it had before it slid to this one.
+    fn of(reader: &Reader, window: Interval, now: Millis) -> (Self, Option<Millis>) {
+        let Reader { table, affinity, .. } = *reader;
+        let (anchor, former) = anchor(window, now, affinity, table.closing.end(), table.expiry.local_from);
+        (
+            Self { table: table.id, affinity, anchor, summaries: reader.uses_summaries(), scan: reader.scan.clone() },
+            former,
+        )
     }
 }
 
 /// A cached window. Its lock makes equal requests in flight share their work: those that waited find the result.
 #[derive(Clone)]
 struct Entry {
-    window: Arc<Mutex<Window>>,
+    window: SharedWindow,
     bytes: u64,
-    /// Nothing in it was read before this.
-    created: Instant,
 }
+
+type Locked = OwnedMutexGuard<Window>;
 
 #[derive(Clone)]
 struct ByBytes;
@@ -93,8 +112,19 @@ pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
     miss_throttle: MissThrottle,
-    refresh_queue: RefreshQueue,
-    prefetcher: Prefetcher,
+    feeds: Feeds,
+    background: BackgroundRefresh,
+    refreshes: Schedule,
+    /// Windows that slide by a multiple of this are prefetched.
+    least_step: Millis,
+    prefetches: Schedule,
+}
+
+pub(crate) fn start_tasks(broker: &Arc<Broker>) {
+    broker.env.start(feed::keep_reviewing(broker.clone()));
+    broker.env.start(feed::keep_folding(broker.clone()));
+    broker.env.start(background::keep_refreshing(broker.clone()));
+    broker.env.start(prefetch::keep_prefetching(broker.clone()));
 }
 
 /// The time at which a window is cut into its edge and its body, and the anchor that it had before it slid to this one.
@@ -120,8 +150,64 @@ fn anchor(
     (anchor, Some(anchor - edge))
 }
 
+/// Where the recent part of a window should start, on a border of the summaries' buckets.
+fn split(window: Interval, now: Millis) -> Millis {
+    let length = ((now - window.from) / 4).min(LONGEST_RECENT);
+    let bucket = [DAY, HOUR].into_iter().find(|bucket| length >= *bucket).unwrap_or(MINUTE);
+    (now - length).div_euclid(bucket) * bucket
+}
+
+/// Whether the rows on either side of `split` can be read apart, at no great cost. See [`anchor`].
+fn can_split(table: &Table, body: Interval, split: Millis) -> bool {
+    let is_raw = split >= table.closing.end().max(table.expiry.local_from);
+    body.contains(split) && (is_raw || split.rem_euclid(DAY) == 0)
+}
+
+/// Plans an update for each of the window's parts.
+fn plan<'a>(reader: &Reader<'a>, feed: &Feed, window: &mut Window, wanted: Interval, now: Millis) -> [Update<'a>; 3] {
+    let (history, anchor) = (feed.history.read(), window.key.anchor);
+    let body = Interval::new(anchor, wanted.to);
+    let extending = |window: &Window, position, interval| {
+        Update::extending(window.part(position)?, interval, &window.sources(reader, &history))
+    };
+    window.split.take_if(|split| !can_split(reader.table, body, *split));
+    let recent = extending(window, RECENT, Interval::new(window.split.unwrap_or(anchor), wanted.to));
+    // A split costs a read, so it is made only for a window that is likely to outlive a change to its rows.
+    if recent.is_none() && window.split.is_none() && matches!(reader.scan.output, Output::Groups { .. }) {
+        let is_watched = window.motion.is_some() || reader.shape == ShapeKind::Dashboard;
+        let is_streamed = || reader.table.tails.iter().any(|tail| !tail.entries.is_empty());
+        window.split =
+            Some(split(wanted, now)).filter(|it| is_watched && can_split(reader.table, body, *it) && is_streamed());
+    }
+    let split = window.split.unwrap_or(anchor);
+    let part =
+        |position, interval| extending(window, position, interval).unwrap_or_else(|| Update::anew(interval, reader));
+    [
+        part(EDGE, Interval::new(wanted.from, anchor)),
+        part(SETTLED, Interval::new(anchor, split)),
+        recent.unwrap_or_else(|| Update::anew(Interval::new(split, wanted.to), reader)),
+    ]
+}
+
+/// Notes what the cache supplies, and returns whether more than the edge must be read anew.
+fn trace_reuse(reader: &Reader, updates: &[Update; 3]) -> bool {
+    let is_read_anew = |position: usize| !updates[position].adds() && !updates[position].interval().is_empty();
+    let is_kept = |position: usize| updates[position].adds() && !updates[position].interval().is_empty();
+    let is_miss = is_read_anew(SETTLED) || !updates[RECENT].adds();
+    let mut trace = reader.trace.lock();
+    trace.reused = match is_miss {
+        false if updates[EDGE].adds() => Some("all but the newest rows"),
+        false => Some("all but the window's two edges"),
+        true => (is_kept(SETTLED) || is_kept(RECENT)).then_some("a part of the window"),
+    };
+    trace.uncached = Some(updates.iter().flat_map(|update| update.gained.iter()).collect());
+    trace.is_cache_corrected = updates.iter().any(Update::subtracts);
+    trace.is_shared = updates.iter().any(Update::is_shared);
+    is_miss
+}
+
 impl WindowCache {
-    pub fn new(bytes: u64, background_refresh: BackgroundRefresh, least_prefetched_step: Millis, seed: u64) -> Self {
+    pub fn new(bytes: u64, background: BackgroundRefresh, least_step: Millis, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
@@ -133,95 +219,99 @@ impl WindowCache {
             cache,
             largest: (bytes / LARGEST_SHARE) as usize,
             miss_throttle: MissThrottle::default(),
-            refresh_queue: RefreshQueue::new(background_refresh),
-            prefetcher: Prefetcher::new(least_prefetched_step),
+            feeds: Feeds::new(background, bytes as usize),
+            background,
+            refreshes: Schedule::new(bytes),
+            least_step,
+            prefetches: Schedule::new(bytes),
         }
     }
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        let (key, former_key) = WindowKey::of(reader, wanted, now);
-        let entry = self.entry(&key);
-        let mut window = entry.window.clone().lock_owned().await;
-
-        if let Some(rows) = window.result(wanted, reader) {
+        let ((key, former_anchor), feed) = (WindowKey::of(reader, wanted, now), self.feeds.of(reader));
+        let mut window = self.lock(&key).await;
+        let result = window.result(wanted, reader, &feed.history.read());
+        let moved = |window: &Window| Motion::after(window.motion.as_ref(), wanted, now, reader.options, reader.shape);
+        if let Some(rows) = result {
             reader.trace.lock().reused = Some("the whole result");
+            window.motion = Some(moved(&window));
+            self.queue_prefetch(&mut window, Instant::now());
             return Ok(rows);
         }
-        let former_start = || self.cache.peek(&former_key?)?.window.try_lock().ok()?.latest_start;
-        let start_before = window.latest_start.or_else(former_start);
-        let (mut window, rows) = self.update(reader, window, key.anchor, wanted, start_before.is_some()).await?;
-        window.latest_start = start_before.max(Some(wanted.from)).filter(|_| window.was_answered());
-        if let Some(start_before) = start_before.filter(|_| window.body.is_some()) {
-            self.prefetcher.schedule(reader, &key, wanted, wanted.from - start_before, now);
+        if window.motion.is_none()
+            && let Some(former) = former_anchor.and_then(|anchor| self.cache.peek(&WindowKey { anchor, ..key }))
+            && let Ok(former) = former.window.try_lock()
+        {
+            window.succeed(&former);
         }
-        self.refresh_queue.renew(&key, &entry.window, &mut window.credit);
-        self.store(key, entry, window);
+        let motion = moved(&window);
+        if window.membership.is_none() && motion.is_watched() {
+            window.membership = Some(self.feeds.join(&feed, reader.table.id, reader.scan));
+        }
+        let (mut window, rows) = self.update(reader, &feed, window, (wanted, now), true).await?;
+        window.motion = Some(motion);
+        self.renew(&mut window);
+        self.queue_prefetch(&mut window, motion.asked_at);
+        self.store(window);
         Ok(rows)
     }
 
-    /// The key's entry, which is new if it had none or one that was too old.
-    fn entry(&self, key: &WindowKey) -> Entry {
-        let new = || {
-            // It is weighed with its scan from the start, since a query that fails never weighs it again.
-            let window = Window::new(&key.scan);
-            let bytes = window.bytes() as u64;
-            Ok::<_, Infallible>(Entry { window: Arc::new(Mutex::new(window)), bytes, created: Instant::now() })
-        };
-        let Ok(mut entry) = self.cache.get_or_insert_with(key, new);
-        if entry.created.elapsed() >= MAX_AGE {
-            Ok(entry) = new();
-            self.cache.insert(key.clone(), entry.clone());
+    /// Locks the key's window, which is empty if it had none or one that was too old.
+    async fn lock(&self, key: &WindowKey) -> Locked {
+        let Ok(entry) = self.cache.get_or_insert_with(key, || {
+            let window = Window::new(key);
+            Ok::<_, Infallible>(Entry { bytes: window.weight, window: Arc::new(window.into()) })
+        });
+        let mut window = entry.window.lock_owned().await;
+        if window.created.elapsed() >= MAX_AGE {
+            window.clear();
         }
-        entry
+        window
     }
 
-    /// Brings the window's partials to `wanted` and to the reader's version, and gives their result. `is_repeat` says that
-    /// the window has been answered before, with this anchor or the one before it.
+    /// Brings the window's parts to `wanted` and to the reader's version, and gives their result. `is_awaited` says that a
+    /// client is waiting for it.
     async fn update(
         &self,
         reader: &Reader<'_>,
-        mut window: OwnedMutexGuard<Window>,
-        anchor: Millis,
-        wanted: Interval,
-        is_repeat: bool,
-    ) -> Result<(OwnedMutexGuard<Window>, RecordBatch), QueryError> {
-        let largest = self.largest;
-        let has_slid = is_repeat && !window.was_answered();
-        let (edge, body) = (Interval::new(wanted.from, anchor), Interval::new(anchor, wanted.to));
-        if window.use_prefetched_edge(edge) {
-            reader.trace.lock().is_prefetched = true;
-        }
+        feed: &Feed,
+        mut window: Locked,
+        (wanted, now): (Interval, Millis),
+        is_awaited: bool,
+    ) -> Result<(Locked, RecordBatch), QueryError> {
+        let (is_repeat, is_dashboard) = (window.motion.is_some(), reader.shape == ShapeKind::Dashboard);
+        let keeping = Keeping { largest: self.largest, is_repeat, is_dashboard };
+        let has_slid = is_awaited && is_repeat && !window.was_answered();
         loop {
-            let (edge, body) = (Update::of(&window.edge, edge, reader), Update::of(&window.body, body, reader));
-            // Erased rows can be subtracted only from all groups, and both partials must be read in the same way.
-            if (edge.needs_correction() || body.needs_correction()) && !window.strategy.is_whole() {
+            reader.trace.lock().is_prefetched |= window.use_prefetched_edge(wanted.from);
+            let updates = plan(reader, feed, &mut window, wanted, now);
+            // Erased rows can be subtracted only from all groups, and all parts must be read in the same way.
+            if updates.iter().any(Update::needs_correction) && !window.strategy.is_whole() {
                 window.restart_with(Strategy::whole(reader.scan));
                 continue;
             }
-            reader.trace.lock().reused = match (edge.adds, body.adds) {
-                (true, true) => Some("all but the newest rows"),
-                (false, true) => Some("all but the window's two edges"),
-                (_, false) => None,
-            };
-            reader.trace.lock().uncached = Some(edge.gained.iter().chain(body.gained.iter()).collect());
-            let is_miss = !body.adds;
-            let before = reader.trace.lock().effort();
-            reader.trace.lock().is_cache_corrected = edge.subtracts() || body.subtracts();
-            if is_repeat {
+            let is_miss = trace_reuse(reader, &updates);
+            if is_repeat && is_awaited {
                 // A report that is computed all over again is expected, but must not take the dashboards' place.
                 let is_costly_again = is_miss && reader.shape == ShapeKind::Costly;
                 *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };
             }
-            let both = try_join(edge.read(reader, &window.strategy), body.read(reader, &window.strategy));
-            let (edge, body) = self.miss_throttle.pace(is_miss && !has_slid, both).await?;
+            let before = reader.trace.lock().effort();
+            let read = Update::read_all(updates, reader, &window.strategy);
+            let Some(steps) = self.miss_throttle.pace(is_miss && !has_slid, read).await? else {
+                // The next query joins the family again.
+                window.membership = None;
+                continue;
+            };
 
-            // Nothing changes before this point, and what follows is one step, so a cancelled query leaves no trace.
-            let kept = if is_miss { 0 } else { window.credit.worth };
-            window.credit.worth = kept + reader.trace.lock().effort() - before;
-            let effort = window.partial_bytes() + edge.bytes() + body.bytes();
-            let reserved = reader.reservation();
-            let advance = move || window.advance(edge, body, largest, &reserved).map(|rows| (window, rows));
+            // No row is added before this point, and what follows is one step, so a cancelled query leaves the parts right.
+            let kept = if reader.trace.lock().reused.is_some() { window.credit.worth } else { 0 };
+            let read = reader.trace.lock().effort() - before;
+            window.credit.worth = if is_miss { kept.max(read) } else { kept + read };
+            let (effort, reserved, version) = (window.effort(&steps), reader.reservation(), reader.catalog.version);
+            let advance =
+                move || window.advance(steps, (wanted, version), keeping, &reserved).map(|rows| (window, rows));
             let rows;
             (window, rows) = reader.work(effort, advance).await?;
             if let Some(rows) = rows {
@@ -231,11 +321,14 @@ impl WindowCache {
     }
 
     /// Releases a window that has changed, and has the cache weigh it again if its size has changed much.
-    fn store(&self, key: WindowKey, entry: Entry, window: OwnedMutexGuard<Window>) {
+    fn store(&self, mut window: Locked) {
         let bytes = window.bytes() as u64;
-        drop(window);
-        if bytes > entry.bytes || bytes < entry.bytes / 2 {
-            _ = self.cache.replace(key, Entry { bytes: bytes + bytes / 8, ..entry }, true);
+        if bytes > window.weight || bytes < window.weight / 2 {
+            window.weight = bytes + bytes / 8;
+            let (key, entry) =
+                (window.key.clone(), Entry { window: Locked::mutex(&window).clone(), bytes: window.weight });
+            drop(window);
+            _ = self.cache.replace(key, entry, true);
         }
     }
 }

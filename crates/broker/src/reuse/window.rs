@@ -1,147 +1,40 @@
-//! What is cached for one scan and anchor, and how it is brought to another interval and version.
+//! What is cached for one scan and anchor.
 
-use super::background::RefreshBudget;
-use crate::{
-    corrections::ErasedRows,
-    gather::{Reader, Replies},
-    memory::Reservation,
-    strategy::Strategy,
+use super::{
+    MAX_AGE, WindowKey,
+    background::RefreshBudget,
+    family::Member,
+    history::History,
+    motion::Motion,
+    update::{Cached, Derived, Sources, Step, Update},
 };
+use crate::{gather::Reader, memory::Reservation, strategy::Strategy};
 use arrow_array::RecordBatch;
-use baton_catalog::{CatchUp, ScanPlan};
 use baton_scan::{
     Partial,
     sieve::{self, Verdict},
 };
-use baton_types::{Interval, Intervals, Millis, QueryError, Version, scan::Scan};
-use std::{borrow::Cow, ops::RangeInclusive, sync::Arc};
+use baton_types::{Interval, Millis, QueryError, Version};
+use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
 const RESULTS_KEPT: usize = 2;
 /// Partials up to this size are kept as they are. Larger ones are mostly analysts', which may never be asked for again.
 const SMALL_BYTES: usize = 64 << 10;
-/// A large body is kept from its first query only if each of its bytes saves reading so many rows.
+/// Large partials are kept from their first query only if each of their bytes saves reading so many rows.
 const ROWS_PER_BYTE: u64 = 32;
+/// Finishing a partial is about so many times as fast as merging it.
+const FINISHED_PER_MERGED: usize = 4;
 
-/// A partial or a result for the rows in `interval`. Those rows are the same at all of `versions`.
-pub(super) struct Cached<T> {
-    pub interval: Interval,
-    versions: RangeInclusive<Version>,
-    value: T,
-}
-
-impl<T> Cached<T> {
-    /// What has changed in the interval between the cached value and the pinned version. `None` if the value cannot be
-    /// brought to that version.
-    fn behind(&self, reader: &Reader) -> Option<CatchUp> {
-        let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
-        match reader.catalog.version {
-            pinned if self.versions.contains(&pinned) => Some(CatchUp::default()),
-            pinned if pinned < *self.versions.start() => None,
-            _ => reader.table.plan_catch_up(*self.versions.end(), &self.interval.into(), subtractable),
-        }
-    }
-}
-
-impl Cached<Partial> {
-    /// A copy that has neither indexes nor room to grow.
-    fn lean(&self) -> Self {
-        Self { interval: self.interval, versions: self.versions.clone(), value: self.value.lean() }
-    }
-}
-
-/// What must be read, or has been, to bring a partial to an interval and a version.
-pub(super) struct Update<T> {
-    rows: T,
-    /// What is then to be subtracted.
-    erased: Option<ErasedRows>,
-    /// Whether the rows add to the cached partial, or replace it.
-    pub adds: bool,
-    /// The time that is read, beside events that were saved since.
-    pub gained: Intervals,
-    interval: Interval,
-    version: Version,
-}
-
-impl<'a> Update<ScanPlan<'a>> {
-    /// Plans an update that extends the cached partial if that is possible, and otherwise one that replaces it.
-    pub fn of(cached: &Option<Cached<Partial>>, interval: Interval, reader: &Reader<'a>) -> Self {
-        let anew = || Self {
-            rows: reader.plan(&interval.into()),
-            erased: None,
-            adds: false,
-            gained: interval.into(),
-            interval,
-            version: reader.catalog.version,
-        };
-        cached.as_ref().and_then(|cached| Self::extending(cached, interval, reader)).unwrap_or_else(anew)
-    }
-
-    /// Plans an update that adds to the cached partial. `None` if the partial cannot be extended to `interval` and the
-    /// pinned version.
-    pub fn extending(cached: &Cached<Partial>, interval: Interval, reader: &Reader<'a>) -> Option<Self> {
-        if !interval.covers(cached.interval) {
-            return None;
-        }
-        let CatchUp { appended, has_erasures } = cached.behind(reader)?;
-        let gained = Intervals::from(interval).subtract(&cached.interval.into());
-        let mut rows = if gained.is_empty() { ScanPlan::default() } else { reader.plan(&gained) };
-        // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
-        if !rows.gone.is_empty() {
-            return None;
-        }
-        rows.add_appended(appended);
-        let erased = has_erasures.then(|| reader.erased_since(*cached.versions.end(), &cached.interval.into()));
-        Some(Self { rows, erased, adds: true, gained, interval, version: reader.catalog.version })
-    }
-
-    pub fn subtracts(&self) -> bool {
-        self.erased.is_some()
-    }
-
-    pub fn needs_correction(&self) -> bool {
-        self.rows.needs_correction
-    }
-
-    pub async fn read(self, reader: &Reader<'a>, strategy: &Strategy) -> Result<Update<Replies>, QueryError> {
-        let Self { rows, erased, adds, gained, interval, version } = self;
-        Ok(Update { rows: reader.read(rows, strategy).await?, erased, adds, gained, interval, version })
-    }
-}
-
-impl Update<Replies> {
-    pub fn bytes(&self) -> usize {
-        self.rows.bytes() + self.erased.as_ref().map_or(0, ErasedRows::effort)
-    }
-
-    /// Takes the cached partial, so that after an error none is left half merged. `None` if erased rows cannot be subtracted.
-    fn apply(
-        self,
-        cached: Option<Cached<Partial>>,
-        scan: &Scan,
-        reserved: &Reservation,
-    ) -> Result<Option<Cached<Partial>>, QueryError> {
-        let Self { rows, erased, adds, interval, version, .. } = self;
-        // An update that adds has read only the new rows, so without the cached partial the others would be missing.
-        assert!(cached.is_some() || !adds, "the partial that an update extends must still be there");
-        let cached = cached.filter(|_| adds);
-        let versions = match &cached {
-            Some(same) if same.interval == interval && rows.is_empty() && erased.is_none() => {
-                *same.versions.start()..=version.max(*same.versions.end())
-            }
-            _ => version..=version,
-        };
-        let value = match (rows.merge_into(cached.map(|it| it.value), scan, reserved)?, erased) {
-            (total, Some(erased)) => erased.subtract_from(total, scan),
-            (total, None) => Some(total),
-        };
-        Ok(value.map(|value| Cached { interval, versions, value }))
-    }
-}
+/// The positions of a window's parts, in the order of their time.
+pub(super) const EDGE: usize = 0;
+pub(super) const SETTLED: usize = 1;
+pub(super) const RECENT: usize = 2;
 
 /// The edge that a window will have after its next slide.
 pub(super) struct PrefetchedEdge {
-    /// It can be merged only with a body that was read in the same way.
+    /// It can be merged only with parts that were read in the same way.
     strategy: Strategy,
     partial: Cached<Partial>,
 }
@@ -149,15 +42,22 @@ pub(super) struct PrefetchedEdge {
 impl PrefetchedEdge {
     /// `None` if it cannot be read in this way.
     pub async fn read(reader: &Reader<'_>, interval: Interval, strategy: Strategy) -> Result<Option<Self>, QueryError> {
-        let update = Update::of(&None, interval, reader);
+        let update = Update::anew(interval, reader);
         if update.needs_correction() && !strategy.is_whole() {
             return Ok(None);
         }
-        let update = update.read(reader, &strategy).await?;
-        let (bytes, reserved) = (update.bytes(), reader.reservation());
-        let merge =
-            move || Ok(update.apply(None, &strategy.scan, &reserved)?.map(|it| Self { strategy, partial: it.lean() }));
-        reader.work(bytes, merge).await
+        let steps = Update::read_all([update], reader, &strategy).await?;
+        let step = steps.into_iter().flatten().next().expect("it needs no cells");
+        let (effort, reserved) = (step.effort(), reader.reservation());
+        let merge = move || {
+            let partial = step.apply(None, &mut Derived::default(), &strategy.scan, &reserved)?;
+            Ok(partial.map(|it| Self { strategy, partial: it.lean() }))
+        };
+        reader.work(effort, merge).await
+    }
+
+    pub fn interval(&self) -> Interval {
+        self.partial.interval
     }
 
     pub fn bytes(&self) -> usize {
@@ -165,110 +65,195 @@ impl PrefetchedEdge {
     }
 }
 
+/// What decides how much of a window stays cached after a query.
+#[derive(Clone, Copy)]
+pub(super) struct Keeping {
+    /// Nothing larger than this many bytes does.
+    pub largest: usize,
+    pub is_repeat: bool,
+    pub is_dashboard: bool,
+}
+
 /// All that is cached for one scan and anchor.
 pub(super) struct Window {
-    /// How both partials were read.
+    pub key: WindowKey,
+    /// Nothing in it was read before this.
+    pub created: Instant,
+    /// How all the parts were read.
     pub strategy: Strategy,
-    pub edge: Option<Cached<Partial>>,
-    pub body: Option<Cached<Partial>>,
-    pub next_edge: Option<PrefetchedEdge>,
-    /// The latest `from` that a query has been answered for.
-    pub latest_start: Option<Millis>,
+    /// Where the recent part starts, unless that is at the anchor.
+    pub split: Option<Millis>,
+    parts: [Option<Cached<Partial>>; 3],
+    /// Invariant: what it has is of exactly the rows of all three parts.
+    derived: Derived,
     results: Vec<Cached<RecordBatch>>,
+    pub next_edge: Option<Box<PrefetchedEdge>>,
+    /// `None` until a query has been answered.
+    pub motion: Option<Motion>,
+    /// `None` until it has tried to join a family, and again once nobody watches it.
+    pub membership: Option<Option<Arc<Member>>>,
     pub credit: RefreshBudget,
+    pub is_prefetch_queued: bool,
+    scan_bytes: usize,
+    /// What the cache takes its size to be.
+    pub weight: u64,
 }
 
 impl Window {
-    /// What a window counts for in the cache beside its partials and results, in bytes.
-    const OVERHEAD: usize = 1_024;
-
-    pub fn new(scan: &Arc<Scan>) -> Self {
-        let (edge, body, next_edge, latest_start, results, credit) = Default::default();
-        Self { strategy: Strategy::first(scan), edge, body, next_edge, latest_start, results, credit }
+    pub fn new(key: &WindowKey) -> Self {
+        let (split, parts, derived, results, next_edge, motion, membership, credit) = Default::default();
+        let mut window = Self {
+            key: key.clone(),
+            created: Instant::now(),
+            strategy: Strategy::first(&key.scan),
+            split,
+            parts,
+            derived,
+            results,
+            next_edge,
+            motion,
+            membership,
+            credit,
+            is_prefetch_queued: false,
+            scan_bytes: key.scan.estimated_bytes(),
+            weight: 0,
+        };
+        // It is weighed with its scan from the start, since a query that fails never weighs it again.
+        window.weight = window.bytes() as u64;
+        window
     }
 
-    /// Makes the prefetched edge the present one, if it is of this interval, and returns whether it did. One that the
+    /// Takes over what is still of use from the window that had the anchor before this one's.
+    pub fn succeed(&mut self, former: &Self) {
+        // Windows that were made together must not all grow too old together, so their rows go when their anchors move.
+        let lifetime = Duration::from_millis(self.key.anchor.abs_diff(former.key.anchor));
+        let may_keep_rows = former.created.elapsed() + 2 * lifetime < MAX_AGE;
+        (self.motion, self.membership) = (former.motion, former.membership.clone());
+        let recent = former.parts[RECENT].as_ref().filter(|it| may_keep_rows && it.interval.from >= self.key.anchor);
+        if let Some(recent) = recent {
+            self.restart_with(former.strategy.clone());
+            (self.split, self.parts[RECENT]) = (Some(recent.interval.from), Some(recent.lean()));
+            (self.created, self.credit.worth) = (former.created, former.credit.worth);
+        }
+    }
+
+    pub fn part(&self, position: usize) -> Option<&Cached<Partial>> {
+        self.parts[position].as_ref()
+    }
+
+    /// Its place in a family, if its parts can take cells.
+    pub fn member(&self) -> Option<&Arc<Member>> {
+        self.membership.as_ref()?.as_ref().filter(|_| self.strategy.can_be_whole())
+    }
+
+    pub fn sources<'r, 'a>(&'r self, reader: &'r Reader<'a>, history: &'r History) -> Sources<'r, 'a> {
+        Sources { reader, history, member: self.member() }
+    }
+
+    /// Makes the prefetched edge the present one, if it starts at `from`, and returns whether it did. One that the
     /// window has slid past is dropped.
-    pub fn use_prefetched_edge(&mut self, edge: Interval) -> bool {
-        let reached = self.next_edge.take_if(|next| next.partial.interval.from <= edge.from);
-        let Some(next) = reached.filter(|it| it.partial.interval == edge && it.strategy.reads_like(&self.strategy))
+    pub fn use_prefetched_edge(&mut self, from: Millis) -> bool {
+        let reached = self.next_edge.take_if(|next| next.interval().from <= from);
+        let Some(next) = reached.filter(|it| it.interval().from == from && it.strategy.reads_like(&self.strategy))
         else {
             return false;
         };
-        self.edge = Some(next.partial);
+        (self.parts[EDGE], self.derived) = (Some(next.partial), Derived::default());
         true
     }
 
-    /// Changes the strategy and drops both partials, since partials that were read in different ways cannot be merged.
+    /// Changes the strategy and drops the parts, since partials that were read in different ways cannot be merged.
     pub fn restart_with(&mut self, strategy: Strategy) {
         self.strategy = strategy;
-        self.edge = None;
-        self.body = None;
+        (self.parts, self.derived) = Default::default();
+    }
+
+    /// Drops all that it has read.
+    pub fn clear(&mut self) {
+        self.restart_with(Strategy::first(&self.key.scan));
+        (self.results, self.next_edge, self.split) = Default::default();
+        self.created = Instant::now();
     }
 
     pub fn was_answered(&self) -> bool {
         !self.results.is_empty()
     }
 
-    pub fn partial_bytes(&self) -> usize {
-        [&self.edge, &self.body].into_iter().flatten().map(|covered| covered.value.heap_bytes()).sum()
+    fn partial_bytes(&self) -> usize {
+        self.parts.iter().flatten().map(|part| part.value.heap_bytes()).sum()
+    }
+
+    /// The cost of applying `steps` and finishing the result, as the bytes of partials that would take as long to merge.
+    pub fn effort(&self, steps: &[Step]) -> usize {
+        let of_steps: usize = steps.iter().map(Step::effort).sum();
+        match (&self.derived, steps.iter().all(Step::only_adds)) {
+            (Derived { rows: Some(_), .. }, true) if of_steps == 0 => 0,
+            (Derived { whole: Some(whole), .. }, true) => of_steps + whole.decoded_bytes() / FINISHED_PER_MERGED,
+            _ => of_steps + self.partial_bytes(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
-        let next_edge = self.next_edge.as_ref().map_or(0, PrefetchedEdge::bytes);
-        Self::OVERHEAD + self.partial_bytes() + next_edge + results + self.strategy.scan.estimated_bytes()
+        let next_edge = self.next_edge.as_deref().map_or(0, PrefetchedEdge::bytes);
+        let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
+        let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
+        let panel = if matches!(self.membership, Some(Some(_))) { 2 * self.scan_bytes } else { 0 };
+        size_of::<Self>() + self.partial_bytes() + whole + next_edge + results + self.scan_bytes + sieve + panel
     }
 
     /// A cached result for `wanted` that is still right at the pinned version.
-    pub fn result(&mut self, wanted: Interval, reader: &Reader) -> Option<RecordBatch> {
-        let mut alike = self.results.iter_mut().filter(|result| result.interval == wanted);
-        let result =
-            alike.find(|result| result.behind(reader).is_some_and(|it| it.appended.is_empty() && !it.has_erasures))?;
+    pub fn result(&mut self, wanted: Interval, reader: &Reader, history: &History) -> Option<RecordBatch> {
+        let sources = Sources { reader, history, member: None };
+        let result = self.results.iter_mut().find(|it| it.interval == wanted && it.is_current(&sources))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
         Some(result.value.clone())
     }
 
-    /// Applies both updates and returns the result. `None` means that the caller must plan and read again: a partial
-    /// had to be dropped, or the strategy has changed. Nothing larger than `largest` bytes stays cached.
+    /// Applies each step to the part at its position. A part for which that fails is dropped.
+    pub fn apply(
+        &mut self,
+        steps: impl IntoIterator<Item = (usize, Step)>,
+        reserved: &Reservation,
+    ) -> Result<(), QueryError> {
+        let mut derived = std::mem::take(&mut self.derived);
+        for (position, step) in steps {
+            let part = &mut self.parts[position];
+            *part = step.apply(part.take(), &mut derived, &self.strategy.scan, reserved)?;
+        }
+        if self.parts.iter().all(Option::is_some) {
+            self.derived = derived;
+        }
+        Ok(())
+    }
+
+    /// Drops the indexes of large partials, which a dashboard would need again within seconds.
+    pub fn make_lean(&mut self) {
+        if self.partial_bytes() > SMALL_BYTES {
+            self.parts.iter_mut().flatten().for_each(|part| *part = part.lean());
+            self.derived.whole = None;
+        }
+    }
+
+    /// Applies a step to each part, and returns the result for `wanted` at `version`. `None` means that the caller must plan
+    /// and read again: a part had to be dropped, or the strategy has changed.
     pub fn advance(
         &mut self,
-        edge: Update<Replies>,
-        body: Update<Replies>,
-        largest: usize,
+        steps: Vec<Step>,
+        (wanted, version): (Interval, Version),
+        keeping: Keeping,
         reserved: &Reservation,
     ) -> Result<Option<RecordBatch>, QueryError> {
-        let (scan, interval, version) =
-            (self.strategy.scan.clone(), Interval::new(edge.interval.from, body.interval.to), body.version);
-        let edge = edge.apply(self.edge.take(), &scan, reserved)?;
-        let (edge, mut body) = match (edge, body.apply(self.body.take(), &scan, reserved)?) {
-            (Some(edge), Some(body)) => (edge, body),
-            either => {
-                (self.edge, self.body) = either;
-                return Ok(None);
-            }
-        };
-        let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
-        let (bytes, is_first) = (edge.value.heap_bytes() + body.value.heap_bytes(), !self.was_answered());
-        let is_expensive = self.credit.worth >= body.value.heap_bytes() as u64 * ROWS_PER_BYTE;
-        let verdict = if bytes > largest || bytes > SMALL_BYTES && is_first && !is_expensive {
-            self.credit.worth = 0;
-            body.value.absorb(&scan, edge.value);
-            conclude(&body.value)?
-        } else if bytes > SMALL_BYTES {
-            // The cache keeps lean copies, so the originals can be merged in place.
-            self.edge = (!is_first).then(|| edge.lean());
-            self.body = Some(body.lean());
-            body.value.absorb(&scan, edge.value);
-            conclude(&body.value)?
-        } else {
-            let (edge, mut whole) = (&self.edge.insert(edge).value, Cow::Borrowed(&self.body.insert(body).value));
-            if !edge.is_empty() {
-                whole.to_mut().merge(&scan, edge);
-            }
-            conclude(&whole)?
-        };
-        let rows = match verdict {
+        self.apply(steps.into_iter().enumerate(), reserved)?;
+        if self.parts.iter().any(Option::is_none) {
+            return Ok(None);
+        }
+        let rows = match self
+            .derived
+            .rows
+            .take()
+            .map_or_else(|| self.conclude(keeping, reserved), |it| Ok(Verdict::Exact(it)))?
+        {
             Verdict::Exact(rows) => rows,
             Verdict::Again(sieve) => {
                 self.restart_with(self.strategy.next(sieve));
@@ -276,18 +261,49 @@ impl Window {
             }
         };
         self.strategy.succeeded();
-        if rows.get_array_memory_size() <= largest {
-            self.results.retain(|result| result.interval != interval);
-            self.results.insert(0, Cached { interval, versions: version..=version, value: rows.clone() });
+        if rows.get_array_memory_size() <= keeping.largest {
+            self.derived.rows = self.parts.iter().all(Option::is_some).then(|| rows.clone());
+            self.results.retain(|result| result.interval != wanted);
+            self.results.insert(0, Cached { interval: wanted, versions: version..=version, value: rows.clone() });
             self.results.truncate(RESULTS_KEPT);
         }
         Ok(Some(rows))
     }
 
-    /// Applies an update to the body alone. If that fails, the body is dropped.
-    pub fn extend_body(&mut self, update: Update<Replies>, reserved: &Reservation) {
-        let grew = update.bytes() > 0;
-        let body = update.apply(self.body.take(), &self.strategy.scan, reserved).ok().flatten();
-        self.body = body.map(|body| if grew && body.value.heap_bytes() > SMALL_BYTES { body.lean() } else { body });
+    /// Merges and finishes the parts, and keeps of them what is worth its memory.
+    fn conclude(&mut self, keeping: Keeping, reserved: &Reservation) -> Result<Verdict, QueryError> {
+        let (Keeping { largest, is_repeat, is_dashboard }, scan) = (keeping, self.strategy.scan.clone());
+        let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
+        let bytes = self.partial_bytes();
+        if bytes <= largest.min(SMALL_BYTES) || is_repeat && is_dashboard && bytes <= largest / 2 {
+            if self.derived.whole.is_none() {
+                let mut parts = self.parts.each_ref().map(|part| &part.as_ref().expect("all are there").value);
+                parts.sort_by_key(|part| (!part.is_empty(), part.len()));
+                let [least, middle, most] = parts;
+                if middle.is_empty() {
+                    return conclude(most);
+                }
+                let mut whole = most.clone();
+                [middle, least].into_iter().for_each(|part| whole.merge(&scan, part));
+                if !is_repeat {
+                    return conclude(&whole);
+                }
+                self.derived.whole = Some(whole);
+            }
+            return conclude(self.derived.whole.as_ref().expect("it was just made"));
+        }
+
+        // The cache keeps lean copies if any, so the originals can be merged in place.
+        let (parts, _) = (std::mem::take(&mut self.parts), std::mem::take(&mut self.derived));
+        let body_bytes: usize = parts[SETTLED..].iter().flatten().map(|part| part.value.heap_bytes()).sum();
+        if bytes <= largest && (is_repeat || self.credit.worth >= body_bytes as u64 * ROWS_PER_BYTE) {
+            let kept = self.parts.iter_mut().zip(&parts).skip(if is_repeat { EDGE } else { SETTLED });
+            kept.for_each(|(kept, part)| *kept = part.as_ref().map(Cached::lean));
+        } else {
+            self.credit.worth = 0;
+        }
+        let mut whole = Partial::empty(&scan);
+        parts.into_iter().flatten().for_each(|part| whole.absorb(&scan, part.value));
+        conclude(&whole)
     }
 }

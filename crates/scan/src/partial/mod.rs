@@ -4,6 +4,7 @@
 //! values, and applies `ORDER BY` and `LIMIT` (`top`).
 
 pub(crate) mod ceilings;
+pub(crate) mod cells;
 pub(crate) mod dictionary;
 pub(crate) mod keys;
 mod rowwise;

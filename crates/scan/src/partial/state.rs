@@ -421,6 +421,37 @@ impl AggregateState {
         }
     }
 
+    /// As [`Self::merge`], for some groups only. Each of `moves` is a group of `other` and its target. Neither state may
+    /// keep sets.
+    pub fn merge_groups(&mut self, other: &Self, moves: impl Iterator<Item = (u32, u32)> + Clone) {
+        fn each<S: Sketch>(mine: &mut Sketches<S>, theirs: &Sketches<S>, moves: impl Iterator<Item = (u32, u32)>) {
+            moves.for_each(|(from, to)| mine.change(to, |sketch| sketch.merge(theirs.get(from))));
+        }
+        use Accumulator::*;
+        for (from, to) in moves.clone().filter(|(from, _)| other.counted.get(*from) != 0) {
+            self.counted.add(to, other.counted.get(from));
+        }
+        match (&mut self.accumulator, &other.accumulator) {
+            (Nothing, Nothing) | (SameAs(_), SameAs(_)) => {}
+            (LongSum(mine), LongSum(theirs)) => moves.for_each(|(from, to)| mine.add(to, theirs.get(from))),
+            (DoubleSum(mine), DoubleSum(theirs)) => {
+                moves.for_each(|(from, to)| mine[to as usize] += theirs[from as usize])
+            }
+            (Extreme { words: mine, .. }, Extreme { words: theirs, .. }) => {
+                moves.for_each(|(from, to)| mine[to as usize] = mine[to as usize].max(theirs[from as usize]));
+            }
+            (LeastText(mine), LeastText(theirs)) => each(mine, theirs, moves),
+            (GreatestText(mine), GreatestText(theirs)) => each(mine, theirs, moves),
+            (Distinct(mine), Distinct(theirs)) => each(mine, theirs, moves),
+            (Quantiles { sketches: mine, .. }, Quantiles { sketches: theirs, .. }) => each(mine, theirs, moves),
+            (Moments(mine, _), Moments(theirs, _)) => each(mine, theirs, moves),
+            (Comoments(mine, _), Comoments(theirs, _)) => each(mine, theirs, moves),
+            (Earliest(mine), Earliest(theirs)) => each(mine, theirs, moves),
+            (Latest(mine), Latest(theirs)) => each(mine, theirs, moves),
+            _ => panic!("merged the groups of two different aggregates"),
+        }
+    }
+
     /// Undoes [`Self::merge`]. Returns false if it cannot, and the state must then be dropped.
     pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) -> bool {
         self.counted.subtract(groups, &other.counted, targets);

@@ -2,6 +2,7 @@
 //! sent. `SEEDS=1000` runs more of them.
 
 mod draw;
+mod families;
 mod partitioned;
 mod reference;
 mod rot;

@@ -2,6 +2,7 @@
 
 use super::{
     TABLE,
+    dashboards::Panel,
     events::{HAUNT_LENGTH, HAUNTS, Row},
     samples::{Sample, any_sample, choice_for},
 };
@@ -40,6 +41,7 @@ pub enum Shape {
     Distinct,
     /// For each origin how many of its values have one row, and their sum: a group-by of a group-by.
     Singles,
+    Panel(Panel),
 }
 
 /// One query in so many is also asked as a long query. That waits for up to twice the longest grace period before it reads.
@@ -80,7 +82,7 @@ impl Shape {
         vec![Arc::new(Scan { filter, output, top: None, sieve: None })]
     }
 
-    fn scan(self) -> Scan {
+    pub fn scan(self) -> Scan {
         let groups = |key: Option<Expr>, summed| Output::Groups {
             keys: [column("origin")].into_iter().chain(key).collect(),
             aggregates: unfiltered([Function::Rows, Function::Sum(column(summed))]),
@@ -97,6 +99,7 @@ impl Shape {
             }
             Self::Singles => (Filter::TRUE, groups(Some(column("value")), "value")),
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
+            Self::Panel(panel) => return panel.scan(),
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
         Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }), sieve: None }
@@ -104,11 +107,17 @@ impl Shape {
 
     /// Whether the summary by key and origin, which closed days keep by the hour, can answer it.
     pub fn outlives_raw_rows(self) -> bool {
-        matches!(self, Self::Totals | Self::ByKey | Self::Top | Self::Series(DAY))
+        match self {
+            Self::Panel(panel) => panel.outlives_raw_rows(),
+            _ => matches!(self, Self::Totals | Self::ByKey | Self::Top | Self::Series(DAY)),
+        }
     }
 
     /// The right answer, worked out row by row.
     pub fn expected(self, rows: impl Iterator<Item = Row>) -> Lines {
+        if let Self::Panel(panel) = self {
+            return panel.expected(rows.collect());
+        }
         let (mut groups, mut lines) = (BTreeMap::<_, (i64, Option<i64>)>::new(), Lines::new());
         for row in rows {
             let (key, summed) = match self {
@@ -118,6 +127,7 @@ impl Shape {
                 Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
                 Self::Extra => (None, row.extra),
                 Self::Distinct | Self::Singles => (Some(row.value), Some(row.value)),
+                Self::Panel(_) => unreachable!("it has its own"),
                 Self::EveryRow => {
                     lines.push([row.origin, row.time, row.value].map(Some).into());
                     continue;
@@ -325,6 +335,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         }
         for (word, what) in [
             ("cache:", "answers that used a cache"),
+            ("cache: a part", "answers that repaired a cached window"),
+            ("family:", "answers that used a family's cells"),
             ("prefetched:", "answers that used a prefetched edge"),
             ("summary by", "answers that used a summary"),
             ("partitioned:", "answers that were partitioned"),
@@ -338,6 +350,9 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
+        }
+        if ["family:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
+            world.count("answers that took both cells and a deletion");
         }
         let table = answer.as_of.catalog.table(TABLE).expect("it was queried");
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();

@@ -1,0 +1,80 @@
+//! A panel that adds up its family's cells gets what its own scan gives.
+
+use crate::{check, draw::Draw, files, for_each_seed, reference::long, run_apart};
+use baton_scan::{Cells, Panel};
+use baton_types::{
+    Column, ColumnType, Interval, TIME, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    time::SECOND,
+};
+use std::{
+    collections::BTreeMap,
+    ops::Bound,
+    slice::from_ref,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+fn is_one_of(name: &str, values: &[&str]) -> Filter {
+    let column = Expr::Column(Column { name: name.into(), kind: ColumnType::String });
+    Filter::In(column, values.iter().map(|value| Value::String((*value).into())).collect())
+}
+
+#[test]
+fn panels_agree_with_the_reference() {
+    let checked = [(); 3].map(|()| AtomicUsize::new(0));
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let files = files(&mut draw, &spec);
+        for round in 0..60 {
+            let mut scan = if round % 2 == 0 { draw.scan_of_plain_columns() } else { draw.scan(&[]) };
+            let tenants = is_one_of("tenant", draw.pick(&[&["t0"][..], &["t1", "t2", "t5"], &["nobody"]]));
+            scan.filter = match round % 3 {
+                0 => scan.filter,
+                1 => scan.filter.and(tenants),
+                _ => Filter::restricted(tenants, scan.filter),
+            };
+            let Some((family, panel)) = Panel::of(&scan) else { continue };
+            let mut lists = BTreeMap::<_, Vec<_>>::new();
+            panel
+                .selected_values()
+                .for_each(|(selector, value)| lists.entry(selector).or_default().push(value.clone()));
+            let shared = family.limited_to(lists.into_iter().filter(|_| draw.below(3) == 0));
+
+            let (cached, new) = files.split_at(draw.below(3));
+            let inputs: Vec<_> = cached.iter().map(|(input, _)| input.clone()).collect();
+            let mut partial = run_apart(&mut draw, &scan, &inputs).unwrap();
+            let mut rows: Vec<_> = cached.iter().flat_map(|(_, rows)| rows).collect();
+            for (input, its_rows) in new {
+                let cells = Cells::new(&family, &run_apart(&mut draw, &shared, from_ref(input)).unwrap());
+                let second = long(&draw.pick(its_rows), TIME) / SECOND * SECOND;
+                let seconds = draw.pick(&[Interval::ALL, Interval::new(0, second), Interval::new(second, i64::MAX)]);
+                cells.add_to(&mut partial, &panel, &cells.select(&panel, seconds));
+                rows.extend(its_rows.iter().filter(|row| seconds.contains(long(row, TIME))));
+            }
+            check(seed, &scan, &rows, Ok(partial));
+            checked[round % 3].fetch_add(1, Relaxed);
+        }
+    });
+    assert!(checked.iter().all(|count| count.load(Relaxed) > 0), "{checked:?}");
+}
+
+#[test]
+fn under_a_row_filter_no_constant_of_the_user_meets_all_rows() {
+    let panel = |conditions: Filter, filter: Filter| {
+        let output =
+            Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function: Function::Rows, filter }] };
+        let filter = Filter::restricted(is_one_of("tenant", &["mine"]), conditions);
+        Panel::of(&Scan { filter, output, top: None, sieve: None })
+    };
+    let (family, own) = panel(is_one_of("name", &["guess"]), is_one_of("word", &["guess"])).unwrap();
+    assert!(!format!("{family:?}").contains("guess"));
+    assert_eq!(own.selected_values().collect::<Vec<_>>(), [(0, &Value::String("mine".into()))]);
+
+    let name = Expr::Column(Column { name: "name".into(), kind: ColumnType::String });
+    let like = Filter::Like { value: name, pattern: "%guess%".into(), ignore_case: false };
+    let computed = Filter::Range(Expr::condition(is_one_of("name", &["guess"])), Bound::Unbounded, Bound::Unbounded);
+    for condition in [like, computed] {
+        assert!(panel(condition.clone(), Filter::TRUE).is_none() && panel(Filter::TRUE, condition).is_none());
+    }
+}
