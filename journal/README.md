@@ -38,6 +38,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and scans check what they have read |
 | [row-filters](row-filters.md) | What a user with a row filter wrote runs on copies of that user's own rows |
+| [tenants](tenants.md) | Most of it runs in place instead, and finds its constants among the user's own rows |
 | [erasure](erasure.md) | How a deletion comes to cost only what it touches |
 | [wall-clock](wall-clock.md) | Every use of the wall clock, and what each deletion goes by instead |
 | [expiry](expiry.md) | Which time retention believes, how expiry is undone, and events that are too old |

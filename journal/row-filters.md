@@ -1,5 +1,7 @@
 # What a user with a row filter may learn
 
+Most scans now [run in place](tenants.md). The copies that this page describes serve the rest.
+
 **The problem.** A row filter used to be one more condition of the scan. But a scan is fast because it compares conditions with
 dictionaries, bounds and indexes, and those cover everybody's rows. Twice, a user could read hidden values from what that changed: first
 from statistics, and then from whether a costly condition was refused. Time, errors and `missing` told the same.

@@ -38,6 +38,7 @@ pub struct Commit {
 
 /// One change to the catalog.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all operations are those of tables")]
 pub enum Op {
     /// Starts the next epoch. It fences the last leader, whose next append finds its position taken.
     Lead {

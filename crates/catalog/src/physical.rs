@@ -78,8 +78,9 @@ impl Physical {
         }
 
         let ladder = declared.samples.extended_by(&choices.samples);
-        let layout = declared.layout().extended_by(&choices.layout);
-        let spec = declared.with_layout(layout.clone());
+        let layout = choices.fixed_layout(declared).extended_by(&choices.layout);
+        let sorts_by_tenant = choices.tenant(declared).is_some();
+        let spec = TableSpec { sorts_by_tenant, ..declared.with_layout(layout.clone()) };
         let is_declared = !declared.samples.is_empty();
         let kept = |sample: Summary| KeptSummary { id: sample.id(), definition: Arc::new(sample), is_declared };
         let samples: Vec<_> = ladder.samples(&spec).into_iter().map(kept).collect();
@@ -141,6 +142,11 @@ pub struct Coverage {
 }
 
 impl Table {
+    /// Its tenant column, whether that was declared or found.
+    pub fn tenant(&self) -> Option<&String> {
+        self.physical.choices.tenant(&self.spec)
+    }
+
     /// The coverage of each summary that has any section, even if it has been dropped since. This looks at every
     /// segment.
     /// Rolled-up leaves do not count: they have no raw rows to be compared with, and no choice can drop them.

@@ -1,7 +1,7 @@
 //! The structures and constants of the segment format, which the writer and the reader share. The footer is encoded by
 //! [`baton_types::format`], which says how it may grow.
 
-use baton_types::{ColumnType, Layout, Level, Millis, Summary};
+use baton_types::{ColumnType, Layout, Level, Millis, Summary, format::Since0_4};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
@@ -97,6 +97,9 @@ pub(crate) struct SectionEntry {
     pub rows: u32,
     /// In order of name. Columns that are all null are left out.
     pub columns: Vec<ColumnEntry>,
+    /// See [`baton_types::FileLayout::by_tenant`].
+    #[serde(with = "Since0_4")]
+    pub by_tenant: bool,
 }
 
 /// What the footer says about one column.
@@ -116,6 +119,8 @@ pub(crate) struct ColumnEntry {
     pub bloom_filter: Option<Extent>,
     /// The bytes of all its dictionary's values, if that is compressed. Merging files holds them all in memory.
     pub expanded_bytes: u64,
+    #[serde(with = "Since0_4")]
+    pub block_filters: Option<Extent>,
 }
 
 impl ColumnEntry {
@@ -129,13 +134,12 @@ impl ColumnEntry {
     }
 
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        [Some(self.blocks), self.dictionary, self.index, self.bloom_filter].into_iter().flatten()
+        [Some(self.blocks), self.dictionary, self.index, self.bloom_filter, self.block_filters].into_iter().flatten()
     }
 
     pub fn extents_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
-        [Some(&mut self.blocks), self.dictionary.as_mut(), self.index.as_mut(), self.bloom_filter.as_mut()]
-            .into_iter()
-            .flatten()
+        let optional = [&mut self.dictionary, &mut self.index, &mut self.bloom_filter, &mut self.block_filters];
+        std::iter::once(&mut self.blocks).chain(optional.into_iter().flatten())
     }
 }
 

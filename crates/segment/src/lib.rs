@@ -7,6 +7,7 @@
 //! string is its code in a sorted [`Dictionary`], and a double is mapped as [`Column::double`] says. So a comparison
 //! with a constant becomes a range of keys. The byte layout is in docs/reference/segment-format.md.
 
+mod block_filters;
 mod bloom;
 mod dictionary;
 mod double;
@@ -18,11 +19,14 @@ mod rot;
 mod rows;
 mod write;
 
+pub use block_filters::{BlockFilters, Fingerprint};
 pub use dictionary::{Dictionary, split_at_ends};
 pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use mask::Mask;
 pub use pack::{Lane, prefetch, translate, vectorized};
-pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE};
+pub use read::{
+    Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE, is_long_run,
+};
 pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 

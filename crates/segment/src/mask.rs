@@ -73,6 +73,13 @@ impl Mask {
         Self(std::array::from_fn(|i| self.0[i] & !other.0[i]))
     }
 
+    /// Its rows, or none. It does not branch.
+    #[inline]
+    pub(crate) fn only_if(&self, holds: bool) -> Self {
+        let kept = std::hint::select_unpredictable(holds, u64::MAX, 0);
+        Self(self.0.map(|word| word & kept))
+    }
+
     /// The rows that differ from the row before them. The row before the first counts as absent.
     #[inline]
     pub(crate) fn edges(&self) -> Self {

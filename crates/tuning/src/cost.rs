@@ -164,6 +164,8 @@ pub(crate) fn indexed(workload: &Workload, demand: &Demand, column: usize) -> Op
 
 /// The effect of a second copy that has `kept_share` of the rows.
 pub(crate) fn copied(workload: &Workload, demand: &Demand, key: &SortKey, kept_share: f64) -> Effect {
+    let is_sought = |(column, _): &(Option<usize>, f64)| column.is_none_or(|it| workload.can_seek(demand, it));
+    let key = if key.first().is_some_and(is_sought) { key } else { &[] };
     let (mut nanos, mut all_rows, mut rows_left) = (0.0, 0.0, 0.0);
     for era in workload.eras {
         all_rows += demand.rows_in(era);
@@ -246,6 +248,7 @@ impl Levels {
     /// are left.
     pub fn effect(&self, workload: &Workload, demand: &Demand, leading_key: Option<usize>) -> Effect {
         // A busy value has less than its share of a summary's rows, and a rare one more.
+        let leading_key = leading_key.filter(|&column| workload.can_seek(demand, column));
         let pick = leading_key.and_then(|column| Some((demand.pick(column)?, workload.columns[column].values)));
         let picked = pick.map_or(1.0, |(pick, values)| {
             let share = (pick.selectivity / self.selectivity).min(1.0);

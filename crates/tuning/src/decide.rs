@@ -121,7 +121,7 @@ fn decide_for_exact_scans(
     statistics: &Statistics,
 ) -> Result<Choices, Vec<MeasurementRequest>> {
     let table = inputs.table;
-    let workload = Workload::new(inputs.log, eras, statistics, inputs.now);
+    let workload = Workload::new(inputs.log, table.tenant(), eras, statistics, inputs.now);
     statistics.require_complete()?;
     let pricing = Pricing { inputs, workload: &workload, statistics };
     let existing = pricing.existing();
@@ -185,6 +185,11 @@ impl<'a> Round<'a> {
 
     fn current_key(&self) -> &'a [String] {
         &self.inputs.table.physical.spec.sort_by
+    }
+
+    /// What every sort key must start with.
+    fn fixed_key(&self) -> Vec<String> {
+        self.inputs.table.physical.choices.fixed_layout(&self.inputs.table.spec).sort_by
     }
 
     fn design<'o>(&self, key: &[String], options: impl IntoIterator<Item = &'o DesignOption>) -> Design<'o>
@@ -287,7 +292,7 @@ impl<'a> Round<'a> {
         'a: 'o,
     {
         let Self { workload, .. } = self;
-        let spec = &self.inputs.table.spec;
+        let (spec, fixed) = (&self.inputs.table.spec, self.fixed_key());
         let proposal = |key: Vec<String>| Proposal { design: self.fill(&key, candidates, self.may_replace()), key };
         let unchanged = proposal(self.current_key().to_vec());
         let has_key = !self.current_key().is_empty();
@@ -295,9 +300,8 @@ impl<'a> Round<'a> {
             return unchanged;
         }
         let bare = self.design(&[], self.kept.iter().copied());
-        let first = proposal(sort_key::best_for(&bare, &spec.sort_by, workload));
-        let others =
-            [&unchanged.design, &first.design].map(|design| sort_key::best_for(design, &spec.sort_by, workload));
+        let first = proposal(sort_key::best_for(&bare, &fixed, workload));
+        let others = [&unchanged.design, &first.design].map(|design| sort_key::best_for(design, &fixed, workload));
         let penalty =
             |proposal: &Proposal| proposal.design.total_penalty() * sort_key::handicap(&proposal.key, workload);
         let rivals = others.into_iter().map(proposal).chain([first]);
@@ -312,7 +316,7 @@ impl<'a> Round<'a> {
             return unchanged;
         }
         // Fewer bytes are quicker to read and to group, and cheaper to keep, so a key's penalty is weighed by its size.
-        let variants = sort_key::variants(&best.key, spec.sort_by.len(), &best.design, workload);
+        let variants = sort_key::variants(&best.key, fixed.len(), &best.design, workload);
         let scored = |proposal: Proposal<'o>| {
             let bytes = sort_key::bytes_per_row(&proposal.key, spec, workload, statistics);
             (penalty(&proposal) * bytes.unwrap_or(f64::INFINITY), proposal)
@@ -415,7 +419,7 @@ impl<'a> Round<'a> {
     /// The choices for a design. It keeps the order of the current choices, so that the result equals them if nothing
     /// has changed.
     fn choices(&self, key: &[String], options: &[&DesignOption], rewrite: Intervals) -> Choices {
-        let Table { spec, physical, .. } = self.inputs.table;
+        let physical = &self.inputs.table.physical;
         let mut choices = Choices { rewrite, ..Choices::clone(&physical.choices) };
         let is_in_design = |structure: Structure| options.iter().any(|option| option.structure == structure);
         choices.summaries.retain(|summary| is_in_design(Structure::Summary(summary.clone())));
@@ -427,7 +431,7 @@ impl<'a> Round<'a> {
             }
         }
         if key != self.current_key() {
-            choices.layout = Layout { sort_by: key[spec.sort_by.len()..].to_vec(), ..choices.layout };
+            choices.layout = Layout { sort_by: key[self.fixed_key().len()..].to_vec(), ..choices.layout };
         }
         choices.notes = self.notes.clone();
         let is_chosen = |id: &ChoiceId| *id == ChoiceId::SortKey || options.iter().any(|it| it.structure.id() == *id);

@@ -21,8 +21,10 @@ mod select;
 mod sort_key;
 mod statistics;
 mod suggest;
+mod tenant;
 mod workload;
 
 pub use decide::{Inputs, Policy, decide};
 pub use statistics::{GroupSizes, Magnitudes, Measurement, MeasurementRequest, Statistics};
 pub use suggest::suggestions;
+pub use tenant::find_tenants;

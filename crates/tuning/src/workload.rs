@@ -155,7 +155,13 @@ fn user_weights(entries: &[LoggedScan], now: Millis) -> BTreeMap<u64, f64> {
 }
 
 impl<'a> Workload<'a> {
-    pub fn new(entries: &'a [LoggedScan], eras: &'a [Era], statistics: &'a Statistics, now: Millis) -> Self {
+    pub fn new(
+        entries: &'a [LoggedScan],
+        tenant: Option<&String>,
+        eras: &'a [Era],
+        statistics: &'a Statistics,
+        now: Millis,
+    ) -> Self {
         let conditions = || entries.iter().flat_map(|entry| entry.scan.filter.conjuncts());
         let measure = |column: &Column| {
             let frequent = statistics.frequent_values(column);
@@ -175,8 +181,11 @@ impl<'a> Workload<'a> {
         for (family, members) in families.iter().enumerate() {
             let nanos_per_selected_row = cost::nanos_per_selected_row(members);
             for &entry in members {
-                let (picks, selectivity) = selectivities(entry.scan.filter.prunable(), &columns, &measured);
                 let filter = &entry.scan.filter;
+                // A user's conditions skip only blocks that have none but that user's rows, as a tenant's do.
+                let is_tenants = tenant.is_some_and(|tenant| filter.values_of(tenant).is_some());
+                let (picks, selectivity) =
+                    selectivities(if is_tenants { filter } else { filter.prunable() }, &columns, &measured);
                 let demand = |share: f64, was_read, intervals| Demand {
                     entry,
                     family,
@@ -198,6 +207,12 @@ impl<'a> Workload<'a> {
         demands.retain(|demand| eras.iter().any(|era| demand.rows_in(era) > 0.0));
         let families = families.iter().map(|members| members.iter().map(|entry| &*entry.scan).collect()).collect();
         Self { demands, families, columns, eras }
+    }
+
+    /// Whether the demand can skip rows that are sorted first by this column. Under a row filter, only that filter's picks can.
+    pub fn can_seek(&self, demand: &Demand, column: usize) -> bool {
+        let filter = &demand.entry.scan.filter;
+        filter.as_restricted().is_none() || filter.values_of(&self.columns[column].column.name).is_some()
     }
 
     pub fn position(&self, name: &str) -> Option<usize> {

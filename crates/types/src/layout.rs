@@ -1,6 +1,6 @@
 //! How raw rows are laid out in files, and what tuning has chosen for a table.
 
-use crate::{Intervals, LayoutId, Summary, TuningNotes, sample::Ladder};
+use crate::{Intervals, LayoutId, Summary, TableSpec, TuningNotes, sample::Ladder};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -67,4 +67,20 @@ pub struct Choices {
     /// answer.
     pub samples: Ladder,
     pub notes: TuningNotes,
+    /// The column that all row filters went by. It counts only while the table file names no `tenant`.
+    #[serde(with = "crate::format::Since0_4")]
+    pub found_tenant: Option<String>,
+}
+
+impl Choices {
+    /// The table's tenant column, whether it was declared or found.
+    pub fn tenant<'a>(&'a self, declared: &'a TableSpec) -> Option<&'a String> {
+        declared.tenant.as_ref().or(self.found_tenant.as_ref().filter(|found| declared.may_be_tenant(found)))
+    }
+
+    /// The part of the layout that does not depend on the queries: the tenant column, and then what is declared.
+    pub fn fixed_layout(&self, declared: &TableSpec) -> Layout {
+        let sort_by = self.tenant(declared).into_iter().cloned().collect();
+        Layout { sort_by, indexes: Vec::new() }.extended_by(&declared.layout())
+    }
 }

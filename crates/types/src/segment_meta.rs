@@ -147,6 +147,9 @@ pub struct FileLayout {
     /// For each of [`crate::Layout::seekable_columns`], about how many rows share the value of a row picked at random.
     /// Frequent values weigh more in that than in a plain mean, as they do in queries.
     pub rows_per_value: Box<[u32]>,
+    /// Whether it was written with [`crate::TableSpec::sorts_by_tenant`].
+    #[serde(with = "crate::format::Since0_4")]
+    pub by_tenant: bool,
 }
 
 /// The least and greatest value, nulls aside, of the first column that a file is sorted by.

@@ -53,6 +53,10 @@ pub struct TableSpec {
     // queries. Declare one when tuning is off. See journal/tuning.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sort_by: Vec<String>,
+    /// Whether `sort_by` starts with the tenant column, declared or found. Files are then cut between tenants, and their
+    /// indexes serve tenants too. The catalog sets this in the definition that writers get, and a table file cannot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub sorts_by_tenant: bool,
     // In 20 million rows, an index took a filter that matches 27 from 12 ms to 1.1, for 64 MB, and gained nothing for
     // one that matches a fifth. It is empty because tuning chooses indexes from the queries. Declare one for a
     // selective filter that tuning does not serve. See journal/tuning-mechanisms.md.
@@ -224,7 +228,8 @@ impl TableSpec {
     }
 
     pub fn with_layout(&self, Layout { sort_by, indexes }: Layout) -> Self {
-        Self { sort_by, indexes, ..self.clone() }
+        let sorts_by_tenant = self.sorts_by_tenant && sort_by.first() == self.sort_by.first();
+        Self { sort_by, indexes, sorts_by_tenant, ..self.clone() }
     }
 
     /// The definitions of the declared summaries, in order. `None` for each whose SQL has not been compiled.

@@ -85,6 +85,8 @@ pub struct Scenario {
     pub shaped: bool,
     /// Events have ids, many of them repeats, and the table has `dedupe`.
     pub dedupes: bool,
+    /// The tenant column comes and goes, and scans run as those of a user with a row filter do.
+    pub has_tenants: bool,
     pub outages: Option<Outages>,
     /// Several tenants watch dashboards, beside the other queries.
     pub dashboards: bool,
@@ -104,6 +106,8 @@ pub const FIRST_BUSY_SEED: u64 = 900_000;
 
 /// In each hundred thousand seeds, those from this one on have tables with `dedupe`.
 pub const FIRST_DEDUPE_SEED: u64 = 50_000;
+/// In each fifty thousand seeds, those from this one on have tables with tenants.
+pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
 
@@ -172,6 +176,7 @@ impl Scenario {
             busy: false,
             shaped: false,
             dedupes: false,
+            has_tenants: false,
             outages: None,
             dashboards: false,
         }

@@ -1,6 +1,6 @@
 use baton_sim::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, run, run_all,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -94,6 +94,13 @@ fn the_promises_hold_with_mirrors_and_extra_copies() {
 fn the_promises_hold_when_records_are_exploded_and_filtered() {
     let must_happen = ["checkpoints with filtered records", "definitions kept for a tail", "deep files restored"];
     assert_promises_hold(FIRST_SHAPED_SEED..FIRST_SHAPED_SEED + SHAPED_SEEDS, &must_happen, 20);
+}
+
+#[test]
+fn tenants_get_right_answers_while_their_column_changes() {
+    for first in [0, FIRST_DEDUPE_SEED + FIRST_BUSY_SEED, FIRST_SAMPLE_SEED].map(|it| it + FIRST_TENANT_SEED) {
+        assert_promises_hold(first..first + 50, &["queries under a row filter", "answers that used a summary"], 10);
+    }
 }
 
 #[test]

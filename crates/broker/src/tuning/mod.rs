@@ -13,8 +13,8 @@ pub(crate) use recording::Recording;
 
 use crate::Broker;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
-use baton_tuning::{Inputs, Policy, Statistics, decide, log::LoggedScan};
-use baton_types::{Choices, DeclaredSummary, EnvExt, Millis, QueryError, TableId, TableSpec};
+use baton_tuning::{Inputs, Policy, Statistics, decide, find_tenants, log::LoggedScan};
+use baton_types::{Choices, DeclaredSummary, EnvExt, Format, Millis, QueryError, TableId, TableSpec};
 use baton_wire::{NodeState, Status};
 use measure::Measurer;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -155,15 +155,39 @@ pub(crate) async fn keep_saving_log(broker: Arc<Broker>) {
     }
 }
 
-/// Runs a round of tuning at each interval. Only the first live broker in the leader's status does any work.
+/// Runs a round of tuning at each interval. Only the first live broker in the leader's status looks at queries.
 pub(crate) async fn keep_tuning(broker: Arc<Broker>, own_name: String) {
     let mut states = BTreeMap::new();
     loop {
         sleep(broker.tuning.interval).await;
+        if let Err(error) = set_tenants(&broker).await {
+            tracing::debug!(%error, "cannot set a tenant column");
+        }
         if let Err(error) = tune_tables(&broker, &own_name, &mut states).await {
             tracing::debug!(%error, "a round of tuning was given up");
         }
     }
+}
+
+/// Gives each table the tenant column that its grants go by, however small it is: where its files are cut depends on that.
+async fn set_tenants(broker: &Arc<Broker>) -> Result<(), QueryError> {
+    let catalog = broker.newest();
+    if catalog.users.is_empty() || catalog.format < Format::V0_4 {
+        return Ok(());
+    }
+    for (table, choices) in broker.env.background(move || find_tenants(&catalog)).await {
+        let (column, revision) = (choices.found_tenant.clone(), table.physical.revision);
+        broker
+            .propose(Op::Table(table.id, TableOp::Tune { revision, choices: choices.into() }))
+            .await
+            .map_err(unavailable)?;
+        tracing::info!(
+            table = table.spec.name,
+            column,
+            "all row filters go by one column, which now leads the sort key"
+        );
+    }
+    Ok(())
 }
 
 fn unavailable(error: impl ToString) -> QueryError {
@@ -349,7 +373,7 @@ impl Broker {
         let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
         let (choices, _) = answer(self, owned_inputs, &mut Statistics::default(), all_cores).await?;
 
-        let mut spec = table.spec.with_layout(table.spec.layout().extended_by(&choices.layout));
+        let mut spec = table.spec.with_layout(choices.fixed_layout(&table.spec).extended_by(&choices.layout));
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);
         let added = choices.summaries.iter().filter(|summary| !is_declared(summary.id()));
         let added = added.filter(|summary| to_admin || !table.is_confidential(summary));

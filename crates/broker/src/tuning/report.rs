@@ -5,7 +5,7 @@ use arrow_array::RecordBatch;
 use baton_catalog::{Catalog, Coverage, Table};
 use baton_tuning::log::{CacheUse, LoggedScan};
 use baton_types::{
-    ChoiceId, Content, DeclaredSummary, Layout, Millis, SummaryId,
+    ChoiceId, Choices, Content, DeclaredSummary, Layout, Millis, SummaryId,
     sample::{self, Method, Sampling},
     scan::{Output, Scan},
 };
@@ -189,9 +189,15 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
             .filter(|it| it.scan.filter.values_of(column).is_some() && it.cost.is_some_and(|it| it.raw_rows > 0));
         rows.push(Row { covered_rows: Some(covered_rows), ..row.used_by(uses) });
     };
+    if let Some(tenant) = table.tenant() {
+        let is_declared = table.spec.tenant.is_some();
+        let row = Row::new(table, &ChoiceId::SortKey, "tenant", tenant.clone(), is_declared);
+        let reason = (!is_declared).then(|| "all row filters went by it".to_owned());
+        add_layout(Row { reason, since: None, ..row }, Layout { sort_by: vec![tenant.clone()], indexes: Vec::new() });
+    }
     if let Some(definition) = joined(&physical.spec.sort_by) {
-        let row =
-            Row::new(table, &ChoiceId::SortKey, "sort key", definition, physical.spec.sort_by == table.spec.sort_by);
+        let is_declared = physical.spec.sort_by == Choices::default().fixed_layout(&table.spec).sort_by;
+        let row = Row::new(table, &ChoiceId::SortKey, "sort key", definition, is_declared);
         add_layout(row, Layout { sort_by: physical.spec.sort_by.clone(), indexes: Vec::new() });
     }
     for name in &physical.spec.indexes {

@@ -2,7 +2,7 @@
 
 use super::{UpkeepContext, UpkeepTask, Work, erase, runs, scope::MergeScope, tier};
 use baton_catalog::SegmentEntry;
-use baton_types::{Content, Interval, Intervals, Layout, Level, time::DAY};
+use baton_types::{Content, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
 
 /// Rows that have been rewritten this often are merged no more, which bounds write amplification. They are still rewritten
@@ -12,7 +12,7 @@ const MAX_REWRITES: u8 = 5;
 /// data stays cut by time: there a tenant reads few files anyway, and every other query would have to read all shards.
 const MIN_SHARDS: usize = 8;
 /// One job cuts about this many files' worth of rows into shards, at most.
-const MAX_SHARDS: u64 = 16;
+pub(super) const MAX_SHARDS: u64 = 16;
 
 /// The merges, shardings, purges, sorts and splits that are due among the `siblings` of one scope.
 pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&SegmentEntry]) -> Vec<UpkeepTask> {
@@ -56,7 +56,9 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
     let merged = [mergeable(policy.fan_in, MAX_REWRITES), mergeable(policy.fan_in.min(3), eager_rewrites)];
     let merged = merged.into_iter().find(|segments| segments.len() > 1).unwrap_or_default();
     // What does not fit in one file may be cut along the sort key, at a hidden value. Only a run's last segment passes its limit.
-    let may_cut = policy.row_filters.is_empty() || table.physical.spec.sort_by.is_empty();
+    let may_cut = policy.row_filters.is_empty()
+        || table.physical.spec.sort_by.is_empty()
+        || table.tenant().is_some_and(|tenant| policy.may_shard_by(tenant));
     let merges = runs(&merged, size, if may_cut { 2 * policy.file.rows } else { policy.file.rows }).map(|run| {
         let fits = may_cut || run.iter().map(|segment| size(segment)).sum::<u64>() <= policy.file.rows;
         if fits { run } else { &run[..run.len() - 1] }
@@ -99,12 +101,12 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
 }
 
 /// Whether a raw segment lacks a layout that the table file or tuning asks for in its time.
-fn needs_sorting(UpkeepContext { table, now, .. }: &UpkeepContext, segment: &SegmentEntry) -> bool {
+fn needs_sorting(context: &UpkeepContext, segment: &SegmentEntry) -> bool {
     let Content::Rows { layout, .. } = &segment.file.content else { return false };
-    let (physical, spans, unknown) = (&table.physical, &segment.file.spans, Layout::default());
-    let (has, &(current, ref tuned)) = (physical.layout(layout.id).unwrap_or(&unknown), physical.current_layout());
-    let declared_from = table.spec.rewrite.map_or(Interval::ALL.from, |span| now.saturating_sub(span.0));
-    layout.id != current
-        && (spans.meets(&physical.choices.rewrite) && !has.satisfies(tuned)
-            || spans.hull().to > declared_from && !has.satisfies(&table.spec.layout()))
+    let (physical, unknown) = (&context.table.physical, Layout::default());
+    let (has, &(current, ref tuned)) = (context.layout_of(segment).unwrap_or(&unknown), physical.current_layout());
+    let fails_tenants = physical.spec.sorts_by_tenant && !layout.by_tenant && !has.indexes.is_empty();
+    let lacks_fixed = || layout.id != current && !has.satisfies(&physical.choices.fixed_layout(&context.table.spec));
+    layout.id != current && segment.file.spans.meets(&physical.choices.rewrite) && !has.satisfies(tuned)
+        || context.gets_fixed_layout(segment) && (fails_tenants || lacks_fixed())
 }

@@ -6,6 +6,7 @@
 mod attach;
 mod compact;
 mod erase;
+mod regroup;
 mod roll_up;
 mod sample;
 mod scope;
@@ -14,7 +15,7 @@ mod summarise;
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Content, FileId, FileLimits, Format, Interval, Intervals, Millis, NodeId, SegmentMeta, SummaryId, Version,
+    Content, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId, SegmentMeta, SummaryId, Version,
     scan::Filter,
     time::{DAY, MINUTE},
 };
@@ -178,6 +179,17 @@ impl UpkeepContext<'_> {
         has_tombstones(self.table, segment) || self.has_outlived_rows(segment)
     }
 
+    /// How a file of raw rows is sorted and indexed, if that is still known.
+    fn layout_of(&self, segment: &SegmentEntry) -> Option<&Layout> {
+        let Content::Rows { layout, .. } = &segment.file.content else { return None };
+        self.table.physical.layout(layout.id)
+    }
+
+    /// Whether the segment is young enough to be rewritten for the tenant column, and for what the table file declares.
+    fn gets_fixed_layout(&self, segment: &SegmentEntry) -> bool {
+        self.table.spec.rewrite.is_none_or(|span| segment.file.spans.hull().to > self.now.saturating_sub(span.0))
+    }
+
     fn task(&self, kind: &'static str, segments: &[&SegmentEntry], work: Work) -> UpkeepTask {
         let interval = segments.iter().map(|segment| segment.file.spans.hull()).collect::<Intervals>().hull();
         let rows = segments.iter().map(|it| it.rows()).sum();
@@ -218,10 +230,13 @@ pub fn due(
     let idle: Vec<&SegmentEntry> =
         segments.iter().filter(|segment| !busy.contains(&segment.id())).map(|segment| &***segment).collect();
     let mut tasks = roll_up::due(&context, &idle);
-    let rolling: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.iter().copied()).collect();
+    let mut taken: BTreeSet<_> = tasks.iter().flat_map(|task| &task.locks).chain(busy).copied().collect();
+    let (regroupings, waiting) = regroup::due(&context, window, &taken);
+    taken.extend(regroupings.iter().flat_map(|task| &task.locks).chain(&waiting));
+    tasks.extend(regroupings);
     for segment in segments.into_iter().filter(|segment| !segment.is_rolled_up()) {
         let scope = segment.parent.map_or_else(|| MergeScope::of(segment.file.spans.hull(), now), MergeScope::Under);
-        if busy.contains(&segment.id()) || rolling.contains(&segment.id()) {
+        if taken.contains(&segment.id()) {
             working.insert(scope);
             if is_seal(segment) {
                 merging_seals.insert(scope);

@@ -274,20 +274,24 @@ impl<'a> AggregateInput<'a> {
         let section = columns.section().filter(|section| section.summary().is_none())?;
         let wanted = match (function, operand(function)?) {
             (_, Expr::Column(wanted)) => wanted,
-            (Function::Sum(_) | Function::Avg(_), computed) => return Self::shifted(computed, section),
+            (Function::Sum(_) | Function::Avg(_), computed) if !columns.are_shared() => {
+                return Self::shifted(computed, section);
+            }
             _ => return None,
         };
         let column = section.column(&wanted.name).ok()??;
         match (column.kind(), function) {
-            (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false))),
-            (Kind::String, Function::Max(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, true))),
-            (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column))),
             (Kind::String, Function::CountDistinct(value, _)) => {
                 Some(Self::Members(column, Box::new((Key::bind(value, columns).ok()?, KeyScratch::default()))))
             }
+            (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false, columns))),
+            (Kind::String, Function::Max(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, true, columns))),
+            (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column, columns))),
             _ if column.has_nulls() => None,
             (Kind::Long, Function::Sum(_) | Function::Avg(_)) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
-            (Kind::Long, Function::Min(_) | Function::Max(_)) => Some(Self::ExtremeLong(column)),
+            (Kind::Long, Function::Min(_) | Function::Max(_)) if !columns.are_shared() => {
+                Some(Self::ExtremeLong(column))
+            }
             _ => None,
         }
     }
@@ -362,11 +366,11 @@ impl<'a> AggregateInput<'a> {
                 extreme.feed(state, rows, present_codes, values);
             }
             Self::Members(column, key) => {
-                key.0.ids(batch, (state.members(), None), &mut key.1, codes)?;
                 let present = batch.valid(column);
-                compress(codes, &present, present_codes);
                 rows.uncount_nulls(&present, state, room);
                 if !present.is_empty() {
+                    key.0.ids(batch, (state.members(), None), &mut key.1, codes)?;
+                    compress(codes, &present, present_codes);
                     state.add_members(groups, rows.only(&present, room).targets, present_codes);
                 }
             }
@@ -424,10 +428,16 @@ fn feed_stored(
         if matches!(stored, Some(None)) && Some(values.words.as_slice()) != weights {
             return Err(ScanError::Internal("a summary was asked for an aggregate that it does not keep".into()));
         }
-        state.counted.subtract_rows(groups, targets, Some(&values.words));
+        // Counts take memory, which must not tell a user with a row filter whether other rows have nulls.
+        if values.words.iter().any(|&nulls| nulls != 0) {
+            state.counted.subtract_rows(groups, targets, Some(&values.words));
+        }
     }
     let Some(Some(stored)) = stored else { return Ok(()) };
     let present = batch.present_values(stored, values);
+    if present.is_empty() {
+        return Ok(());
+    }
     rows.adjust(values);
     let outcome = state.add_stored(groups, rows.only(&present, room).targets, values);
     outcome.map_err(|_| baton_segment::Error::Corrupt("a stored sketch is malformed".into()).into())

@@ -37,7 +37,7 @@ use crate::{
 };
 use baton_segment::{Column, Kind, Section};
 use baton_types::{
-    ColumnType,
+    ColumnType, TIME,
     scan::{Aggregate, Expr, Order, Output, Scan},
 };
 use bounds::Bounds;
@@ -101,8 +101,8 @@ pub(crate) struct BoundScan<'a> {
     bounds: Option<Bounds<'a>>,
     /// The value of [`Aggregator::threshold`] that has been added to the selector's predicate.
     threshold: i64,
-    /// Set if the scan has a row filter, which is then all that the selector has.
-    own_rows: Option<OwnRows<'a>>,
+    /// Set if the scan has a row filter.
+    own_rows: Option<Box<OwnRows<'a>>>,
 }
 
 /// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
@@ -274,6 +274,11 @@ impl<'a> Aggregator<'a> {
         aggregator
     }
 
+    /// Goes on from the partial of an aggregator that has ended. Neither may be numbered or partitioned.
+    pub fn resumed(self, partial: Partial) -> Self {
+        Self { partial, ..self }
+    }
+
     /// Binds the scan to an input. The partial counts only once [`Self::close`] has passed for each.
     pub fn open(&self, input: &'a Input) -> Result<BoundScan<'a>> {
         let scan = input.scan(self.scan)?;
@@ -283,8 +288,7 @@ impl<'a> Aggregator<'a> {
             selector.check_cost(self.memory_bytes)?;
             return self.bind(scan, selector);
         };
-        selector.will_read(|| ColumnsRead::of_filter(conditions));
-        let own_rows = Some(OwnRows::new(input, conditions, ColumnsRead::of_output(&scan.output)));
+        let own_rows = Some(Box::new(OwnRows::new(input, scan, conditions, &mut selector)?));
         let step = selector.section.rows().next_power_of_two();
         Ok(BoundScan { own_rows, step, ..BoundScan::new(scan, selector, self.budget) })
     }
@@ -303,7 +307,15 @@ impl<'a> Aggregator<'a> {
 
     /// What reading an input holds between steps, beside the aggregator's own memory.
     pub fn bytes_to_read(&self, bound_scan: &BoundScan) -> usize {
-        bound_scan.selector.cost.held_bytes(self.budget) + bound_scan.output_cost.held_bytes(self.budget)
+        let [selecting, adding] =
+            [bound_scan.selector.cost, bound_scan.output_cost].map(|it| it.held_bytes(self.budget));
+        match &bound_scan.own_rows {
+            // Those costs go by the longest values of all rows, but only short ones are read in place.
+            Some(own) => {
+                [selecting, adding, own.held_bytes(self.budget)].map(|it| it.min(self.budget.most_held())).iter().sum()
+            }
+            None => selecting + adding,
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -332,14 +344,30 @@ impl<'a> Aggregator<'a> {
     /// Takes one step among `rows`, from their start or their end. Returns how many of them it has dealt with. The caller
     /// must offer the others again, no more than the bound scan's `step` at a time.
     pub fn fold(&mut self, bound_scan: &mut BoundScan<'a>, rows: Range<usize>, backwards: bool) -> Result<usize> {
-        let done = match bound_scan.own_rows {
-            Some(_) => self.fold_own_rows(bound_scan, rows, backwards),
+        let done = match bound_scan.own_rows.take() {
+            Some(mut own) => {
+                self.fold_own_rows(bound_scan, &mut own, rows, backwards).inspect(|_| bound_scan.own_rows = Some(own))
+            }
             None => self
                 .fold_rows(bound_scan, rows.clone(), Self::prepare_table)
                 .map(|all| if all { rows.len() } else { 0 }),
         };
         // Rotten bytes can cause any error.
         done.or_else(|error| bound_scan.selector.check_reads().and(Err(error)))
+    }
+
+    /// Adds all rows of an input, closes it and returns true. If they could exceed a step's budget, it adds none.
+    pub fn fold_all(&mut self, mut bound_scan: BoundScan<'a>) -> Result<bool> {
+        let rows = 0..bound_scan.selector.section.rows();
+        let is_added = match bound_scan.own_rows.take() {
+            Some(mut own) => self.fold_all_own_rows(&mut bound_scan, &mut own),
+            None => self.fold_rows(&mut bound_scan, rows, Self::prepare_table),
+        };
+        match is_added {
+            Ok(true) => self.close(bound_scan).map(|()| true),
+            Ok(false) => Ok(false),
+            Err(error) => bound_scan.selector.check_reads().and(Err(error)),
+        }
     }
 
     /// Selects among `rows`, adds the selected rows to the partial, and returns true.
@@ -366,20 +394,31 @@ impl<'a> Aggregator<'a> {
         if !self.can_afford(bound_scan, asked, prepare_table)? {
             return Ok(false);
         }
-        let BoundScan { outputs, sifted, scan, output_cost, .. } = bound_scan;
         self.count(section, examined);
+        self.add_selected(bound_scan, Columns::Section(section)).map(|()| true)
+    }
+
+    /// Adds the selected rows to the partial. The outputs must have been bound to `columns`, unless there are none.
+    fn add_selected<'b>(&mut self, bound_scan: &mut BoundScan<'b>, columns: Columns<'b>) -> Result<()> {
+        let BoundScan { outputs, sifted, scan, output_cost, .. } = bound_scan;
         if let Some(sifter) = &mut self.sifter {
             self.stats.selected += self.batch.selected() as u64;
-            self.batch.retain(|batch| sifter.sift(sifted, scan, section, batch, output_cost))?;
+            self.batch.retain(|batch| sifter.sift(sifted, scan, columns, batch, output_cost))?;
+            if columns.are_shared() {
+                own_rows::fill_batches(&mut self.batch);
+            }
         }
         while !self.is_satisfied() && self.batch.advance() {
             self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;
+        }
+        if columns.are_shared() {
+            self.measure_keys();
         }
         if self.is_table_full() {
             self.write_run()?;
             outputs.iter_mut().for_each(Outputs::forget_ids);
         }
-        Ok(true)
+        Ok(())
     }
 
     fn count(&mut self, section: &Section, SelectionStats { blocks, rows, indexed }: SelectionStats) {
@@ -417,17 +456,23 @@ impl<'a> Aggregator<'a> {
         Ok(true)
     }
 
-    /// Adds the top-N threshold to the selector's predicate, so that rows that cannot win are pruned.
-    fn apply_threshold(&self, BoundScan { selector, scan, threshold, .. }: &mut BoundScan) -> Result<()> {
-        let Some((name, order)) = leading_column(scan).filter(|_| self.threshold < *threshold) else { return Ok(()) };
+    /// Adds the top-N threshold to the selector's predicate, so that rows that cannot win are pruned. Returns whether it
+    /// has changed.
+    fn apply_threshold(&self, BoundScan { selector, scan, threshold, .. }: &mut BoundScan) -> Result<bool> {
+        let Some((name, order)) = leading_column(scan).filter(|_| self.threshold < *threshold) else {
+            return Ok(false);
+        };
         *threshold = self.threshold;
+        let keys = if order.descending { !self.threshold..=i64::MAX } else { i64::MIN..=self.threshold };
         match find_column(selector.section, name, Kind::Long)? {
-            Some(column) if !(order.nulls_first && column.has_nulls()) => {
-                let keys = if order.descending { !self.threshold..=i64::MAX } else { i64::MIN..=self.threshold };
-                selector.restrict((name, column), keys)
+            // The user chooses the threshold. Of all columns' bounds, only those of the time are no secret.
+            Some(column) if selector.has_row_filter && name != TIME => {
+                selector.restrict_blindly((name, column), keys, order.nulls_first)?;
             }
-            _ => Ok(()),
+            Some(column) if !(order.nulls_first && column.has_nulls()) => selector.restrict((name, column), keys)?,
+            _ => {}
         }
+        Ok(true)
     }
 
     fn add_batch(&mut self, outputs: &mut Outputs) -> Result<()> {

@@ -69,6 +69,13 @@ impl<'a> Aggregator<'a> {
         }
     }
 
+    /// As [`Self::expect_keys`], by the keys that the table has. The longest in a file may be those of hidden rows.
+    pub(super) fn measure_keys(&mut self) {
+        if let (Some(partitioner), Body::Groups(groups)) = (&mut self.partitioner, &self.partial.0) {
+            partitioner.longest_keys = groups.keys.columns.iter().map(|keys| keys.values().longest()).sum();
+        }
+    }
+
     pub(super) fn is_table_full(&self) -> bool {
         self.partitioner.as_ref().is_some_and(|partitioner| {
             let groups = self.partial.len();

@@ -35,7 +35,8 @@ pub(super) fn add_rows(
     scratch.columns.resize_with(bound_exprs.len(), Vector::default);
     let mut batch = batch;
     if let Some(top) = scan.top.as_ref().filter(|top| scratch.is_pruned && top::limit(top) > 0) {
-        let contenders = contenders(partial, top, bound_exprs, batch, scratch)?;
+        let may_search = scan.filter.as_restricted().is_none();
+        let contenders = contenders(partial, (top, may_search), bound_exprs, batch, scratch)?;
         if contenders.is_empty() {
             return Ok(false);
         }
@@ -52,7 +53,7 @@ pub(super) fn add_rows(
 /// computed only for the rows that tie in the columns before it.
 fn contenders(
     partial: &Rows,
-    top: &Top,
+    (top, may_search): (&Top, bool),
     bound_exprs: &mut [BoundExpr],
     batch: &Batch,
     scratch: &mut RowScratch,
@@ -62,12 +63,13 @@ fn contenders(
         let last = partial.columns[order.column].get(top::limit(top) - 1);
         let values = &mut scratch.columns[order.column];
         if nth == 0 {
-            (ahead, tied) = compare_expr(&mut bound_exprs[order.column], batch, last, order, values)?;
+            (ahead, tied) = compare_expr(&mut bound_exprs[order.column], batch, last, order, may_search, values)?;
         } else {
             let room = &mut [0; BLOCK];
             let positions = std::mem::replace(&mut tied, Mask::NONE).list(room);
             batch.subset(positions, &mut scratch.subset);
-            let (before, equal) = compare_expr(&mut bound_exprs[order.column], &scratch.subset, last, order, values)?;
+            let (before, equal) =
+                compare_expr(&mut bound_exprs[order.column], &scratch.subset, last, order, may_search, values)?;
             before.for_each(|row| ahead.insert(positions[row].into()));
             equal.for_each(|row| tied.insert(positions[row].into()));
         }
@@ -79,15 +81,18 @@ fn contenders(
     Ok(ahead)
 }
 
-/// As [`compare`], for an expression's values in a batch. Those of a column of strings are compared by their codes.
+/// As [`compare`], for an expression's values in a batch. Those of a column of strings are compared by their codes,
+/// if one `may_search` its dictionary.
 fn compare_expr(
     bound_expr: &mut BoundExpr,
     batch: &Batch,
     threshold: Cell,
     order: Order,
+    may_search: bool,
     values: &mut Vector,
 ) -> Result<(Mask, Mask)> {
     if let (BoundExpr::Column(column), Cell::Text(text), MANY_STRINGS..) = (&*bound_expr, threshold, batch.len())
+        && may_search
         && let Ok(text) = str::from_utf8(text)
     {
         let threshold = Value::String(text.into());

@@ -26,7 +26,7 @@ use crate::{
     summary,
     vector::{Cell, Vector},
 };
-use baton_segment::{Column, Mask, Section, vectorized};
+use baton_segment::{Column, Mask, vectorized};
 use baton_types::scan::{Expr, Function, Scan, Sieve};
 use std::sync::Arc;
 
@@ -145,15 +145,14 @@ impl<'a> Sifter<'a> {
         self.rows.heap_bytes() + self.state.heap_bytes()
     }
 
-    fn bind<'b>(scan: &'b Scan, section: &'b Section, cost: &mut RowCost) -> Result<Sifted<'b>> {
+    fn bind<'b>(scan: &'b Scan, columns: Columns<'b>, cost: &mut RowCost) -> Result<Sifted<'b>> {
         let Ranking { keys, function, filter, .. } = Ranking::of(scan).expect("rewriting keeps a scan's order");
-        let columns = Columns::Section(section);
         let mut feed = Feed::bind(function, filter, None, columns)?;
         feed.add_cost(function, columns, cost)?;
         Ok(Sifted {
             keys: keys.iter().map(|key| Hashed::bind(key, columns, cost)).collect::<Result<_>>()?,
             feed,
-            weights: section.summary().map(|_| full_column(section, summary::ROWS)).transpose()?,
+            weights: columns.summary().map(|section| full_column(section, summary::ROWS)).transpose()?,
         })
     }
 
@@ -162,13 +161,13 @@ impl<'a> Sifter<'a> {
         &mut self,
         bound: &mut Option<Sifted<'b>>,
         scan: &'b Scan,
-        section: &'b Section,
+        columns: Columns<'b>,
         batch: &Batch,
         cost: &mut RowCost,
     ) -> Result<Mask> {
         let Sifted { keys, feed, weights } = match bound {
             Some(sifted) => sifted,
-            None => bound.insert(Self::bind(scan, section, cost)?),
+            None => bound.insert(Self::bind(scan, columns, cost)?),
         };
         let Self { sieve, buckets, scratch, .. } = self;
         let (groups, shift) = (1 << sieve.bits, 32 - u32::from(sieve.bits));

@@ -78,11 +78,18 @@ impl CodeHashes {
 
     /// The table that scans share, or else one for the caller alone.
     pub fn entries_for(&self, column: &Column) -> Arc<[AtomicU32]> {
-        let make = || (0..=column.max()).map(|_| AtomicU32::new(0)).collect();
-        if self.bytes() < self.budget {
-            self.entries.get_or_make(column, make)
-        } else {
-            self.entries.get(column).unwrap_or_else(make)
+        self.cached_entries_for(column).unwrap_or_else(|| no_entries(column))
+    }
+
+    /// The table that scans share, if there is one or room for it.
+    pub fn cached_entries_for(&self, column: &Column) -> Option<Arc<[AtomicU32]>> {
+        match self.bytes() < self.budget {
+            true => Some(self.entries.get_or_make(column, || no_entries(column))),
+            false => self.entries.get(column),
         }
     }
+}
+
+fn no_entries(column: &Column) -> Arc<[AtomicU32]> {
+    (0..=column.max()).map(|_| AtomicU32::new(0)).collect()
 }

@@ -3,14 +3,17 @@
 use super::{feed::Grouped, tables::CodeHashes};
 use crate::{
     partial::{state::AggregateState, totals::Targets},
-    select::{batch::values_of_keys, cost::RowCost},
+    select::{Columns, batch::values_of_keys, cost::RowCost},
     sketch::{hash_text, sparse_entry},
     vector::Vector,
 };
 use baton_segment::{BLOCK, Column, Mask, prefetch, vectorized};
 use std::sync::{
     Arc,
-    atomic::{AtomicU32, Ordering::Relaxed},
+    atomic::{
+        AtomicU32,
+        Ordering::{Acquire, Relaxed, Release},
+    },
 };
 
 /// Clearing this many entries of a table costs less than reading one string.
@@ -21,6 +24,7 @@ const ENTRIES_PER_ROW: usize = 64;
 pub(super) struct ExtremeCodes<'a> {
     pub column: &'a Column,
     is_greatest: bool,
+    may_use_bounds: bool,
     /// For each group, the greatest [`Self::rank`] that its state has been given from this column.
     best: Vec<u32>,
     rows_seen: usize,
@@ -28,8 +32,15 @@ pub(super) struct ExtremeCodes<'a> {
 }
 
 impl<'a> ExtremeCodes<'a> {
-    pub fn new(column: &'a Column, is_greatest: bool) -> Self {
-        Self { column, is_greatest, best: Vec::new(), rows_seen: 0, improved: Vec::new() }
+    pub fn new(column: &'a Column, is_greatest: bool, among: Columns) -> Self {
+        Self {
+            column,
+            is_greatest,
+            may_use_bounds: !among.are_shared(),
+            best: Vec::new(),
+            rows_seen: 0,
+            improved: Vec::new(),
+        }
     }
 
     /// Better codes have greater ranks, and that of null has 0. This function is its own inverse.
@@ -45,7 +56,7 @@ impl<'a> ExtremeCodes<'a> {
 
     /// Whether reading these rows could change any group, judging by their blocks' bounds.
     pub fn may_change(&self, rows: Grouped) -> bool {
-        let Targets::Same { group, .. } = rows.targets else { return true };
+        let (Targets::Same { group, .. }, true) = (rows.targets, self.may_use_bounds) else { return true };
         let (min, max) = rows.batch.bounds(self.column);
         let best_code = if self.is_greatest { max } else { min.max(1) };
         Self::rank(self.is_greatest, best_code as u32) > self.best.get(group as usize).copied().unwrap_or(0)
@@ -92,11 +103,12 @@ pub(super) struct HashedCodes<'a> {
     table: Option<Arc<[AtomicU32]>>,
     has_room: bool,
     rows_seen: usize,
+    is_shared: bool,
 }
 
 impl<'a> HashedCodes<'a> {
-    pub fn new(column: &'a Column) -> Self {
-        Self { column, table: None, has_room: false, rows_seen: 0 }
+    pub fn new(column: &'a Column, among: Columns) -> Self {
+        Self { column, table: None, has_room: false, rows_seen: 0, is_shared: among.are_shared() }
     }
 
     pub fn add_cost(&mut self, cost: &mut RowCost) {
@@ -108,8 +120,13 @@ impl<'a> HashedCodes<'a> {
         self.rows_seen += codes.len();
         if self.table.is_none() {
             let is_worthwhile = self.has_room && self.column.dictionary().len() <= self.rows_seen * ENTRIES_PER_ROW;
-            self.table =
-                if is_worthwhile { Some(shared.entries_for(self.column)) } else { shared.entries.get(self.column) };
+            let complete = |table| completed(table, self.column, codes.len());
+            self.table = match (self.is_shared, is_worthwhile) {
+                (true, true) => shared.cached_entries_for(self.column).and_then(complete),
+                (true, false) => shared.entries.get(self.column).and_then(complete),
+                (false, true) => Some(shared.entries_for(self.column)),
+                (false, false) => shared.entries.get(self.column),
+            };
         }
         let entry = |values: &Vector, row: usize| sparse_entry(hash_text(values.text(row)));
         let Some(table) = &self.table else {
@@ -132,4 +149,21 @@ impl<'a> HashedCodes<'a> {
         }
         codes.iter_mut().for_each(|code| *code = table[*code as usize].load(Relaxed));
     }
+}
+
+/// The table that scans share, if it has every code's entry. Which entries another has would tell a user with a row filter
+/// which of its strings other users' rows have. So such scans fill it in the order of the codes, a few for each of their
+/// `rows`. The entry of null counts how far they have come.
+fn completed(table: Arc<[AtomicU32]>, column: &Column, rows: usize) -> Option<Arc<[AtomicU32]>> {
+    const CODES_PER_ROW: usize = 4;
+    let dictionary = column.dictionary();
+    let filled = table[0].load(Acquire) as usize;
+    let last = (table.len() - 1).min(filled + CODES_PER_ROW * rows.min(dictionary.values_per_chunk()));
+    if filled < last {
+        dictionary.for_each(filled as u32 + 1..last as u32 + 1, |code, text| {
+            table[code as usize].store(sparse_entry(hash_text(text)), Relaxed);
+        });
+        table[0].fetch_max(last as u32, Release);
+    }
+    (last == table.len() - 1).then_some(table)
 }

@@ -189,8 +189,17 @@ impl Dictionary {
         self.values.len()
     }
 
+    /// While it has an index, this goes by its values, and not by the room that has been made for more. That room follows
+    /// from how many known values were offered again, and so from a file's dictionaries, which cover hidden rows too.
     pub fn heap_bytes(&self) -> usize {
-        self.values.heap_bytes() + self.index_bytes()
+        let Vector { words, bytes, nulls, .. } = &self.values;
+        match self.indexed() {
+            0 => self.values.heap_bytes() + self.index_bytes(),
+            _ => {
+                [8 * words.len(), bytes.len(), nulls.len()].map(usize::next_power_of_two).iter().sum::<usize>()
+                    + self.index_bytes()
+            }
+        }
     }
 
     /// How many of its values have been hashed.
@@ -199,7 +208,10 @@ impl Dictionary {
     }
 
     pub fn index_bytes(&self) -> usize {
-        self.index.slots.capacity() * 8
+        8 * match self.indexed() {
+            0 => self.index.slots.capacity(),
+            values => (2 * (values + values.min(WORDS_AHEAD))).next_power_of_two(),
+        }
     }
 
     pub fn index_all(&mut self) {

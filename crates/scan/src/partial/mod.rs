@@ -247,6 +247,11 @@ impl Partial {
             (Body::Rows(rows), Output::Rows(_)) => rows.columns.clone(),
             _ => panic!("finished with another scan"),
         };
+        let is_ordered = scan.top.as_ref().is_some_and(|top| !top.order.is_empty());
+        if let (Output::Groups { keys, .. }, Some(_), false) = (&scan.output, scan.filter.as_restricted(), is_ordered) {
+            // Groups come in the order in which they were met, and so tell of files and summaries that all rows share.
+            top::order_by_keys_alone(keys.len(), &mut columns);
+        }
         let mut len = self.len();
         if let Some(top) = &scan.top {
             top::apply(top, &mut columns);

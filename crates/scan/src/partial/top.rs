@@ -1,6 +1,9 @@
 //! ORDER BY and LIMIT, without sorting or even finishing the rows that cannot be among the first.
 
-use crate::vector::{Cell, Vector};
+use crate::{
+    sketch::{hash_text, hash_word},
+    vector::{Cell, Vector},
+};
 use baton_types::scan::{Order, Top};
 use std::{cmp::Ordering, collections::BinaryHeap};
 
@@ -97,4 +100,22 @@ pub(crate) fn apply(top: &Top, columns: &mut [Vector]) {
         rows.sort_unstable_by(compare);
     }
     columns.iter_mut().for_each(|column| *column = column.take(rows.iter().map(|it| it.1)));
+}
+
+/// Puts groups into an order that follows from their `keys`, which are the first columns. That is ascending for one number
+/// or time, and otherwise by a hash, which is several times faster than comparing strings.
+pub(crate) fn order_by_keys_alone(keys: usize, columns: &mut [Vector]) {
+    let word = |cell| match cell {
+        // Early, but not the least long, which is a likely key.
+        Cell::Null => i64::MIN + 0x9e37_79b9,
+        Cell::Word(word) => word,
+        Cell::Text(text) => hash_text(text) as i64,
+    };
+    let place = |row| columns[..keys].iter().map(|it| word(it.get(row))).reduce(|all, key| hash_word(all) as i64 ^ key);
+    let mut rows: Vec<_> =
+        (0..columns.first().map_or(0, Vector::len)).map(|row| (place(row).unwrap_or(0), row as u32)).collect();
+    if !rows.is_sorted() {
+        rows.sort_unstable();
+        columns.iter_mut().for_each(|column| *column = column.take(rows.iter().map(|it| it.1)));
+    }
 }

@@ -147,13 +147,10 @@ impl<'a> CostModel<'a> {
         nanos(self.price(inputs, stats.blocks as f64, stats.selected as f64))
     }
 
-    /// Whether the input can be read in one step, and without first checking many bytes. Under a row filter, what the user's
-    /// rows cost shows only as they are copied.
+    /// Whether the input can be read in one step, and without first checking many bytes.
     pub fn is_ready(&self, input: &Input) -> bool {
         let scan = input.rewritten.as_deref().unwrap_or(self.scan);
-        scan.filter.as_restricted().is_none()
-            && self.can_select(input)
-            && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
+        self.can_select(input) && are_open(input, |visit| scan.for_each_input(&mut |it| visit(it)))
     }
 
     /// Whether the input's rows can be selected here, without first checking many bytes or running a function that may

@@ -126,6 +126,9 @@ struct Shared {
     claiming: usize,
     /// A partial that a lane has left for the next one to merge, with the bytes that it counts for.
     unmerged: Option<(Partial, usize)>,
+    /// Under a row filter, the first lane goes on from what the caller has done. Where the caller stopped depends on the
+    /// hidden rows, and must not change the order in which the user's own are added up.
+    to_resume: Option<Partial>,
     stats: Stats,
     /// The lowest top-N threshold that any lane has found.
     threshold: i64,
@@ -158,7 +161,7 @@ struct ActiveLane<'a> {
 
 impl Job {
     pub fn new(
-        plan: JobPlan,
+        mut plan: JobPlan,
         stats: Stats,
         account: Account,
         disk: Arc<DiskThrottle>,
@@ -167,7 +170,9 @@ impl Job {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
         let (bytes, _) = account.own_and_used();
+        let resumes = plan.first > 0 && plan.scan.filter.as_restricted().is_some();
         let shared = Shared {
+            to_resume: resumes.then(|| std::mem::replace(&mut plan.done, Partial::empty(&plan.scan))),
             unclaimed_rows: claims.iter().map(|claim| claim.rows.len()).sum(),
             claims,
             active_lanes: 0,
@@ -196,6 +201,9 @@ impl Job {
         let JobPlan { scan, hashes, step, table_bytes, storage, limits, vocabularies, .. } = &self.plan;
         while !lane.left {
             let mut aggregator = limits.aggregator(scan, hashes, *step, *table_bytes, storage).numbered(vocabularies);
+            if let Some(partial) = self.shared.lock().to_resume.take() {
+                aggregator = aggregator.resumed(partial);
+            }
             aggregator.group_limit = self.plan.group_limit;
             lane.work(&mut aggregator).await?;
             lane.leave(aggregator.end()?)?;

@@ -526,15 +526,12 @@ fn start(
             !limits.is_partitioned() && aggregator.worst_nanos < step.nanos && aggregator.partial_bytes() < step.bytes;
         let left = ON_CALLER.checked_sub(cost_model.spent(done + 1, &aggregator.stats));
         let Some(left) = left.filter(|_| is_light && cost_model.is_ready(input)) else { break };
-        let mut bound_scan = aggregator.open(input).map_err(|error| error.at(done))?;
-        if !cost_model.fits(&bound_scan, left, step) {
+        let bound_scan = aggregator.open(input).map_err(|error| error.at(done))?;
+        if !cost_model.fits(&bound_scan, left, step)
+            || !aggregator.fold_all(bound_scan).map_err(|error| error.at(done))?
+        {
             break;
         }
-        let rows = 0..bound_scan.selector.section.rows();
-        if aggregator.fold(&mut bound_scan, rows, false).map_err(|error| error.at(done))? == 0 {
-            break;
-        }
-        aggregator.close(bound_scan).map_err(|error| error.at(done))?;
         done += 1;
     }
     Ok((done, aggregator.end()?))

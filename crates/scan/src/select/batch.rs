@@ -4,7 +4,7 @@
 //! rows. The data of the next rows is prefetched while the current ones are read.
 
 use crate::{error::Result, partial::totals::exact_sum, vector::Vector};
-use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, vectorized};
+use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, is_long_run, vectorized};
 use std::{
     cell::{Cell, Ref, RefCell, RefMut},
     ops::{Range, RangeInclusive},
@@ -42,6 +42,16 @@ impl Picked {
     pub fn among(block: usize, rows: &Range<usize>) -> Self {
         let (from, to) = (rows.start.saturating_sub(block * BLOCK), (rows.end - block * BLOCK).min(BLOCK));
         Self { block, rows: if from == 0 { Mask::first(to) } else { Mask::first(to).without(&Mask::first(from)) } }
+    }
+
+    /// The same rows as these numbers in the section, which ascend.
+    pub fn of_rows(rows: &[u32]) -> Vec<Self> {
+        let of_block = |numbers: &[u32]| {
+            let mut rows = Mask::NONE;
+            numbers.iter().for_each(|&row| rows.insert(row as usize % BLOCK));
+            Self { block: numbers[0] as usize / BLOCK, rows }
+        };
+        rows.chunk_by(|&a, &b| a as usize / BLOCK == b as usize / BLOCK).map(of_block).collect()
     }
 }
 
@@ -328,6 +338,7 @@ impl Batch {
                     (Ok(whole), _) if matters => block.unpack(whole),
                     (Ok(_), _) => {}
                     _ if !matters => to.fill(block.min()),
+                    _ if is_long_run(self.rows_of(run)) => block.unpack_from(0, self.rows_of(run)[0].into(), to),
                     (_, Some(rows)) if run.len as usize >= DENSE => unpack_rows(|all| block.unpack(all), rows, to),
                     _ => block.gather(self.rows_of(run), to),
                 }
@@ -353,6 +364,7 @@ impl Batch {
                 let to = &mut to[first..][..run.len as usize];
                 match (<&mut [u32; BLOCK]>::try_from(&mut *to), self.mask_of(run)) {
                     (Ok(whole), _) => block.unpack_u32(base, whole),
+                    _ if is_long_run(self.rows_of(run)) => block.unpack_from(base, self.rows_of(run)[0].into(), to),
                     (_, Some(rows)) if run.len as usize >= DENSE => {
                         unpack_rows(|all| block.unpack_u32(base, all), rows, to);
                     }

@@ -111,11 +111,15 @@ impl<'a> BoundExpr<'a> {
             }
             Expr::Column(column) => match columns {
                 Columns::Frame(frame) => Self::Earlier(frame, frame.position(column)?),
-                Columns::Section(section) if column.name == DRAW => Self::Column(draw_column(section)?),
-                Columns::Section(section) => match find_column(section, &column.name, column.kind.into())? {
-                    Some(found) => Self::Column(found),
-                    None => Self::Constant(Cell::Null, expr.kind()),
-                },
+                Columns::Section(section) | Columns::Shared(section) if column.name == DRAW => {
+                    Self::Column(draw_column(section)?)
+                }
+                Columns::Section(section) | Columns::Shared(section) => {
+                    match find_column(section, &column.name, column.kind.into())? {
+                        Some(found) => Self::Column(found),
+                        None => Self::Constant(Cell::Null, expr.kind()),
+                    }
+                }
             },
             Expr::Literal(value, kind) => Self::Constant(value.into(), *kind),
             Expr::TimeFloor(grain) => {
@@ -135,6 +139,7 @@ impl<'a> BoundExpr<'a> {
                 same_kind(left, right)?;
                 let sides = Box::new([Self::bind(left, columns)?, Self::bind(right, columns)?]);
                 if let [Self::Column(column), Self::Constant(Cell::Word(constant), _)] = *sides
+                    && !columns.are_shared()
                     && let Some(linear) = Linear::of(column, *operator, constant)
                 {
                     return Ok(Self::Linear(linear));

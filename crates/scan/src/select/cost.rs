@@ -48,6 +48,11 @@ impl StepBudget {
     pub fn of(bytes: usize) -> Self {
         Self { bytes: bytes.clamp(Self::LEAST_BYTES, Self::MOST_BYTES), nanos: Self::MOST_NANOS }
     }
+
+    /// The most that [`RowCost::held_bytes`] can be for rows that fit a step.
+    pub fn most_held(self) -> usize {
+        (TABLE_STEPS + 1) * self.bytes
+    }
 }
 
 /// The worst case of some bound filters or expressions, added up as they are visited.

@@ -6,6 +6,7 @@
 
 mod arithmetic;
 pub(crate) mod batch;
+mod blind;
 pub(crate) mod bound_expr;
 mod call;
 pub(crate) mod columns_read;
@@ -14,7 +15,9 @@ mod key_set;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
+mod own_blocks;
 pub(crate) mod predicate;
+pub(crate) mod price;
 mod rot;
 mod sample;
 pub(crate) mod slots;
@@ -29,8 +32,10 @@ use baton_types::{
     scan::{Filter, Scan},
     work_budget,
 };
+use blind::BlindTest;
 use columns_read::ColumnsRead;
 use cost::{RowCost, StepBudget};
+use own_blocks::OwnBlocks;
 use predicate::Predicate;
 use rot::Reads;
 use smallvec::SmallVec;
@@ -93,13 +98,20 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
 #[derive(Clone, Copy)]
 pub(crate) enum Columns<'a> {
     Section(&'a Section),
+    /// A section that has rows which the author of the expression may not see. Only the values of selected rows may be
+    /// compared with what that user wrote: no bound, no index, and no other value of a dictionary. See journal/tenants.md.
+    Shared(&'a Section),
     /// For a later stage of a scan: the result of the stage before.
     Frame(&'a Frame),
 }
 
 impl<'a> Columns<'a> {
     pub fn section(self) -> Option<&'a Section> {
-        if let Self::Section(section) = self { Some(section) } else { None }
+        if let Self::Section(section) | Self::Shared(section) = self { Some(section) } else { None }
+    }
+
+    pub fn are_shared(self) -> bool {
+        matches!(self, Self::Shared(_))
     }
 
     /// The section, if it is one of a summary.
@@ -169,7 +181,11 @@ pub(crate) struct SelectionStats {
 pub(crate) struct Selector<'a> {
     pub section: &'a Section,
     filter: &'a Filter,
+    /// Whether `filter` is a row filter, so that the section may have rows of which nothing must show.
+    pub has_row_filter: bool,
     predicate: Predicate<'a>,
+    /// Set if the filter is a row filter, and some of its user's conditions are applied right after it.
+    own_blocks: Option<Box<OwnBlocks<'a>>>,
     /// The most that the predicate can cost.
     pub cost: RowCost,
     budget: StepBudget,
@@ -213,7 +229,9 @@ impl<'a> Selector<'a> {
         let mut selector = Self {
             section,
             filter,
+            has_row_filter: false,
             predicate,
+            own_blocks: None,
             cost: RowCost::within(budget),
             budget,
             listings: SmallVec::new(),
@@ -229,6 +247,50 @@ impl<'a> Selector<'a> {
     pub fn of_all_rows(input: &'a Input, budget: StepBudget) -> Result<Self> {
         static EVERYTHING: Filter = Filter::TRUE;
         Self::new(input, &EVERYTHING, budget)
+    }
+
+    /// Takes on those of a user's `conditions` that only compare columns with constants, and returns the others. Its own
+    /// filter must be that user's row filter.
+    pub fn take_simple(&mut self, conditions: &'a Filter) -> Result<Vec<&'a Filter>> {
+        self.has_row_filter = true;
+        if self.selects_nothing() {
+            return Ok(Vec::new());
+        }
+        let (simple, others): (Vec<_>, _) = conditions.conjuncts().into_iter().partition(|it| blind::covers(it));
+        for condition in simple {
+            self.reads.iter_mut().for_each(|reads| reads.tested.columns.add_filter(condition));
+            self.add_own_condition(Predicate::bind(condition, Columns::Shared(self.section))?)?;
+        }
+        Ok(others)
+    }
+
+    fn add_own_condition(&mut self, mut condition: Predicate<'a>) -> Result<()> {
+        condition.add_cost(&mut self.cost);
+        self.own_blocks()?.add(condition);
+        Ok(())
+    }
+
+    fn own_blocks(&mut self) -> Result<&mut OwnBlocks<'a>> {
+        Ok(match &mut self.own_blocks {
+            Some(own_blocks) => own_blocks,
+            none => {
+                none.insert(Box::new(OwnBlocks::new(Predicate::bind(self.filter, Columns::Section(self.section))?)))
+            }
+        })
+    }
+
+    /// As [`Self::restrict`] under a row filter, in place of the keys of the last call. It may select nulls too.
+    pub fn restrict_blindly(
+        &mut self,
+        (name, column): (&'a str, &'a Column),
+        keys: RangeInclusive<i64>,
+        or_null: bool,
+    ) -> Result<()> {
+        self.reads.iter_mut().for_each(|reads| reads.tested.columns.add(name));
+        let is_null = or_null.then(|| BlindTest::between(column, i64::MIN..=i64::MAX).not());
+        let threshold = Predicate::any([BlindTest::between(column, keys)].into_iter().chain(is_null).map(Ok))?;
+        self.own_blocks()?.threshold = threshold;
+        Ok(())
     }
 
     /// Refuses the scan if its filter could take too much time or memory for a single row. The conditions of deletions do not
@@ -280,11 +342,12 @@ impl<'a> Selector<'a> {
         }
     }
 
-    /// Says that the caller has read these rows, which an earlier call than the last may have selected.
-    pub fn note_read(&mut self, rows: &[u32]) {
-        if let Some(reads) = &mut self.reads {
-            reads.selected.note_blocks(rows.iter().map(|&row| row as usize / BLOCK));
-        }
+    /// Says that the caller is about to read these rows, which [`Self::pick`] has given.
+    pub fn note_read(&mut self, rows: &[Picked]) -> Result<()> {
+        let Some(reads) = &mut self.reads else { return Ok(()) };
+        reads.selected.check_if_many(self.section)?;
+        reads.selected.note_blocks(rows.iter().map(|it| it.block));
+        Ok(())
     }
 
     /// Fails if any bytes that have been read have rotted. Nothing that was made of them counts before this has passed.
@@ -339,6 +402,7 @@ impl<'a> Selector<'a> {
                 let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
                 let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
                 let left = self.predicate.may_hold(all, &|column, i| column.block_bounds(first + i));
+                let left = self.own_blocks.as_ref().map_or(left, |own| own.may_hold(first, left));
                 near.filter(move |block| left >> (block - first) & 1 == 1)
             },
         )
@@ -346,20 +410,51 @@ impl<'a> Selector<'a> {
 
     /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
     pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
+        let blocks = self.begin_step(&rows)?;
+        let effort = match self.listings.is_empty() {
+            true => self.test(rows, blocks).inspect(|_| batch.select(&self.picked)),
+            false => self.look_up(rows, blocks, batch),
+        }?;
+        self.reads.iter_mut().for_each(|reads| reads.selected.note_blocks(batch.block_numbers()));
+        Ok(effort)
+    }
+
+    /// As [`Self::select`] under a row filter, but returns the rows that pass. `batch` is scratch. The caller must
+    /// [say](Self::note_read) which of them it reads.
+    pub fn pick(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<(&[Picked], SelectionStats)> {
+        let blocks = self.begin_step(&rows)?;
+        let effort = match self.listings.is_empty() {
+            true => self.test(rows, blocks)?,
+            false => {
+                let effort = self.look_up(rows, blocks, batch)?;
+                self.listed.clear();
+                batch.list(&mut self.listed);
+                self.picked = Picked::of_rows(&self.listed);
+                let blocks = self.picked.iter().map(|it| it.block);
+                self.reads.iter_mut().for_each(|reads| reads.tested.note_blocks(blocks.clone()));
+                effort
+            }
+        };
+        if let Some(own_blocks) = &mut self.own_blocks {
+            own_blocks.narrow(&mut self.picked)?;
+        }
+        self.picked.retain(|it| !it.rows.is_empty());
+        Ok((&self.picked, effort))
+    }
+
+    /// Checks what earlier steps have read, if it is much, and returns the blocks of `rows`.
+    fn begin_step(&mut self, rows: &Range<usize>) -> Result<Range<usize>> {
         let blocks = rows.start / BLOCK..rows.end.div_ceil(BLOCK);
         if let Some(reads) = &mut self.reads {
             reads.tested.check_if_many(self.section)?;
             reads.selected.check_if_many(self.section)?;
             reads.tested.note_entries(blocks.clone());
         }
-        let effort =
-            if self.listings.is_empty() { self.test(rows, blocks, batch) } else { self.look_up(rows, blocks, batch) }?;
-        self.reads.iter_mut().for_each(|reads| reads.selected.note_blocks(batch.block_numbers()));
-        Ok(effort)
+        Ok(blocks)
     }
 
-    /// Selects by testing every block that pruning leaves.
-    fn test(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
+    /// Tests every block that pruning leaves, and puts the rows that pass into `picked`.
+    fn test(&mut self, rows: Range<usize>, blocks: Range<usize>) -> Result<SelectionStats> {
         let (mut picked, mut effort) = (std::mem::take(&mut self.picked), SelectionStats::default());
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
@@ -370,7 +465,6 @@ impl<'a> Selector<'a> {
         });
         self.reads.iter_mut().for_each(|reads| reads.tested.note_blocks(picked.iter().map(|it| it.block)));
         self.predicate.narrow(&mut picked)?;
-        batch.select(&picked);
         self.picked = picked;
         Ok(effort)
     }

@@ -4,6 +4,7 @@
 use super::{
     Columns,
     batch::{Batch, Picked, is_cached},
+    blind::BlindTest,
     bound_expr::{BoundExpr, can_fail, same_kind},
     cost::RowCost,
     key_set::KeySet,
@@ -48,6 +49,8 @@ pub(crate) enum Predicate<'a> {
     /// An `IN`: the sorted keys and, for when they are many, a bitmap of them.
     AnyOf(&'a Column, SmallVec<[i64; 4]>, KeySet),
     Like(Box<LikeCodes<'a>>),
+    /// What stands for the three above in [shared](Columns::Shared) columns.
+    Blind(Box<BlindTest<'a>>),
     /// Any condition that cannot be decided from the keys of a single column.
     Computed(Box<Computed<'a>>),
 }
@@ -77,6 +80,12 @@ enum Check<'a> {
 impl<'a> Predicate<'a> {
     pub fn bind(filter: &'a Filter, columns: Columns<'a>) -> Result<Self> {
         keep_binding()?;
+        if let Columns::Shared(section) = columns
+            && let Some(predicate) = BlindTest::bind(filter, section)?
+        {
+            return Ok(predicate);
+        }
+        let may_search = !columns.are_shared();
         let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, columns));
         let (value, check) = match filter {
             Filter::All(parts) => return Self::all(each(parts)),
@@ -86,7 +95,9 @@ impl<'a> Predicate<'a> {
             Filter::IsNull(value) => (value, Check::IsNull),
             Filter::In(value, values) => (value, Check::In(values, Vec::new())),
             Filter::Range(value, low, high) => {
-                if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)? {
+                if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)?
+                    && may_search
+                {
                     return Ok(Self::between(column, column.keys_between(low.as_ref(), high.as_ref())));
                 }
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
@@ -94,6 +105,7 @@ impl<'a> Predicate<'a> {
             Filter::Like { value, pattern, ignore_case } => {
                 if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)?
                     && column.kind().is_coded()
+                    && may_search
                 {
                     return Self::like(column, pattern, *ignore_case);
                 }
@@ -107,10 +119,10 @@ impl<'a> Predicate<'a> {
         };
         Ok(match (BoundExpr::bind(value, columns)?, check) {
             (BoundExpr::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
-            (BoundExpr::Column(column), Check::IsNull) => {
+            (BoundExpr::Column(column), Check::IsNull) if may_search => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
             }
-            (BoundExpr::Column(column), Check::In(values, _)) if are_quickly_found(column, values) => {
+            (BoundExpr::Column(column), Check::In(values, _)) if may_search && are_quickly_found(column, values) => {
                 Self::any_of(column, values)?
             }
             (left, check) => {
@@ -214,6 +226,7 @@ impl<'a> Predicate<'a> {
             Self::AnyOf(column, keys, _) => share(column, keys.len() as f64).min(1.0),
             Self::Not(inner) => inner.evaluation_order().max(1.0),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::evaluation_order).fold(0.0, f64::max),
+            Self::Blind(_) => 1.0,
             Self::Like(..) => 2.0,
             Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
         }
@@ -229,6 +242,7 @@ impl<'a> Predicate<'a> {
             Self::AnyOf(_, keys, _) if keys.len() <= FEW_KEYS => cost.add(keys.len(), 0),
             Self::AnyOf(_, keys, set) => set.add_cost(keys, cost),
             Self::Like(like) => like.add_cost(cost),
+            Self::Blind(test) => test.add_cost(cost),
             Self::Computed(computed) => {
                 let Computed { left, check, memo, .. } = &mut **computed;
                 cost.add(CHECK_NANOS, 0);
@@ -262,7 +276,7 @@ impl<'a> Predicate<'a> {
                 _ => among,
             },
             Self::Like(like) => passing_bits(among, |i| like.may_match(bounds(like.column(), i))),
-            Self::Always(true) | Self::Computed(_) => among,
+            Self::Always(true) | Self::Blind(_) | Self::Computed(_) => among,
         }
     }
 
@@ -330,6 +344,8 @@ impl<'a> Predicate<'a> {
                 #[inline(always)]
                 |block, rows| like.narrow_block(block, rows),
             ),
+            (Self::Blind(test), Some(batch)) => test.narrow_batch(batch, &mut picked[0].rows)?,
+            (Self::Blind(test), None) => test.narrow(picked)?,
             (Self::Computed(computed), _) => {
                 picked.iter_mut().filter(|it| !it.rows.is_empty()).try_for_each(|it| computed.narrow(batch, it))?;
             }
@@ -359,7 +375,7 @@ fn are_quickly_found(column: &Column, values: &[Value]) -> bool {
 
 /// The bits of `among` that pass.
 #[inline(always)]
-fn passing_bits(mut among: u32, passes: impl Fn(usize) -> bool) -> u32 {
+pub(super) fn passing_bits(mut among: u32, passes: impl Fn(usize) -> bool) -> u32 {
     let mut passed = 0;
     while among != 0 {
         passed |= u32::from(passes(among.trailing_zeros() as usize)) << among.trailing_zeros();
@@ -375,7 +391,7 @@ fn subtract(picked: &mut [Picked], other: &[Picked]) {
 /// Visits the blocks that still have rows. Meanwhile it prefetches the next blocks, if `reads` says from their bounds
 /// that they will be read.
 #[inline(always)]
-fn stream(
+pub(super) fn stream(
     column: &Column,
     picked: &mut [Picked],
     reads: impl Fn((i64, i64)) -> bool,

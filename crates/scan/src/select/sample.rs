@@ -26,7 +26,7 @@ use std::{
 /// row that is kept has either a weight above half the level, or a draw that makes up the rest, and both are rare.
 pub(super) fn with_shortcut<'a>(exact: Predicate<'a>, filter: &Filter, columns: Columns<'a>) -> Result<Predicate<'a>> {
     let (Some(Sampling { method: Method::Rows { weights }, level }), Some(section)) =
-        (Sampling::of_condition(filter), columns.section())
+        (Sampling::of_condition(filter), columns.section().filter(|_| !columns.are_shared()))
     else {
         return Ok(exact);
     };

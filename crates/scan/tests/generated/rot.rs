@@ -15,7 +15,7 @@ use memmap2::{Mmap, MmapMut};
 use std::io::Write;
 
 /// The same file through a mapping, and another mapping through which it can rot.
-fn mapped(input: &Input) -> (Input, MmapMut) {
+pub fn mapped(input: &Input) -> (Input, MmapMut) {
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(input.segment.bytes()).unwrap();
     // SAFETY: changing the file under its readers is the point.
@@ -25,7 +25,7 @@ fn mapped(input: &Input) -> (Input, MmapMut) {
 }
 
 /// `None` if the scan found damage or panicked, either of which makes a server check the file and decline it.
-fn outcome(scan: &Scan, input: &Input) -> Option<Result<Vec<Vec<Value>>, String>> {
+pub fn outcome(scan: &Scan, input: &Input) -> Option<Result<Vec<Vec<Value>>, String>> {
     let run = || run_here(scan, std::slice::from_ref(input), Limits::default());
     match baton_types::panics::contain(run).ok()? {
         Err(ScanError::Corrupt { .. }) => None,

@@ -17,11 +17,11 @@ use baton_types::{
 };
 use std::{cell::Cell, ops::Bound, sync::Arc};
 
-fn column(name: &str, kind: ColumnType) -> Expr {
+pub fn column(name: &str, kind: ColumnType) -> Expr {
     Expr::Column(Column { name: name.into(), kind })
 }
 
-fn restricted(row_filter: &Filter, scan: Scan) -> Scan {
+pub fn restricted(row_filter: &Filter, scan: Scan) -> Scan {
     Scan { filter: Filter::restricted(row_filter.clone(), scan.filter), ..scan }
 }
 

@@ -225,7 +225,7 @@ impl Dictionary {
     /// Looks at one value. Decoding it, if it is not plain, is charged to the thread's [`work_budget`]. A search runs to
     /// its end whatever the budget says, so a caller that makes many searches must check the budget between them.
     #[inline]
-    fn test(&self, code: u32, buffer: &mut Vec<u8>, test: impl FnOnce(&[u8]) -> bool) -> bool {
+    pub fn test<T>(&self, code: u32, buffer: &mut Vec<u8>, test: impl FnOnce(&[u8]) -> T) -> T {
         let passes = if let Encoding::Plain(plain) = &self.encoding {
             test(plain.get(code as usize, self.longest()))
         } else {

@@ -74,7 +74,8 @@ fn wide_lanes<T: Lane>(values: [__m256i; 2], base: T) -> [T; 8] {
 }
 
 #[target_feature(enable = "avx2")]
-pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut [T; BLOCK]) {
+pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut (impl AsMut<[T]> + ?Sized)) {
+    let to = to.as_mut();
     if packed.width <= NARROW {
         return vectors(packed, |i, values| to.as_chunks_mut().0[i] = narrow_lanes(values, base));
     }

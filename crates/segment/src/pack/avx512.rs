@@ -62,14 +62,14 @@ fn vectors<const SIZE: usize>(packed: Packed<'_>, mut visit: impl FnMut(usize, _
 }
 
 #[inline]
-fn store<T: Lane>(vector: __m512i, i: usize, to: &mut [T; BLOCK]) {
+fn store<T: Lane>(vector: __m512i, i: usize, to: &mut [T]) {
     let lanes = 64 / size_of::<T>();
     // SAFETY: the slice has 64 bytes, and any bytes make a `T`.
     unsafe { _mm512_storeu_si512(to[i * lanes..][..lanes].as_mut_ptr().cast(), vector) }
 }
 
-pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut [T; BLOCK]) {
-    let base = base.into() as u64;
+pub fn unpack<T: Lane>(packed: Packed<'_>, base: T, to: &mut (impl AsMut<[T]> + ?Sized)) {
+    let (base, to) = (base.into() as u64, to.as_mut());
     match size_of::<T>() {
         4 => vectors::<4>(packed, |i, values| store(_mm512_add_epi32(values, splat::<4>(base)), i, to)),
         _ => vectors::<8>(packed, |i, values| store(_mm512_add_epi64(values, splat::<8>(base)), i, to)),

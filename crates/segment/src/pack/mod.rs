@@ -116,6 +116,22 @@ impl<'a> Packed<'a> {
         to[..self.count].iter_mut().enumerate().for_each(|(i, to)| *to = base.plus(self.get(i)));
     }
 
+    /// Fills `to` with `base` plus each value from the `first` on.
+    #[inline]
+    pub fn unpack_from<T: Lane>(self, simd: Simd, base: T, first: usize, to: &mut [T]) {
+        /// Kernels start at a whole byte, as every eighth value does, and write up to so many values at a time.
+        const VECTOR: usize = 16;
+        assert!(first + to.len() <= self.count.min(BLOCK) && usize::from(self.width) <= 8 * size_of::<T>());
+        let start = (first.next_multiple_of(8) - first).min(to.len());
+        let end = to.len() - (to.len() - start) % VECTOR;
+        (0..start).chain(end..to.len()).for_each(|i| to[i] = base.plus(self.get(first + i)));
+        let middle = Self { bytes: &self.bytes[bytes_for(first + start, self.width)..], count: end - start, ..self };
+        let to = &mut to[start..end];
+        on!(simd, Avx512 => avx512::unpack(middle, base, to));
+        on!(simd, Avx2 => avx2::unpack(middle, base, to));
+        to.iter_mut().enumerate().for_each(|(i, to)| *to = base.plus(middle.get(i)));
+    }
+
     /// Writes `base` plus the values at some positions, which must be below [`Self::len`] to mean anything.
     #[inline(always)]
     pub fn gather<T: Lane>(self, simd: Simd, base: T, positions: &[u16], to: &mut [T]) {

@@ -22,6 +22,11 @@ fn check_reads<T: Lane + PartialEq + std::fmt::Debug>(
     let mut to = [base; BLOCK];
     packed.unpack(simd, base, &mut to);
     assert_eq!(to[..values.len()], values.iter().map(|&value| base.plus(value)).collect::<Vec<_>>());
+    if let [first, .., last] = rows.iter().map(|&row| usize::from(row)).collect::<Vec<_>>()[..] {
+        let mut part = vec![base; last - first];
+        packed.unpack_from(simd, base, first, &mut part);
+        assert_eq!(part, to[first..last]);
+    }
     to.fill(base);
     packed.gather(simd, base, rows, &mut to[..rows.len()]);
     assert_eq!(to[..rows.len()], rows.iter().map(|&row| base.plus(values[usize::from(row)])).collect::<Vec<_>>());

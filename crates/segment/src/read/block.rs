@@ -1,12 +1,12 @@
 //! Up to 1,024 keys of one column, and the kernels that work on them while they are packed.
 
-use super::values::Values;
+use super::values::{Values, copy_from};
 use crate::{
     Mask,
     format::{BLOCK, BlockEntry, MASK_BYTES},
     pack::{self, Lane, Simd},
 };
-use std::ops::RangeInclusive;
+use std::{hint::select_unpredictable, ops::RangeInclusive};
 
 /// From so many rows on, it is faster to unpack a block that has a mask than to find each row in it.
 const MANY_ROWS: usize = BLOCK / 8;
@@ -132,6 +132,17 @@ impl<'a> Block<'a> {
         self.unpack_onto(self.min.wrapping_sub(base) as u32, to);
     }
 
+    /// Fills `to` with `key - base` of each row from the `first` on. That must fit a `T`, as in [`Self::unpack_u32`].
+    #[inline]
+    pub fn unpack_from<T: Lane + Default>(&self, base: i64, first: usize, to: &mut [T]) {
+        let base = T::default().plus(self.min.wrapping_sub(base) as u64);
+        match self.stored {
+            _ if self.min >= self.max => to.fill(base),
+            Stored::All => self.values.unpack_from(base, first, to),
+            _ => copy_from(|all| self.unpack_onto(base, all), base, first, to),
+        }
+    }
+
     /// Writes the key of `rows[i]` to `to[i]`. Rows may come in any order.
     #[inline(always)]
     pub fn gather(&self, rows: &[u16], to: &mut [i64]) {
@@ -147,6 +158,16 @@ impl<'a> Block<'a> {
             Stored::Sparse(present) if self.min == 0 && rows.len() == BLOCK => {
                 self.values.unpack(0, keys);
                 Mask::read(present).list(positions).len()
+            }
+            Stored::Sparse(present) if self.min == 0 && is_long_run(rows) => {
+                let (present, before) = (Mask::read(present), Mask::first(rows[0].into()));
+                let mut wanted = present.without(&before);
+                let skipped = present.count() - wanted.count();
+                wanted &= &Mask::first(usize::from(rows[0]) + rows.len());
+                let count = wanted.list(positions).len();
+                positions[..count].iter_mut().for_each(|position| *position -= rows[0]);
+                self.values.unpack_from(0, skipped, &mut keys[..count]);
+                count
             }
             Stored::Sparse(present) if self.min == 0 => {
                 let mut count = 0;
@@ -261,7 +282,24 @@ impl<'a> Block<'a> {
         if (low, high) == (self.min, self.max) {
             return self.keyed();
         }
-        self.spread(self.values.between(low.abs_diff(self.min), high.abs_diff(self.min)), low == self.min)
+        let matches = self.values.between(low.abs_diff(self.min), high.abs_diff(self.min));
+        match self.stored {
+            Stored::RunStarts(_) if matches.is_empty() => matches,
+            _ => self.spread(matches, low == self.min),
+        }
+    }
+
+    /// As [`Self::between`], with the same work whatever `keys` are, even if they are empty. So its time does not tell
+    /// how they compare with the keys of any row.
+    #[inline]
+    pub fn between_blindly(&self, keys: &RangeInclusive<i64>) -> Mask {
+        let (low, high) = (self.min.max(*keys.start()), self.max.min(*keys.end()));
+        let offset = |key: i64| select_unpredictable(low <= high, key.wrapping_sub(self.min) as u64, 0);
+        let rows = match self.min < self.max {
+            true => self.spread(self.values.between_blindly(offset(low), offset(high)), low == self.min),
+            false => self.keyed(),
+        };
+        rows.only_if(low <= high)
     }
 
     /// The rows whose key is one of `keys`, which are sorted. Best for a few; it skips those outside the bounds.
@@ -287,12 +325,9 @@ impl<'a> Block<'a> {
             Stored::Sparse(present) => {
                 let present = Mask::read(present);
                 matches = pack::deposit(Simd::best(), &matches, &present);
-                if min_matches {
-                    matches |= &self.keyed().without(&present);
-                }
+                matches |= &self.keyed().without(&present).only_if(min_matches);
                 return matches;
             }
-            Stored::RunStarts(_) if matches.is_empty() => {}
             Stored::RunStarts(starts) => {
                 matches = pack::deposit(Simd::best(), &matches.edges(), &Mask::read(starts)).fill_between_edges();
                 matches &= &Mask::first(self.rows);
@@ -303,6 +338,12 @@ impl<'a> Block<'a> {
         }
         matches
     }
+}
+
+/// Whether these rows, which ascend, are neighbours, and so many that unpacking them is faster than gathering them.
+#[inline(always)]
+pub fn is_long_run(rows: &[u16]) -> bool {
+    rows.len() >= MANY_ROWS / 2 && usize::from(rows[rows.len() - 1] - rows[0]) < rows.len()
 }
 
 /// For each word of a mask, how many rows the words before it have.

@@ -2,7 +2,7 @@
 
 use super::{Block, Body, Index};
 use crate::{
-    Dictionary, Result,
+    BlockFilters, Dictionary, Result,
     bloom::BloomFilter,
     check, double,
     format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
@@ -44,6 +44,7 @@ pub struct Column {
     dictionary: Dictionary,
     index: Option<Lazy<Index>>,
     bloom_filter: Option<Box<Lazy<BloomFilter>>>,
+    block_filters: Option<Box<Lazy<BlockFilters>>>,
 }
 
 /// An extent that is fetched and checked when it is first asked for.
@@ -95,6 +96,7 @@ impl Column {
             dictionary: dictionary.unwrap_or_default(),
             index: entry.index.map(|extent| Lazy::new(body, extent)),
             bloom_filter: entry.bloom_filter.map(|extent| Box::new(Lazy::new(body, extent))),
+            block_filters: entry.block_filters.map(|extent| Box::new(Lazy::new(body, extent))),
         };
         match constant {
             Some(key) => (column.min, column.max, column.has_nulls) = (key, key, kind.is_coded() && key == 0),
@@ -140,11 +142,15 @@ impl Column {
         self.chunks.as_ref().map_or(Ok(()), |chunks| chunks.check(place.into_iter()))
     }
 
-    /// Fails if anything that has been looked up in its dictionary, index or Bloom filter has changed in a mapped file.
+    /// Fails if anything that has been looked up in its dictionary, index or filters has changed in a mapped file.
     pub fn check_lookups(&self) -> Result<()> {
         let index = self.index.as_ref().and_then(|index| index.if_open()?.lookups.as_ref());
         let bloom_filter = self.bloom_filter.as_ref().and_then(|filter| filter.if_open()?.lookups.as_ref());
-        [self.dictionary.lookups(), index, bloom_filter].into_iter().flatten().try_for_each(Lookups::check)
+        let block_filters = self.block_filters.as_ref().and_then(|filters| filters.if_open()?.lookups.as_ref());
+        [self.dictionary.lookups(), index, bloom_filter, block_filters]
+            .into_iter()
+            .flatten()
+            .try_for_each(Lookups::check)
     }
 
     /// The bytes of its directory and blocks, and a few more.
@@ -223,6 +229,17 @@ impl Column {
             Ok(filter)
         };
         self.bloom_filter.as_ref().map(|filter| filter.get(open)).transpose()
+    }
+
+    /// The filters of its blocks, if it has any. They are checked when they are first asked for.
+    pub fn block_filters(&self) -> Result<Option<&BlockFilters>> {
+        let open = |body: &Body, extent| {
+            let (mut filters, lookups) =
+                body.open_for_lookups(extent, |bytes| BlockFilters::open(bytes, self.blocks()))?;
+            filters.lookups = lookups;
+            Ok(filters)
+        };
+        self.block_filters.as_ref().map(|filters| filters.get(open)).transpose()
     }
 
     /// False only if no row has the key. A column of numeric ids can usually tell, without reading a block.

@@ -26,7 +26,7 @@ impl Segment {
                 // A file from outside may list any number of indexes, and its checks must stay bounded.
                 let seekable = layout.seekable_columns().take(TableSpec::MAX_COLUMNS + 1);
                 let rows_per_value = seekable.map(|name| rows_per_value(section, name)).collect::<Result<_>>()?;
-                let layout = FileLayout { id: layout.id(), rows_per_value };
+                let layout = FileLayout { id: layout.id(), rows_per_value, by_tenant: section.entry.by_tenant };
                 (spans(section.times()?), Content::Rows { rows: section.rows() as u64, key, layout })
             }
             Holds::Summaries { spans } => {

@@ -176,7 +176,7 @@ impl Excerpt {
         }
         columns.sort_by(|a, b| a.name.cmp(&b.name));
         columns.dedup_by(|a, b| a.name == b.name);
-        file.sections.push(SectionEntry { summary: section.summary.clone(), rows, columns });
+        file.sections.push(SectionEntry { summary: section.summary.clone(), rows, columns, by_tenant: false });
         file.finish(self.contents.0.holds.clone())
     }
 
@@ -237,6 +237,7 @@ impl ColumnEntry {
             index: None,
             bloom_filter: None,
             expanded_bytes: self.expanded_bytes,
+            block_filters: None,
         }
     }
 

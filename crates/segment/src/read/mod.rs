@@ -14,7 +14,7 @@ mod excerpt;
 mod index;
 mod values;
 
-pub use block::Block;
+pub use block::{Block, is_long_run};
 pub use column::{Column, ZONE};
 pub use excerpt::{Contents, Excerpt, Fetched, Outline};
 pub use index::{Index, Listing};
@@ -124,6 +124,7 @@ impl Segment {
                 entry.verify_pages(column.blocks_extent(), section.blocks())?;
                 column.dictionary().verify(column.kind())?;
                 column.bloom_filter()?.map(|filter| filter.verify(column)).transpose()?;
+                column.block_filters()?.map(|filters| filters.verify(column)).transpose()?;
                 column.index()?.map(|index| index.verify(column)).transpose()?;
             }
         }

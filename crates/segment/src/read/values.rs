@@ -38,7 +38,7 @@ impl<'a> Values<'a> {
             Coding::Exceptions => Exceptions::new(*self).is_some_and(|exceptions| exceptions.is_sound(self.range)),
             Coding::Line => {
                 self.packed.width() < pack::width_for(self.range)
-                    && self.between_along_line(0, self.range) == Mask::first(self.len())
+                    && self.between_unpacked(0, self.range) == Mask::first(self.len())
             }
         }
     }
@@ -66,9 +66,9 @@ impl<'a> Values<'a> {
         );
     }
 
-    fn between_along_line(&self, low: u64, high: u64) -> Mask {
+    fn between_unpacked(&self, low: u64, high: u64) -> Mask {
         let mut above_low = [0; BLOCK];
-        self.unpack_along_line(low.wrapping_neg() as i64, &mut above_low);
+        self.unpack(low.wrapping_neg() as i64, &mut above_low);
         pack::vectorized(
             #[inline(always)]
             || Mask::of(&above_low[..self.len()], |above_low| above_low as u64 <= high - low),
@@ -83,6 +83,15 @@ impl<'a> Values<'a> {
             Coding::Table => self.table().unpack(base, to),
             Coding::Exceptions => self.exceptions().unpack(base, to),
             Coding::Line => self.unpack_along_line(base, to),
+        }
+    }
+
+    /// Fills `to` with `base` plus each offset from the `first` on.
+    #[inline]
+    pub fn unpack_from<T: Lane>(&self, base: T, first: usize, to: &mut [T]) {
+        match self.coding {
+            Coding::Plain => self.packed.unpack_from(Simd::best(), base, first, to),
+            _ => copy_from(|all| self.unpack(base, all), base, first, to),
         }
     }
 
@@ -133,9 +142,26 @@ impl<'a> Values<'a> {
             Coding::Plain => self.packed.between(Simd::best(), low, high),
             Coding::Table => self.table().between(low, high),
             Coding::Exceptions => self.exceptions().between(low, high),
-            Coding::Line => self.between_along_line(low, high),
+            Coding::Line => self.between_unpacked(low, high),
         }
     }
+
+    /// As [`Self::between`], with the same work whatever `low` and `high` are.
+    #[inline]
+    pub fn between_blindly(&self, low: u64, high: u64) -> Mask {
+        match self.coding {
+            Coding::Plain => self.packed.between(Simd::best(), low, high),
+            _ => self.between_unpacked(low, high),
+        }
+    }
+}
+
+/// Fills `to` with a block's items from the `first` on, given a way to unpack them all.
+#[inline(never)]
+pub(super) fn copy_from<T: Lane>(unpack: impl FnOnce(&mut [T; BLOCK]), any: T, first: usize, to: &mut [T]) {
+    let mut all = [any; BLOCK];
+    unpack(&mut all);
+    to.copy_from_slice(&all[first..][..to.len()]);
 }
 
 /// Whether no packed value exceeds `most`, which must fit the width.

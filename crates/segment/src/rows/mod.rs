@@ -33,6 +33,8 @@ pub struct Rows {
     fields: Vec<Field>,
     pub(crate) sort_by: Vec<String>,
     pub(crate) indexes: Vec<String>,
+    /// See [`TableSpec::sorts_by_tenant`].
+    pub(crate) by_tenant: bool,
     /// The positions of the fields that hold JSON, whose frequent paths get columns of their own.
     pub(crate) json_fields: Vec<usize>,
     pub(crate) compression: Compression,
@@ -126,7 +128,14 @@ impl Rows {
         let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
         let rows = Self::with_fields(fields.chain([draw]).chain(hidden).collect());
         let json_fields = (0..spec.columns.len()).filter(|&it| spec.columns[it].kind == ColumnType::Json).collect();
-        Self { sort_by: spec.sort_by.clone(), indexes: spec.indexes.clone(), json_fields, compression, ..rows }
+        Self {
+            sort_by: spec.sort_by.clone(),
+            indexes: spec.indexes.clone(),
+            by_tenant: spec.sorts_by_tenant,
+            json_fields,
+            compression,
+            ..rows
+        }
     }
 
     /// An empty buffer with any columns, such as a summary's. The names must differ, and `__time` must be among them.
@@ -144,6 +153,7 @@ impl Rows {
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
+            by_tenant: false,
             json_fields: Vec::new(),
             compression: Compression::Full,
             own_rows: 0,

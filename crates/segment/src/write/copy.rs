@@ -48,7 +48,7 @@ impl Segment {
             columns.push(ColumnEntry { dictionary, ..entry(&field(), keys, valid, &mut file) });
         }
         let (holds, summary) = (self.holds().clone(), source.entry().summary.clone());
-        file.sections.push(SectionEntry { summary, rows: rows.len() as u32, columns });
+        file.sections.push(SectionEntry { summary, rows: rows.len() as u32, columns, by_tenant: false });
         file.finish(holds).map(Some)
     }
 }

@@ -2,22 +2,32 @@
 
 use super::{SegmentBuilder, block::BlockWriter, index};
 use crate::{
-    Compression, Field, Kind, Mask, bloom, dictionary, double,
+    Compression, Field, Fingerprint, Kind, Mask, block_filters, bloom, dictionary, double,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
     rows::{Keys, Loaded},
 };
 use baton_types::{DRAW, sample::DrawGenerator};
+
+/// What a column gets for finding its values.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Indexing {
+    None,
+    Index,
+    /// An index, and the [`block_filters`] that tenants use in its place.
+    ForTenants,
+}
 
 /// Appends the values of `rows` to the file, unless all are null.
 pub fn column(
     field: &Field,
     loaded: &Loaded,
     rows: &[u32],
-    indexed: bool,
+    indexing: Indexing,
     compression: Compression,
     file: &mut SegmentBuilder,
 ) -> Option<ColumnEntry> {
     let (mut decimals, mut dictionary, mut expanded_bytes) = (None, None, 0);
+    let (has_filters, mut block_filters) = (indexing == Indexing::ForTenants && rows.len() >= index::LEAST_ROWS, None);
     let (keys, valid) = match &loaded.keys {
         Keys::Numbers { keys, valid } => {
             let valid = valid.as_ref().map(|valid| pick(valid, rows)).filter(|valid| valid.contains(&false));
@@ -28,6 +38,13 @@ pub fn column(
             }
             if field.kind == Kind::Double && !(compression == Compression::Full && double::has_rare_digits(&keys)) {
                 decimals = double::scale(&mut keys);
+            }
+            if has_filters && field.kind == Kind::Long {
+                let is_valid = |row: usize| valid.as_ref().is_none_or(|valid| valid[row]);
+                let value = |row| is_valid(row).then(|| Fingerprint::of_long(keys[row]));
+                let (min, max) = keys.iter().fold((keys[0], keys[0]), |(min, max), &key| (min.min(key), max.max(key)));
+                let distinct = max.abs_diff(min).saturating_add(1) as usize;
+                block_filters = Some(file.extent(|to| block_filters::write(rows.len(), distinct, value, to)));
             }
             (keys, valid)
         }
@@ -42,11 +59,16 @@ pub fn column(
                 |to: &mut _| expanded_bytes = dictionary::write(&values, field.kind, rows.len(), compression, to);
             dictionary = Some(file.extent(write));
             file.expanded_bytes += expanded_bytes;
+            if has_filters {
+                let of_codes: Vec<_> = values.iter().map(|value| Fingerprint::of_bytes(value)).collect();
+                let value = |row: usize| (keys[row] as usize).checked_sub(1).map(|position| of_codes[position]);
+                block_filters = Some(file.extent(|to| block_filters::write(rows.len(), values.len(), value, to)));
+            }
             (keys, None)
         }
     };
-    let entry = self::keys(field, keys, valid, decimals, indexed, compression, file);
-    Some(ColumnEntry { dictionary, expanded_bytes, ..entry })
+    let entry = self::keys(field, keys, valid, decimals, indexing != Indexing::None, compression, file);
+    Some(ColumnEntry { dictionary, expanded_bytes, block_filters, ..entry })
 }
 
 /// Appends all of a column but its dictionary. `valid` is `None` if no row is null, or if the column is coded.
@@ -83,6 +105,7 @@ pub fn keys(
         index,
         bloom_filter,
         expanded_bytes: 0,
+        block_filters: None,
     }
 }
 
@@ -103,6 +126,7 @@ pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut SegmentBuilder) -> C
         index: None,
         bloom_filter: None,
         expanded_bytes: 0,
+        block_filters: None,
     }
 }
 

@@ -18,6 +18,7 @@ use crate::{
 };
 use baton_types::{DRAW, Intervals, Layout, Level, Summary, sample::DrawGenerator};
 use bytes::Bytes;
+use encode::Indexing;
 use sort::Sorter;
 use std::{ops::Range, sync::Arc};
 
@@ -38,7 +39,10 @@ impl Rows {
             return Ok(Vec::new());
         }
         let times = self.load_times()?;
-        let (buckets, cuts) = split.plan(&times);
+        let tenant = self.sort_by.first().filter(|_| self.by_tenant && self.len() > split.most_rows);
+        let tenants = tenant.map(|name| self.load(self.position(name)?)).transpose()?;
+        let (buckets, cuts) = split.plan(&times, tenants.as_ref().map(|it| &it.keys));
+        drop(tenants);
         let mut sorter = Sorter::new(self.len());
         sorter.by_codes(&buckets);
         drop(buckets);
@@ -63,18 +67,26 @@ impl Rows {
     ) -> Result<()> {
         let mut fields: Vec<_> = self.fields().iter().enumerate().filter(|(i, _)| !self.lacks(*i)).collect();
         fields.sort_by_key(|(_, field)| &field.name);
-        let section =
-            |cut: &Range<usize>| SectionEntry { summary: summary.clone(), rows: cut.len() as u32, columns: Vec::new() };
+        let section = |cut: &Range<usize>| SectionEntry {
+            summary: summary.clone(),
+            rows: cut.len() as u32,
+            columns: Vec::new(),
+            by_tenant: self.by_tenant,
+        };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
         for (i, field) in fields {
             let loaded = self.load(i)?;
-            let indexed = self.indexes.contains(&field.name);
+            let indexing = match (self.indexes.contains(&field.name), self.by_tenant) {
+                (false, _) => Indexing::None,
+                (true, false) => Indexing::Index,
+                (true, true) => Indexing::ForTenants,
+            };
             for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
                 section.columns.extend(encode::column(
                     field,
                     &loaded,
                     &order[cut.clone()],
-                    indexed,
+                    indexing,
                     self.compression,
                     file,
                 ));

@@ -170,7 +170,14 @@ impl Rows {
                     let field = Field { name: path_column::name(json_column, &path, kind), kind: kind.into() };
                     let loaded = found.load(kind, codes, values.distinct());
                     for (nth, (cut, file)) in cuts.iter().zip(&mut *files).enumerate() {
-                        let entry = encode::column(&field, &loaded, &order[cut.clone()], false, self.compression, file);
+                        let entry = encode::column(
+                            &field,
+                            &loaded,
+                            &order[cut.clone()],
+                            encode::Indexing::None,
+                            self.compression,
+                            file,
+                        );
                         entries.extend(entry.map(|entry| (nth, entry)));
                     }
                 }
@@ -290,5 +297,6 @@ pub fn marker(name: String) -> ColumnEntry {
         index: None,
         bloom_filter: None,
         expanded_bytes: 0,
+        block_filters: None,
     }
 }

@@ -1,6 +1,6 @@
 //! Chooses the time buckets that rows are sorted into, and where one file ends and the next begins.
 
-use crate::MAX_SECTION_ROWS;
+use crate::{MAX_SECTION_ROWS, rows::Keys};
 use baton_types::{
     Grain, Interval, Millis,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
@@ -15,6 +15,7 @@ const SAMPLES: usize = 1_024;
 #[derive(Clone, Debug)]
 pub struct Split {
     /// Files are cut to at most this many rows: at the edges of buckets if possible, else along the sort key.
+    /// There a tenant's rows are divided only if they are too many by themselves.
     pub most_rows: usize,
     /// No file has rows on both sides of one of these times. They must ascend.
     pub edges: Vec<Millis>,
@@ -35,8 +36,8 @@ impl Default for Split {
 
 impl Split {
     /// Returns each row's time bucket, numbered in the order of output, and for each segment its range of positions in
-    /// the sorted rows.
-    pub(super) fn plan(&self, times: &[Millis]) -> (Vec<u32>, Vec<Range<usize>>) {
+    /// the sorted rows. `tenants` are the keys of the first sort column, if that is the tenant column.
+    pub(super) fn plan(&self, times: &[Millis], tenants: Option<&Keys>) -> (Vec<u32>, Vec<Range<usize>>) {
         let middle = middle_half(times);
         let grain = grain_for(times.len() as f64 / 2.0 / middle.length() as f64);
         let margin = 2 * middle.length() + MINUTE;
@@ -60,8 +61,26 @@ impl Split {
         buckets.values().zip(0..).for_each(|(&number, rank)| ranks[number] = rank);
         numbers.iter_mut().for_each(|number| *number = ranks[*number as usize]);
 
-        let sized: Vec<_> = buckets.iter().map(|(&(group, _), &number)| (group, sizes[number])).collect();
+        let mut sized: Vec<_> = buckets.iter().map(|(&(group, _), &number)| (group, sizes[number])).collect();
+        if let Some(tenants) = tenants {
+            sized = self.divided_by_tenant(&sized, &numbers, tenants);
+        }
         (numbers, self.cut(&sized))
+    }
+
+    /// Replaces each bucket that is too large for a file with a part for each of its tenants, in their order.
+    fn divided_by_tenant(&self, buckets: &[(usize, usize)], numbers: &[u32], tenants: &Keys) -> Vec<(usize, usize)> {
+        let mut parts = vec![BTreeMap::<Option<i64>, usize>::new(); buckets.len()];
+        for (row, bucket) in numbers.iter().map(|&number| number as usize).enumerate() {
+            let tenant = match tenants {
+                _ if buckets[bucket].1 <= self.most_rows => None,
+                Keys::Codes(codes) => Some(codes[row].into()),
+                Keys::Numbers { keys, valid } => valid.as_ref().is_none_or(|valid| valid[row]).then(|| keys[row]),
+            };
+            *parts[bucket].entry(tenant).or_default() += 1;
+        }
+        let groups = buckets.iter().map(|&(group, _)| group);
+        groups.zip(parts).flat_map(|(group, sizes)| sizes.into_values().map(move |size| (group, size))).collect()
     }
 
     /// The group of files that `time` belongs to, and an interval around it that does too.

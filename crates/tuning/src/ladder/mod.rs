@@ -98,7 +98,7 @@ pub(crate) fn choose(inputs: &Inputs, log: &SplitLog, eras: &[Era], statistics: 
     if !inputs.is_advice && last_change.is_some_and(|last| is_within(last, 1)) {
         return;
     }
-    let workload = Workload::new(&log.sampled, eras, statistics, inputs.now);
+    let workload = Workload::new(&log.sampled, inputs.table.tenant(), eras, statistics, inputs.now);
     let mut round = Round { inputs, workload, statistics, chosen: choices.samples.clone(), reasons: Vec::new() };
     round.choose_weights();
     round.choose_distinct(log);

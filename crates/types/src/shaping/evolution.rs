@@ -138,6 +138,7 @@ impl TableSpec {
             columns.push(DeclaredColumn { dropped: true, ..column.clone().into() });
         }
         self.columns = columns;
+        self.sorts_by_tenant = false;
         let columns = self.columns.clone();
         for (place, name) in self.column_lists() {
             if let Some(column) = columns.find(name) {

@@ -311,12 +311,17 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         || cluster.with_role(baton_catalog::Role::Broker).all(|it| world.is_cut(it.name, crate::outages::SEQUENCE));
     let had_no_sequence = has_no_sequence();
     let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
-    let scan = TableScan {
-        table: TABLE.into(),
-        intervals: window.into(),
-        scan: Arc::new(shape.scan()),
-        stages: shape.stages(),
-    };
+    let mut scan = shape.scan();
+    // Under a row filter there are no estimates, and rolled-up time is gone whether it had rows or not.
+    if cluster.scenario.has_tenants && !cluster.scenario.rolls_up && sample.is_none() {
+        world.count("queries under a row filter");
+        scan.filter = match options.summaries {
+            true => Filter::restricted(scan.filter, Filter::TRUE),
+            false => Filter::restricted(Filter::TRUE, scan.filter),
+        };
+    }
+    let scan =
+        TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(scan), stages: shape.stages() };
     let Some(answer) = cluster.on_broker(|broker| run(broker, scan, sample.clone(), options)).await else {
         return;
     };

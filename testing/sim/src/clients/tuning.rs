@@ -25,6 +25,9 @@ pub async fn keep_choosing(cluster: &Arc<Cluster>) {
             if cluster.scenario.samples && dice.chance(0.15) {
                 choices.samples = any_ladder(dice);
             }
+            if cluster.scenario.has_tenants && dice.chance(0.3) {
+                choices.found_tenant = dice.one_of([None, Some("key"), Some("origin")]).map(String::from);
+            }
             let choices = Arc::new(choices);
             cluster
                 .propose(Op::Table(cluster.table().id, TableOp::Tune { revision: physical.revision, choices }))

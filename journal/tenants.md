@@ -1,0 +1,50 @@
+# A tenant's scans run in place
+
+**The problem.** Under a row filter, all that a user wrote ran on [copies of that user's rows](row-filters.md). That cost 2 to 16 times the CPU
+of the same `WHERE` for a group-by, and up to 145 times for a look-up. The roofline is the admin's scan, which reads the same bytes.
+But its speed comes from dictionaries, bounds and indexes that cover all rows, and nothing that the user sees may depend on a hidden value.
+
+## What a scan in place could tell, and what stops it
+
+| Through | What is done (`scan/src`) |
+|---|---|
+| Skipping a block by its bounds | Only blocks in which the row filter holds for every row are pruned. Others are compared without a branch on the constant (`select/own_blocks.rs`) |
+| Finding a string's code | It is found among the user's own rows (`select/blind.rs`) |
+| An index | Each block has a Bloom filter instead (`segment/src/block_filters.rs`) |
+| Refusals and the length of steps, which went by a file's longest value | A scan is priced for strings of 1,024 or 128 bytes. Own rows with longer ones go to a copy (`select/price.rs`) |
+| The last digits of a sum, and which error comes first | A batch has 1,024 own rows wherever blocks end (`fold/own_rows/row_set.rs`) |
+| Shortcuts by a column's bounds, such as "`x + c` cannot overflow" | They are off. A search for `c` would have found the greatest hidden value |
+| The memory at which a scan is too large | A dictionary of groups is counted by its values, and no longer by the room that it has made |
+| Hashes of strings that earlier scans cached | Only a complete table is used |
+| The order of groups, which showed which levels of a summary were worth keeping | Groups without `ORDER BY` are ordered by their keys. The test of twin tables found this one: 9 of its 800 replies differed |
+
+None of this needs a tenant column. That only gives a tenant whole blocks, and files of its own. So any row filter is now cheap, and the plan to keep an
+unencoded copy for other filters was dropped.
+
+## Finding a constant
+
+| Option | Why or why not |
+|---|---|
+| Search the shared dictionary, and compare an absent value with a stand-in code | The first plan. But two searches in one scan touch the same pages until a hidden value parts their paths, and each page is checked for rot in 0.5 µs. That would give away the dictionary's median, then its quartiles. Not built |
+| Decode each of the user's distinct values | About 1 ns a row and 30 ns a value, where comparing packed codes takes under 0.1 ns. It serves lists of over 16 values and most `LIKE`s |
+| **Narrow the range of possible codes by the user's own rows** | Chosen. Like quickselect, it decodes about 2 ln n values, and the pass that finds the next one is the comparison itself |
+
+## Look-ups
+
+| Option | Why or why not |
+|---|---|
+| The shared index, padded to its longest list | Its search has the same fault. And a value with over 3% of the rows has no list, so the time would tell of it. Not built |
+| An index for each tenant | About 25 µs for each run of a tenant's rows, by estimate, and 3 bytes a row. Not built |
+| Filters that a server builds in memory when first asked | 50 ns a row at the first look-up, where a scan takes 0.3. Not built |
+| **A stored Bloom filter for each block, transposed** | Chosen. Four cache lines answer for 512 blocks, and their addresses follow from the sought value alone. It costs 1.5 bytes a row for each index |
+
+## Cuts
+
+A file is cut between tenants, unless one alone is too large. Rewriting older files one by one would have kept their cuts, so the files of one job or load that
+overlap in time are rewritten together (`coordinator/src/upkeep/regroup.rs`). A cut stays if one of those files is purged before that, or if they span over a day and outgrow a job's memory.
+
+## What is left
+
+- The time of a scan shows whether a column of a file has a value of over 128 or 1,024 bytes, as it shows how the column is compressed.
+- Tenants get no estimates. A level could be chosen from their own rows, but the bounds go by the table's greatest values.
+- A summary's sums of doubles are made from all rows together, so their last digits depend on where blocks end.
