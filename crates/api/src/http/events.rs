@@ -83,7 +83,9 @@ pub async fn append(
         return refuse(format!("partition: table {name} has partitions 0 to {}, not {partition}", count - 1));
     }
     let (body, _memory) = message::read_upload(&by, BODY_COPIES, body, MAX_BODY_BYTES).await?;
-    let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
+    let (mut start, ends) = (0, memchr::memchr_iter(b'\n', &body).chain([body.len()]));
+    let lines = ends.map(|end| &body[std::mem::replace(&mut start, end + 1)..end]);
+    let lines = lines.map(<[u8]>::trim_ascii).filter(|line| !line.is_empty());
     let events: Vec<_> = lines.take(MAX_EVENTS + 1).map(|line| body.slice_ref(line)).collect();
     if events.len() > MAX_EVENTS {
         return Err(Code::TooLarge.because(format!("send at most {MAX_EVENTS} events at once")));

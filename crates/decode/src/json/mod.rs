@@ -1,6 +1,9 @@
 //! Reads JSON in one pass. journal/decoders.md compares it with the fastest crates.
 
 mod cursor;
+mod excerpt;
+
+pub use excerpt::Excerpter;
 
 use crate::{
     Decoder,

@@ -185,11 +185,10 @@ impl LogNode {
         let AppendRouted { table, partitions, parts: sent, once, user, user_mark, refusal } = append;
         let run = self.disk.index.lock().run;
         let bytes = sent.iter().map(|part| part.records.len() + ROUTED_PART_BYTES).sum();
-        let (mut parts, mut new_runs, mut checksum) = (Vec::new(), Vec::new(), 0u64);
+        let (mut parts, mut new_runs) = (Vec::new(), Vec::new());
         for RoutedPart { partition, saved, records: batch } in sent {
             self.require_same_history((table, partition), saved)?;
-            let counted = format::unpack(&batch, |record| checksum = checksum.wrapping_add(format::checksum(record)));
-            let Some(records) = counted.filter(|_| bytes <= MAX_APPEND_BYTES) else {
+            let Some(records) = format::unpack(&batch, |_| {}).filter(|_| bytes <= MAX_APPEND_BYTES) else {
                 return Ok(RoutedReply::Refused(MALFORMED.into()));
             };
             if records > 0 && saved.is_none_or(|(log, _)| log != run) {
@@ -205,7 +204,7 @@ impl LogNode {
         let once = once.map(|(producer, sequence)| {
             AppendId::new((table, Default::default()), Some(owner_of(&user)), &producer, sequence).marked(user_mark)
         });
-        self.enqueue(AnyAppend::Routed(RoutedAppend { table, partitions, once, checksum, parts, refusal }), bytes).await
+        self.enqueue(AnyAppend::Routed(RoutedAppend { table, partitions, once, parts, refusal }), bytes).await
     }
 
     /// Returns the append's outcome, once its group is durable.

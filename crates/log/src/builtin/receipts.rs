@@ -104,7 +104,7 @@ impl Receipts {
     }
 }
 
-/// The offsets that a routed append got, and a checksum of its records.
+/// The offsets that a routed append got, and the sum of its batches' checksums.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct RoutedReceipt {
     pub once: AppendId,

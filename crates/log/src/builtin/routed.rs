@@ -4,6 +4,7 @@
 //! gone to a new partition, or that partition's parent has begun to hand its ids over, the id never reaches the parent again.
 
 use super::{
+    format,
     index::{GroupDraft, Index},
     receipts::{AppendId, Receipts, RoutedReceipt, Seen},
 };
@@ -16,8 +17,6 @@ pub struct RoutedAppend {
     pub table: TableId,
     pub partitions: u32,
     pub once: Option<AppendId>,
-    /// A checksum of the records, however they are shared out.
-    pub checksum: u64,
     /// Each batch, with its partition and the number of its records.
     pub parts: Vec<(Partition, u32, Bytes)>,
     /// The answer, unless it is a repeat.
@@ -27,7 +26,7 @@ pub struct RoutedAppend {
 impl RoutedAppend {
     /// Adds the append to the draft if it is new. The reply holds once that group is durable.
     pub fn plan(&self, index: &Index, draft: &mut GroupDraft) -> RoutedReply {
-        let &Self { table, partitions, once, checksum, .. } = self;
+        let &Self { table, partitions, once, .. } = self;
         if let Some(reply) = once.and_then(|once| self.as_repeat(index, draft, once)).or_else(|| self.refusal.clone()) {
             return reply;
         }
@@ -38,6 +37,7 @@ impl RoutedAppend {
         if partitions > seen {
             draft.group.routed_over.insert(table, partitions);
         }
+        let earlier_entries = draft.group.entries.len();
         let add = |(partition, records, batch): &(Partition, u32, Bytes)| {
             let end = draft.end(index, (table, *partition));
             (
@@ -47,6 +47,7 @@ impl RoutedAppend {
         };
         let ranges: Vec<_> = self.parts.iter().map(add).collect();
         if let Some(once) = once {
+            let checksum = sum(draft.group.entries[earlier_entries..].iter().map(|entry| entry.batch.checksum));
             draft.group.routed.push(RoutedReceipt {
                 once,
                 checksum,
@@ -65,10 +66,11 @@ impl RoutedAppend {
         }
         let made = &index.routed_receipts.made;
         let first = [once].into_iter().chain(made.with_any_mark(once)).find(|it| made.seen(*it) != Seen::Never)?;
+        let checksum = || sum(self.parts.iter().map(|(.., batch)| format::checksum(batch)));
         Some(match index.routed_receipts.get(first) {
             None => RoutedReply::Refused(Receipts::TOO_OLD.into()),
             // A namesake whom a restore has forgotten may be this client, or another.
-            Some(receipt) if first != once && receipt.checksum != self.checksum => RoutedReply::Refused(
+            Some(receipt) if first != once && receipt.checksum != checksum() => RoutedReply::Refused(
                 "this producer and sequence, or this Idempotency-Key, appended other events before a restore, perhaps for \
                  another user; if these are new, send them under another name"
                     .into(),
@@ -76,4 +78,8 @@ impl RoutedAppend {
             Some(receipt) => reply(receipt),
         })
     }
+}
+
+fn sum(checksums: impl Iterator<Item = u64>) -> u64 {
+    checksums.fold(0, u64::wrapping_add)
 }
