@@ -94,7 +94,7 @@ impl Deduplicator {
 
 impl RowGate for Deduplicator {
     fn prefetch(&self, ids: &[Option<EventId>]) {
-        ids.iter().flatten().for_each(|id| self.held.queue.prefetch(*id));
+        self.held.queue.prefetch(ids.iter().flatten().copied());
     }
 
     fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool {

@@ -21,6 +21,7 @@ const FULL_LOAD_PERCENT: usize = 95;
 const SPARE_ENTRIES: usize = 1 << 16;
 /// While the index is built, the bucket of the id that is this far ahead is prefetched.
 const PREFETCH_DISTANCE: usize = 24;
+const HEADS_PER_LINE: usize = 32;
 
 /// Consecutive ids. Their *heads* lie apart from their other bytes, so that searching a block reads an eighth of it.
 #[derive(Default)]
@@ -104,6 +105,25 @@ struct Bucket {
     blocks: [u16; BUCKET_ENTRIES],
 }
 
+impl Bucket {
+    #[inline]
+    fn is_full(&self) -> bool {
+        usize::from(self.entries) >= BUCKET_ENTRIES
+    }
+
+    /// The blocks of the entries that have the id's tag.
+    #[inline]
+    fn blocks_for(&self, id: EventId) -> impl Iterator<Item = u16> {
+        let tag = tag_of(id);
+        let mut matches = (0..BUCKET_ENTRIES).fold(0u32, |bits, at| bits | u32::from(self.tags[at] == tag) << at);
+        std::iter::from_fn(move || {
+            let block = self.blocks.get(matches.trailing_zeros() as usize)?;
+            matches &= matches - 1;
+            Some(*block)
+        })
+    }
+}
+
 #[inline]
 fn tag_of(id: EventId) -> u8 {
     ((id.high >> u16::BITS) as u8).max(1)
@@ -139,20 +159,24 @@ impl Index {
         ((u128::from(point) * self.buckets.len() as u128) >> u64::BITS) as usize
     }
 
+    /// Returns `false` if the bucket at this place in the id's sequence is full.
     #[inline]
-    fn enter(&mut self, id: EventId, number: u64) {
-        self.room -= 1;
-        for attempt in 0.. {
-            let place = self.bucket_of(id, attempt);
-            let bucket = &mut self.buckets[place];
-            let entry = usize::from(bucket.entries);
-            if entry < BUCKET_ENTRIES {
-                bucket.tags[entry] = tag_of(id);
-                bucket.blocks[entry] = ((number - self.start) >> self.block_bits) as u16;
-                bucket.entries += 1;
-                return;
-            }
+    fn try_enter(&mut self, id: EventId, attempt: u64, number: u64) -> bool {
+        let place = self.bucket_of(id, attempt);
+        let bucket = &mut self.buckets[place];
+        if bucket.is_full() {
+            return false;
         }
+        bucket.tags[usize::from(bucket.entries)] = tag_of(id);
+        bucket.blocks[usize::from(bucket.entries)] = ((number - self.start) >> self.block_bits) as u16;
+        bucket.entries += 1;
+        self.room -= 1;
+        true
+    }
+
+    #[inline]
+    fn prefetch(&self, id: EventId, attempt: u64) {
+        prefetch(&self.buckets, self.bucket_of(id, attempt));
     }
 }
 
@@ -184,7 +208,7 @@ impl IdQueue {
         if self.index.room == 0 {
             self.build_index();
         }
-        self.index.enter(id, self.numbers.end);
+        (0..).any(|attempt| self.index.try_enter(id, attempt, self.numbers.end));
         self.push_unindexed(id, time);
     }
 
@@ -209,58 +233,79 @@ impl IdQueue {
 
     fn build_index(&mut self) {
         self.index = Index::default();
-        let (mut index, mut number) = (Index::for_ids(self.numbers()), self.numbers.start);
-        for chunk in &self.chunks {
-            let mut ahead = chunk.ids().skip(PREFETCH_DISTANCE);
-            for id in chunk.ids() {
-                if let Some(later) = ahead.next() {
-                    prefetch(&index.buckets, index.bucket_of(later, 0));
+        let (mut index, mut waiting) = (Index::for_ids(self.numbers()), Vec::new());
+        for (chunk, first) in self.chunks.iter().zip(self.numbers().step_by(CHUNK_IDS as usize)) {
+            waiting.extend(chunk.ids().zip(first..));
+            for attempt in 0.. {
+                let mut left = 0;
+                for position in 0..waiting.len() {
+                    if let Some((later, _)) = waiting.get(position + PREFETCH_DISTANCE) {
+                        index.prefetch(*later, attempt);
+                    }
+                    let (id, number) = waiting[position];
+                    if !index.try_enter(id, attempt, number) {
+                        index.prefetch(id, attempt + 1);
+                        waiting[left] = (id, number);
+                        left += 1;
+                    }
                 }
-                index.enter(id, number);
-                number += 1;
+                waiting.truncate(left);
+                if left == 0 {
+                    break;
+                }
             }
         }
         self.index = index;
     }
 
-    /// Prepares for [`Self::has`].
-    #[inline]
-    pub fn prefetch(&self, id: EventId) {
-        (0..2).for_each(|attempt| prefetch(&self.index.buckets, self.index.bucket_of(id, attempt)));
+    /// Brings all that [`Self::has`] will read for these ids into the cache. It takes each step for all of them before the
+    /// next, so that their misses overlap.
+    pub fn prefetch(&self, ids: impl Iterator<Item = EventId>) {
+        let mut waiting: Vec<_> = ids.inspect(|id| self.index.prefetch(*id, 0)).collect();
+        let mut attempt = 0;
+        while !waiting.is_empty() && !self.index.buckets.is_empty() {
+            waiting.retain(|id| {
+                let bucket = &self.index.buckets[self.index.bucket_of(*id, attempt)];
+                for (chunk, positions) in bucket.blocks_for(*id).flat_map(|block| self.parts_of(block)) {
+                    positions.step_by(HEADS_PER_LINE).for_each(|position| prefetch(&chunk.heads, position));
+                }
+                if bucket.is_full() {
+                    self.index.prefetch(*id, attempt + 1);
+                }
+                bucket.is_full()
+            });
+            attempt += 1;
+        }
     }
 
     /// Whether it has the id with a time from `since` on.
     #[inline]
     pub fn has(&self, id: EventId, since: Millis) -> bool {
-        let tag = tag_of(id);
         for bucket in (0..).map_while(|attempt| self.index.buckets.get(self.index.bucket_of(id, attempt))) {
-            let mut entries = bucket.tags.iter().zip(&bucket.blocks);
-            if bucket.tags.iter().fold(false, |any, it| any | (*it == tag))
-                && entries.any(|(its, block)| *its == tag && self.block_has(*block, id, since))
-            {
+            let block_has = |block| self.parts_of(block).any(|(chunk, positions)| chunk.has(positions, id, since));
+            if bucket.blocks_for(id).any(block_has) {
                 return true;
             }
-            if usize::from(bucket.entries) < BUCKET_ENTRIES {
+            if !bucket.is_full() {
                 break;
             }
         }
         false
     }
 
-    /// The block may have lost ids at either end since it was entered in the index.
-    fn block_has(&self, block: u16, id: EventId, since: Millis) -> bool {
+    /// Where a block's ids are. It may have lost some at either end since it was entered in the index.
+    #[inline]
+    fn parts_of(&self, block: u16) -> impl Iterator<Item = (&Chunk, Range<usize>)> {
         let [mut from, to] = [0, 1].map(|next| {
             let number = self.index.start + ((u64::from(block) + next) << self.index.block_bits);
             number.clamp(self.numbers.start, self.numbers.end) - self.numbers.start
         });
-        while from < to {
-            let (first, length) = (from % CHUNK_IDS, (to - from).min(CHUNK_IDS - from % CHUNK_IDS));
-            if self.chunks[(from / CHUNK_IDS) as usize].has(first as usize..(first + length) as usize, id, since) {
-                return true;
-            }
+        std::iter::from_fn(move || {
+            let (chunk, first) = ((from < to).then(|| &self.chunks[(from / CHUNK_IDS) as usize])?, from % CHUNK_IDS);
+            let length = (to - from).min(CHUNK_IDS - first);
             from += length;
-        }
-        false
+            Some((chunk, first as usize..(first + length) as usize))
+        })
     }
 
     /// Those of the ids with these numbers that it has.

@@ -8,6 +8,7 @@ use super::{
     window::{BYTES_PER_ID, HeldIds},
 };
 use crate::{
+    config::RETRY_PAUSE,
     context::Context,
     memory::IdCharge,
     partition::PartitionState,
@@ -24,7 +25,10 @@ use baton_types::{
 use baton_wire::Ingestion;
 use futures::{StreamExt, stream};
 use std::{collections::VecDeque, sync::Arc};
-use tokio::{sync::OwnedMutexGuard, time::Instant};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, sleep},
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How many files one partition fetches at a time, to hide the latency of deep storage.
@@ -33,14 +37,12 @@ const FETCHES_AT_ONCE: usize = 16;
 /// Why a partition's ids cannot be had.
 #[derive(Debug, thiserror::Error)]
 pub enum IdError {
-    #[error("its ids cannot be fetched: {0}")]
-    Unavailable(String),
     #[error(
         "it cannot tell which events are repeats, since {0}, and those ids cannot be rebuilt: {1}; restore the file, or \
          give its ids up by removing the table's dedupe and adding it again"
     )]
     Lost(String, RepairError),
-    #[error("its ids have changed meanwhile")]
+    #[error("it must fetch its ids again")]
     Changed,
 }
 
@@ -54,7 +56,11 @@ impl IdReader {
     /// Makes the partition's ids in memory those of `window`, from which it is about to read on.
     pub async fn hold(&self, state: &PartitionState, window: Option<&IdWindow>) -> Result<(), IdError> {
         let mut held = state.ids.lock().await;
-        if held.as_mut().zip(window).is_some_and(|(held, window)| held.rewind_to(window)) {
+        if held
+            .as_mut()
+            .zip(window)
+            .is_some_and(|(held, window)| held.rewind_to(window) && !held.has_spilled_needlessly(window))
+        {
             return Ok(());
         }
         *held = None;
@@ -93,7 +99,8 @@ impl IdReader {
         fetches: &VecDeque<Fetched>,
         their_ids: impl FnOnce(IdKey) -> F,
     ) -> Result<Deduplicator, IdError> {
-        let (held, window) = self.lock(state).await.ok_or(IdError::Changed)?;
+        let locked = self.lock(state).await.filter(|(held, window)| !held.has_spilled_needlessly(window));
+        let (held, window) = locked.ok_or(IdError::Changed)?;
         let spilled = &window.files[..window.files.partition_point(|file| held.has_spilled(file))];
         let mut found = IdQueue::default();
         if !spilled.is_empty() {
@@ -158,13 +165,20 @@ impl IdReader {
     ) -> Result<(IdList, Reservation), IdError> {
         let memory = self.context.memory.budgets.id_files.reserve(2 * file.file.bytes).await;
         let note_delay = || state.status.lock().cannot_read("deep storage is slow to give its ids".into());
-        let list = match noting_delay(self.fetch(state, file), note_delay).await {
-            Ok(list) => list,
-            Err(FetchError::Unavailable(why)) => return Err(IdError::Unavailable(why)),
-            Err(FetchError::Damaged(damage)) => {
-                self.repairer.rebuild_ids(state, key, file).await.map_err(|why| IdError::Lost(damage, why))?
+        let damage = loop {
+            match noting_delay(self.fetch(state, file), note_delay).await {
+                Ok(list) => return Ok((list, memory)),
+                Err(FetchError::Damaged(damage)) => break damage,
+                // Giving up would lose all the files that have been read so far.
+                Err(FetchError::Unavailable(why)) => {
+                    state.status.lock().cannot_read(format!("its ids cannot be fetched: {why}"))
+                }
             }
+            sleep(RETRY_PAUSE).await;
         };
+        let is_listed = || state.held.borrow().tail.ids.iter().any(|window| window.files.contains(file));
+        let rebuilt = self.repairer.rebuild_ids(state, key, file).await;
+        let list = rebuilt.map_err(|why| if is_listed() { IdError::Lost(damage, why) } else { IdError::Changed })?;
         Ok((list, memory))
     }
 

@@ -21,6 +21,8 @@ const MAX_FILE_BYTES: u64 = 16 << 20;
 const MAX_REPACKED_BYTES: u64 = 128 << 10;
 /// A file is deleted only when its newest id has expired, so no merge spans more than this share of the window.
 const MERGES_PER_WINDOW: Millis = 4;
+/// With more files than this, those of unlike size are merged too, since the list is sent with every tail.
+const MANY_FILES: usize = 64;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -197,7 +199,13 @@ fn due_merge<'a>(config: &Config, window: &'a IdWindow, now: Millis) -> Option<(
     let level = |it: &IdFile| it.checkpoints.ilog(fan_in as u64);
     let runs = window.files.chunk_by(|one, next| level(one) == level(next));
     let is_short = |run: &[IdFile]| run[run.len() - 1].newest - run[0].oldest <= window.within / MERGES_PER_WINDOW;
-    let inputs = runs.flat_map(|run| run.windows(fan_in)).map(fitting).find(|run| run.len() > 1 && is_short(run))?;
+    let may_merge = |run: &&[IdFile]| run.len() > 1 && is_short(run);
+    // Uneven traffic mixes the levels. No file is then written again unless that at least doubles it.
+    let mixed = || {
+        let runs = window.files.windows(fan_in).take(window.files.len().saturating_sub(MANY_FILES)).map(fitting);
+        runs.filter(may_merge).find(|run| run.iter().all(|it| 2 * it.file.bytes <= bytes(run)))
+    };
+    let inputs = runs.flat_map(|run| run.windows(fan_in)).map(fitting).find(may_merge).or_else(mixed)?;
     let is_thin = bytes(inputs) <= MAX_REPACKED_BYTES && inputs.iter().all(is_packed);
     Some((inputs, if is_thin { Packing::WithNextIds } else { Packing::Alone }))
 }

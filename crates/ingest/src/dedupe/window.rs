@@ -68,6 +68,13 @@ impl HeldIds {
         file.numbers.start < self.spilled_before
     }
 
+    /// Whether some ids are spilled although all would fit now, and leave room to grow by a quarter.
+    pub fn has_spilled_needlessly(&self, window: &IdWindow) -> bool {
+        let room = self.queue.count() + self.charge.free_bytes() / BYTES_PER_ID;
+        let ids_from = |file: &IdFile| self.queue.numbers().end - file.numbers.start;
+        window.files.first().is_some_and(|oldest| self.has_spilled(oldest) && ids_from(oldest) * 5 <= room * 4)
+    }
+
     /// The ids of one of the files that this copy has been seen to [follow](Self::follow), unless some are spilled.
     pub fn copy_of(&self, file: &IdFile) -> Option<IdList> {
         (!self.has_spilled(file)).then(|| {
