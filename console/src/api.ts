@@ -65,6 +65,7 @@ export type Table = {
   replicas: number;
   retention?: string;
   keep?: { local?: string; raw?: string };
+  dedupe?: { by: string[]; within: string };
   sort_by?: string[];
   indexes?: string[];
   tuning?: "auto" | "off";
@@ -83,6 +84,7 @@ export type Partition = {
 export type Mask = { version: number; at: string; interval: string; cause: string; restorable: boolean };
 
 export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "filtered" | "too_old", number> & {
+  duplicates: number;
   name: string;
   lag: number | null;
   rejecting: boolean;

@@ -89,6 +89,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
           ["Rejected", (it) => format.number(it.rejected), "number"],
           ["Filtered", (it) => format.number(it.filtered), "number"],
           ["Too old", (it) => format.number(it.too_old), "number"],
+          ["Duplicates", (it) => format.number(it.duplicates), "number"],
           ["Segments", (it) => format.number(it.segments), "number"],
           ["Stored rows", (it) => format.number(it.rows), "number"],
           ["Size", (it) => format.bytes(it.bytes), "number"],

@@ -67,7 +67,11 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
     const list = (names?: string[]) => names?.flatMap((it) => (it === column.name ? (listedAs ?? []) : it));
     const columns = draft.columns.flatMap((it) => (it === column ? (next ?? []) : it));
     if (next?.name !== column.name) setUnfit(column);
-    edit({ columns, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
+    const dedupe = draft.dedupe && {
+      ...draft.dedupe,
+      by: draft.dedupe.by.map((it) => (it === column.name && next ? next.name : it)),
+    };
+    edit({ columns, dedupe, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
   };
   const name = (column: DeclaredColumn, saved?: DeclaredColumn) => (
     <Name
