@@ -43,6 +43,10 @@ const REGISTRY_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const SLOW_SCHEMAS_AFTER: Duration = Duration::from_secs(3);
 /// A reader that was at the log's end within this time can have little to fetch, so it reserves no memory for it.
 const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
+/// Each routed append brings a few records to every partition. After a fetch of fewer than so many, a reader pauses for up
+/// to this long, or it would make a request for each append.
+const TRICKLE_RECORDS: usize = 1_000;
+const LONGEST_TRICKLE_PAUSE: Duration = Duration::from_millis(100);
 /// A log that has not been heard from for this long may have been restored meanwhile, so its history is checked again.
 const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
@@ -177,6 +181,8 @@ impl Checkpointer {
     ) -> Result<(), LogError> {
         let start = cursor.position;
         let mut tick = self.next_tick();
+        let spec = state.held.borrow().spec.clone();
+        let is_routed = spec.dedupe.is_some() && spec.source.kafka.is_none();
         while charge.bytes() < self.context.config.checkpoint_bytes {
             let has_some = cursor.position > start;
             if Instant::now() >= tick {
@@ -206,6 +212,7 @@ impl Checkpointer {
                 // The tick passed during the fetch. A checkpoint now would be too late for that tick's pack.
                 tick = self.next_tick();
             }
+            let is_trickle = matches!(&fetched, Ok(Ok(more)) if (1..TRICKLE_RECORDS).contains(&more.records.len()));
             match fetched {
                 // The deadline has passed. The next turn of the loop decides whether a checkpoint is due.
                 Err(_) => {}
@@ -230,6 +237,10 @@ impl Checkpointer {
                     state.status.lock().reading = Some(Ingestion::Full(why.to_string()))
                 }
                 Ok(Err(error)) => return Err(error),
+            }
+            if is_routed && is_trickle && cursor.caught_up.is_some() {
+                // The pauses shrink towards the tick, so they delay no event.
+                sleep((tick.saturating_duration_since(Instant::now()) / 2).min(LONGEST_TRICKLE_PAUSE)).await;
             }
         }
         Ok(())
