@@ -43,4 +43,5 @@ The other slow units of the cold build are the build scripts of `libsqlite3-sys`
 
 The guess that the visitors were all that stood in the way of 90 s was wrong. At 55912e7 `baton-api` ends last, and the binary's own crate begins only then, since Cargo
 starts a binary once all its libraries are complete. So 3e13e45 moves that crate's code into a library, which compiles beside the other two.
-Its gain has not been timed on a quiet machine. `baton-api` ends after 82 s, which leaves 8 s for the link. Splitting `baton-api` has not been tried.
+It gained little: at b367f1a a line in `sql` took 129, 126 and 118 s. `baton-api` began after 24 s and took 78 to 92, but the library could begin only
+after 80, and took 36 to 45.

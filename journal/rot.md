@@ -49,7 +49,28 @@ These are microseconds of CPU time for a quarter of a file of two million rows, 
 | A sum where a string has one value | 101 | 207 |
 | One id, through an index | 3 | 18 |
 
-Whole queries were not measured. The first use of a column reads it twice more than it did.
+The first use of a column reads it twice more than it did.
+
+## Running CRCs of 1 KiB
+
+A later profile of `adx`'s analysts had 42% of their CPU in these checks. XXH3 was compiled for SSE2, and a lone block of 2 KiB cost 8 or 16.
+These are GB/s from the second-level cache of one Xeon core, the best of 15 runs:
+
+| Bytes at a time | 256 | 512 | 1,024 | 2,048 | 8,192 |
+|---|---|---|---|---|---|
+| `xxhash-rust`, as before | 10 | 14 | 17 | 19 | 17 |
+| `twox-hash`, XXH3 with AVX2 | 12 | 12 | 23 | 30 | 35 |
+| `crc-fast`, CRC-32C | 13 | 23 | 28 | 43 | 65 |
+| **`crc32fast`** | 22 | 29 | 34 | 50 | 63 |
+
+Small chunks waste less, and large ones hash faster. Two levels of checksums would give both, but a CRC can go on from any earlier value. So each
+chunk keeps the CRC of all bytes up to its end, and any run of chunks is one pass. Chunks of 1 KiB take 0.4% of an open column's size in memory.
+
+Large chunks could have hidden a read that nobody noted. The generated test of rot passed 4,000 seeds with chunks of 8 bytes.
+
+720d608 and b367f1a took turns on 16 quiet EPYC cores, with `baton bench load --rows 40e6 --days 90` and then
+`baton bench run --events-per-s 100 --classes analyst --qps 300 --seconds 12`. The servers took 3.60, 3.78 and 3.90 cores before, and 3.17, 3.21 and 3.45 after.
+That is 15% less, where the profile had let us hope for 30%. A single row still costs its whole block.
 
 **Still open.** A bit that flips and flips back within one scan of a file leaves nothing to find. Nor does a fault in memory that is not
 mapped, such as an ingester's tail or a partial. No cached partial is therefore used for more than a day.
