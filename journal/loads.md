@@ -21,7 +21,14 @@ Streams without a format keep their schema's unit, since a refusal would stop ru
 A load takes one only if it gives a time from 1990 to 2199. That replaced the weighing of a file's numbers against each other, and the analysis of what
 formulas do with them. A column with an `epoch_` format now also takes text, or a file with both could not be loaded at all.
 
-Numbers from -999 to 999 still pass, as placeholders. The first guess was that few tests load other small times. Eleven end-to-end tests did, and broke until their table had a format.
+That first rule let -999 to 999 pass as placeholders, and left streams alone, so their seconds still landed in 1970. Both now share one rule.
+
+| Option for streams | Why not, or why |
+|---|---|
+| The loads' 1990 to 2199 | At an upgrade it would begin to reject times of the 1980s, and `valid_to` columns of 9999-12-31, which nothing else could mean |
+| Read seconds by their size, as microseconds are | Milliseconds of early 1970 would silently change their meaning |
+| Give existing columns `epoch_ms` at the upgrade | It keeps the wrong rows coming, and the next `table update` from an older file would undo it |
+| **Reject what could be seconds of the years 1 to 9999, or lies outside 1800 to 2199** | Chosen. Serial dates and `yyyyMMddHHmm` are in that range too. Dates of birth need a format |
 
 ## Exports
 
@@ -55,3 +62,8 @@ typographic minus as text, and gave `12 kg` no note; those were fixed. A space a
 serial dates are refused.
 
 At first `1.250` became 1250 beside any column of decimal commas. A column of pairs such as `"3,17"` looks the same, so the file must now have semicolons too.
+
+Inference joins two spellings of a name only at the end, and only if no record had both. Joining them at first sight would lose the second one's type when a later record has both.
+
+Spark writes `\"` for a quote, but in ordinary CSV `"C:\"` is a whole cell. The first cell that the two read differently decides, and it decides for Spark only if it is
+malformed otherwise. So no file that loaded before is read differently, and none is read twice.

@@ -7,8 +7,8 @@ use crate::{
 };
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_types::{
-    ColumnType, Interval, Millis,
-    convert::{self, Expected, TimeUnit},
+    ColumnType, Millis,
+    convert::{self, Expected, LIKELY_TIMES, TimeUnit},
     json,
     shaping::{Decoding, ValueFormat},
     time,
@@ -57,7 +57,7 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
     match (value, kind) {
         (Value::String(text), ColumnType::String) => Some(Cell::Text(text)),
         (Value::Long(long), ColumnType::Long) => Some(Cell::Long(long)),
-        (Value::Long(time), ColumnType::Timestamp) if Interval::ALL.contains(time) => Some(Cell::Long(time)),
+        (Value::Long(time), ColumnType::Timestamp) if LIKELY_TIMES.contains(&time) => Some(Cell::Long(time)),
         (Value::Long(long), ColumnType::Double) if long.unsigned_abs() <= MAX_EXACT_WHOLE => {
             Some(Cell::Double(long as f64))
         }
@@ -71,7 +71,7 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
 impl Input {
     /// Whether [`as_it_is`] gives its cells. Otherwise a number's meaning as a time must be looked at.
     pub fn takes_values_as_they_are(&self) -> bool {
-        self.kind != ColumnType::Timestamp || (self.format.is_none() && self.provenance != Provenance::Load)
+        self.kind != ColumnType::Timestamp || self.format.is_none()
     }
 
     /// Converts the value that starts at `tokens[0]` to the column's type. New texts are appended to `scratch`.
@@ -244,9 +244,9 @@ impl Input {
             }
             (_, _, Value::Long(time)) if needs_no_time_format(time) => Ok(time),
             (_, _, Value::Long(_) | Value::Double(_) | Value::Decimal(_)) => match convert::time_of_number(&text()) {
-                time if self.provenance != Provenance::Load || time.is_ok_and(needs_no_time_format) => time,
+                time if self.decoding < Decoding::V0_4 || time.is_ok_and(needs_no_time_format) => time,
                 _ => Err(
-                    "the milliseconds of a time from 1990 to 2199; for another number, give the column a format such as \
+                    "the milliseconds of a time from 1979 to 2199; for another number, give the column a format such as \
                           epoch_s, epoch_ms or yyyyMMdd, or write the time as in 2027-01-04T08:00:00Z",
                 ),
             },

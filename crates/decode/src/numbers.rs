@@ -1,7 +1,12 @@
 //! Numbers that could be taken for others.
 
 use crate::value::Value;
-use baton_types::{Millis, convert::LIKELY_TIMES, shaping::Decoding, time::SECOND};
+use baton_types::{
+    Interval, Millis,
+    convert::PLAUSIBLE_TIMES,
+    shaping::Decoding,
+    time::{DAY, SECOND},
+};
 
 /// A double holds every whole number up to this size.
 pub const MAX_EXACT_WHOLE: u64 = 1 << 53;
@@ -10,10 +15,12 @@ const POWERS_OF_TEN: [f64; 13] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1
 /// From here on, floats lie so far apart that their shortest digits may end before the decimal point.
 const SPARSE_FLOATS: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
 
-/// Whether a load may store this time for a bare number, in a column without a `format`. Any other time is as likely to
-/// come from seconds, from a date such as 20240305 or from a spreadsheet's count of days. Placeholders such as 0 and -1 pass.
+/// Whether a bare number may stand for this time, in a column without a `format`. One that could count seconds may not, and
+/// that covers dates such as 20240305 and a spreadsheet's count of days. The usual placeholders pass.
 pub fn needs_no_time_format(time: Millis) -> bool {
-    LIKELY_TIMES.contains(&time) || (1 - SECOND..SECOND).contains(&time)
+    let Interval { from, to } = Interval::ALL;
+    let is_placeholder = || [from..from + DAY, -1..1, to - DAY..to].iter().any(|times| times.contains(&time));
+    (PLAUSIBLE_TIMES.contains(&time) && !Interval::ALL.contains(time * SECOND)) || is_placeholder()
 }
 
 /// The double of the shortest digits that stand for this float, so that a float of 19.99 equals the literal 19.99.

@@ -17,7 +17,7 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
-    Millis, Offset, SpecError, TIME, TableSpec,
+    Format, Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     dedupe::{EventId, IdKey},
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
@@ -108,18 +108,25 @@ impl Shaper {
     /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
         let decoder = schema::decoder(&spec.source, schemas, spec.decoding)?;
-        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka)? })
+        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)? })
     }
 
     /// Creates a shaper for JSON or Arrow batches, whatever the format of the table's source. A column that would come
     /// from Kafka's envelope is read from the field with the column's name.
     pub fn for_files(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
-        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, Provenance::BuiltinLog)? })
+        Ok(Self {
+            decoder: Box::<JsonDecoder>::default(),
+            table: Table::new(spec, rows, Provenance::BuiltinLog, spec.decoding)?,
+        })
     }
 
-    /// As [`Self::for_files`], for rows that are never rebuilt from a log, and so get the newest decoding.
-    pub fn for_loads(spec: &TableSpec, rows: &Rows) -> std::result::Result<Self, SpecError> {
-        Ok(Self { decoder: Box::<JsonDecoder>::default(), table: Table::new(spec, rows, Provenance::Load)? })
+    /// As [`Self::for_files`], for rows that are never rebuilt from a log, and so get the newest decoding. Only the rules
+    /// of time zones go by the format of the `cluster`, since its streams and queries do.
+    pub fn for_loads(spec: &TableSpec, rows: &Rows, cluster: Format) -> std::result::Result<Self, SpecError> {
+        Ok(Self {
+            decoder: Box::<JsonDecoder>::default(),
+            table: Table::new(spec, rows, Provenance::Load, Decoding::of(cluster))?,
+        })
     }
 
     /// Gives each row of a record an offset of its own.
@@ -204,7 +211,13 @@ pub fn push_json(rows: &mut Rows, spec: &TableSpec, event: impl AsRef<[u8]>, off
 }
 
 impl Table {
-    fn new(spec: &TableSpec, rows: &Rows, provenance: Provenance) -> std::result::Result<Self, SpecError> {
+    /// Patterns of times get the rules of time zones that belong to `zones`.
+    fn new(
+        spec: &TableSpec,
+        rows: &Rows,
+        provenance: Provenance,
+        zones: Decoding,
+    ) -> std::result::Result<Self, SpecError> {
         if spec.has_sql() && spec.formulas.is_empty() {
             return Err(SpecError("the table's as and where have not been compiled".into()));
         }
@@ -226,7 +239,7 @@ impl Table {
                 kind: column.kind,
                 decoding,
                 provenance,
-                format: column.value_format()?.map(|it| it.by(decoding)),
+                format: column.value_format()?.map(|it| it.by(zones)),
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
             });
             match origin {

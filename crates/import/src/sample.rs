@@ -167,10 +167,15 @@ impl Sample {
         match self {
             Self::File { input, .. } if input.format() == Format::Parquet => {
                 let batch = input.with_folder_columns(input.first_rows(TRIED_RECORDS)?)?;
-                Shaper::for_loads(spec, &rows)?.push_batch(&mut rows, &batch, |_, outcome| _ = tally.add(outcome))?;
+                Shaper::for_loads(spec, &rows, baton_types::Format::NEWEST)?.push_batch(
+                    &mut rows,
+                    &batch,
+                    |_, outcome| _ = tally.add(outcome),
+                )?;
             }
             Self::File { input, is_whole, nulls } => {
-                let (mut shaper, mut nulls) = (Shaper::for_loads(spec, &rows)?, nulls.clone());
+                let (mut shaper, mut nulls) =
+                    (Shaper::for_loads(spec, &rows, baton_types::Format::NEWEST)?, nulls.clone());
                 nulls.learn(std::slice::from_ref(input), spec);
                 let read = input.read_events(0..u64::MAX, spec, &nulls, &mut |event| {
                     let goes_on = tally.add(shaper.push(&mut rows, Record::of(event))) && rows.memory() < TRIED_BYTES;

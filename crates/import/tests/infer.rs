@@ -132,14 +132,14 @@ fn the_event_time_is_the_first_field_that_holds_times() {
 
 #[test]
 fn a_marker_is_null_among_strings_only_if_it_cannot_be_a_value_and_the_file_uses_it_elsewhere() {
-    let kept = describe("a.csv", "__time,country,n\n0,NA,1\n1,,\n2,DE,3\n");
-    assert_eq!(kept[1..3], ["1970-01-01T00:00:00 NA 1", "1970-01-01T00:00:00.001 ∅ ∅"]);
+    let kept = describe("a.csv", "__time,country,n\n0,NA,1\n1000000000001,,\n1000000000002,DE,3\n");
+    assert_eq!(kept[1..3], ["1970-01-01T00:00:00 NA 1", "2001-09-09T01:46:40.001 ∅ ∅"]);
     assert!(kept[4].contains("NA is kept as text in country"));
-    let namibia = describe("a.csv", "__time,country,n\n0,NA,1\n1,\"\",NA\n");
-    assert_eq!(namibia[1..3], ["1970-01-01T00:00:00 NA 1", "1970-01-01T00:00:00.001  ∅"]);
+    let namibia = describe("a.csv", "__time,country,n\n0,NA,1\n1000000000001,\"\",NA\n");
+    assert_eq!(namibia[1..3], ["1970-01-01T00:00:00 NA 1", "2001-09-09T01:46:40.001  ∅"]);
     assert!(namibia.last().unwrap().contains("--null 'NA' makes it null"));
-    let missing = describe("a.csv", "__time,tail,n\n0,\\N,1\n1,N1,\\N\n");
-    assert_eq!(missing[1..3], ["1970-01-01T00:00:00 ∅ 1", "1970-01-01T00:00:00.001 N1 ∅"]);
+    let missing = describe("a.csv", "__time,tail,n\n0,\\N,1\n1000000000001,N1,\\N\n");
+    assert_eq!(missing[1..3], ["1970-01-01T00:00:00 ∅ 1", "2001-09-09T01:46:40.001 N1 ∅"]);
     assert!(missing[3].contains("\\N marks missing values in n"));
 }
 
@@ -250,23 +250,23 @@ fn zip(text: &str) -> Vec<u8> {
 
 #[test]
 fn layouts_and_compressions_are_told_by_content() {
-    let lines = "\u{feff}{\"__time\": 0, \"s\": \"}\\\"\"}\n{\"__time\": 1}\n";
+    let lines = "\u{feff}{\"__time\": 0, \"s\": \"}\\\"\"}\n{\"__time\": 1000000000001}\n";
     let expected = describe("a", lines);
-    assert_eq!(expected[1..], ["1970-01-01T00:00:00 }\"", "1970-01-01T00:00:00.001 ∅"]);
+    assert_eq!(expected[1..], ["1970-01-01T00:00:00 }\"", "2001-09-09T01:46:40.001 ∅"]);
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), Default::default());
     let mut bzip2 = bzip2::write::BzEncoder::new(Vec::new(), Default::default());
     for writer in [&mut gzip as &mut dyn Write, &mut bzip2] {
         writer.write_all(lines.as_bytes()).unwrap();
     }
-    let array = "[{\"__time\": 0, \"s\": \"}\\\"\"},\n {\"__time\": 1}]";
+    let array = "[{\"__time\": 0, \"s\": \"}\\\"\"},\n {\"__time\": 1000000000001}]";
     for bytes in [
         gzip.finish().unwrap(),
         bzip2.finish().unwrap(),
         zip(lines),
         zstd::encode_all(lines.as_bytes(), 1).unwrap(),
         array.into(),
-        "{\n \"__time\": 0,\n \"s\": \"}\\\"\"\n}\n{\n \"__time\": 1\n}".into(),
-        "__time\ts\n0\t\"}\"\"\"\n1\t\n".into(),
+        "{\n \"__time\": 0,\n \"s\": \"}\\\"\"\n}\n{\n \"__time\": 1000000000001\n}".into(),
+        "__time\ts\n0\t\"}\"\"\"\n1000000000001\t\n".into(),
     ] {
         assert_eq!(describe("a", bytes), expected);
     }
@@ -445,7 +445,7 @@ fn is_refused_for_numbers(name: &str, text: &str, format: &str) -> bool {
     let (input, spec) =
         (Input::open(name.into(), Source::memory(text.to_owned().into()), None), TableSpec::from_json(&spec).unwrap());
     let mut rows = Rows::new(&spec);
-    let (mut shaper, mut is_refused) = (Shaper::for_loads(&spec, &rows).unwrap(), false);
+    let (mut shaper, mut is_refused) = (Shaper::for_loads(&spec, &rows, baton_types::Format::NEWEST).unwrap(), false);
     let read = input.unwrap().read_events(0..u64::MAX, &spec, &NullMarkers::new(&[]), &mut |event| {
         is_refused |= shaper.push(&mut rows, Record::of(event)).into_result().is_err();
         Ok(ControlFlow::Continue(()))
@@ -586,8 +586,9 @@ fn a_column_without_a_format_takes_no_other_number_for_milliseconds() {
     let all: Vec<_> = [1985, 2024].into_iter().flat_map(spellings).collect();
     for ((first, usual), (second, strays)) in all.iter().flat_map(|a| all.iter().map(move |b| (a, b))) {
         let cells: Vec<_> = usual.iter().cycle().take(1_100).chain(&strays[..1]).map(|it| &*it.0).collect();
-        let is_plain =
-            |name: &str, time| name == "iso" || (["ms", "us", "ns"].contains(&name) && LIKELY_TIMES.contains(time));
+        let is_plain = |name: &str, time| {
+            ["iso", "ms"].contains(&name) || (["us", "ns"].contains(&name) && LIKELY_TIMES.contains(time))
+        };
         let is_misread = !is_plain(first, &usual[0].1) || !is_plain(second, &strays[0].1);
         let is_refused = is_refused_for_numbers("a.csv", &format!("__time\n0\n{}\n", cells.join("\n")), "");
         assert_eq!(is_refused, is_misread, "{first} and {second}");

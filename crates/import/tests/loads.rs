@@ -32,7 +32,10 @@ fn with_x(values: impl Array + 'static) -> Sample {
 fn stored(file: &Sample, column: &str) -> String {
     let column: Value = ["name", "type", "format"].into_iter().zip(column.split(' ')).collect();
     let table = json!({"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, column]});
-    let preview = file.preview(&TableSpec::from_json(&table.to_string()).unwrap()).unwrap();
+    let preview = match file.preview(&TableSpec::from_json(&table.to_string()).unwrap()) {
+        Ok(preview) => preview,
+        Err(error) => return format!("{error:#}"),
+    };
     let values = (0..preview.rows.num_rows()).map(|row| array_value_to_string(preview.rows.column(1), row).unwrap());
     preview.tally.rejections.first().map_or_else(|| Vec::from_iter(values).join("|"), ToString::to_string)
 }
@@ -96,11 +99,11 @@ fn unsigned_ids_that_a_long_cannot_hold_become_strings() {
 fn ordinary_exports_are_read() {
     for (lines, column, expected) in [
         (",\n0,1\n  \n , \n,,,\n\"\",\"\"", "x long", "1"),
-        ("0,inf\n1,-Inf\n2,+Infinity", "x double", "inf|-inf|inf"),
+        ("0,inf\n0,-Inf\n0,+Infinity", "x double", "inf|-inf|inf"),
         ("0,1e999", "x double", "x: expected a number within the range of a double"),
-        ("0,t\n1,f\n2,Yes", "x boolean", "true|false|true"),
-        ("0,\"1,249.50\"\n1,1.250", "x double 1,234.5", "1249.5|1.25"),
-        ("0,\"1.249,50\"\n1,1.250", "x double 1.234,5", "1249.5|1250.0"),
+        ("0,t\n0,f\n0,Yes", "x boolean", "true|false|true"),
+        ("0,\"1,249.50\"\n0,1.250", "x double 1,234.5", "1249.5|1.25"),
+        ("0,\"1.249,50\"\n0,1.250", "x double 1.234,5", "1249.5|1250.0"),
         ("0,19.99", "x double 1.234,5", "x: expected a number in the column's format"),
         ("0,\"19,99\"", "x long 1,234.5", "x: expected a number in the column's format"),
     ] {
@@ -134,7 +137,7 @@ fn amounts_that_stay_text_are_told_from_codes() {
 
 #[test]
 fn a_nan_as_spark_writes_it_leaves_a_column_of_doubles() {
-    let file = sample("a.json", "{\"__time\": 0, \"x\": 9.5}\n{\"__time\": 1, \"x\": \"NaN\"}");
+    let file = sample("a.json", "{\"__time\": 0, \"x\": 9.5}\n{\"__time\": 0, \"x\": \"NaN\"}");
     assert_eq!([inferred(&file), stored(&file, "x double")], ["double", "9.5|NaN"]);
 }
 
@@ -169,6 +172,39 @@ fn files_that_spell_a_name_differently_give_one_column() {
 }
 
 #[test]
+fn one_file_that_spells_a_name_in_two_ways_gives_one_column() {
+    let records =
+        [r#""userId": 1, "a": {"B": 1}, "e": 1"#, r#""User ID": 2.5, "A": {"b": 2}, "E": "x""#, r#""e": 1, "E": 1"#];
+    let file = sample("a.json", records.map(|fields| format!("{{\"__time\": 0, {fields}}}\n")).concat());
+    assert_eq!([inferred(&file), stored(&file, "userId double")], ["double long long string", "1.0|2.5|"]);
+}
+
+#[test]
+fn a_small_number_is_no_time() {
+    for cell in ["1", "999", "-2", "45356", "1709625600"] {
+        assert!(stored(&sample("a.csv", format!("__time,x\n0,{cell}")), "x timestamp").contains("epoch_s"), "{cell}");
+    }
+}
+
+#[test]
+fn an_array_may_be_written_as_postgresql_does() {
+    for (cell, column, expected) in [
+        (r#"{a,"b, \"c\"",NULL,"NULL",""}"#, "x string[]", r#"["a","b, \"c\"",null,"NULL",""]"#),
+        ("{007,t}", "x string[]", r#"["007","t"]"#),
+        ("{1,-9007199254740993}", "x long[]", "[1,-9007199254740993]"),
+        ("{t,f}", "x boolean[]", "[true,false]"),
+        ("{}", "x double[]", "[]"),
+        ("{}", "x json", "{}"),
+        ("{a,b}", "x string", "{a,b}"),
+    ] {
+        assert_eq!(stored(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), column), expected);
+    }
+    for cell in ["{{1},{2}}", r#"{"a": 1}"#, "{a,}", r#"{"a}"#] {
+        assert!(!stored(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), "x string[]").starts_with('['), "{cell}");
+    }
+}
+
+#[test]
 fn hives_folders_give_fields() {
     let folders = "lake/year=2024/city=K%C3%B6ln%2FBonn+/none=__HIVE_DEFAULT_PARTITION__/n=9";
     for (name, bytes) in [
@@ -194,13 +230,15 @@ async fn found(root: &Path, place: &str) -> String {
 async fn a_folder_gives_its_files_unless_a_log_says_which_count() {
     let root = tempfile::tempdir().unwrap();
     let files = "plain/d=2/a plain/d=1/b plain/_SUCCESS plain/_temporary/c plain/d=1/.b.crc plain/_e=1/a \
-        delta/d=1/a delta/_delta_log/0.json ice/data/d=1/a ice/metadata/v1.metadata.json own/data/a own/metadata/a.json";
+        delta/d=1/a delta/_delta_log/0.json ice/data/d=1/a ice/metadata/v1.metadata.json own/data/a own/metadata/a.json \
+        sink/a sink/_spark_metadata/0";
     for path in files.split(' ').map(|file| root.path().join(file)) {
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, "x").unwrap();
     }
     assert_eq!(found(root.path(), "plain/").await, "plain/_e=1/a plain/d=1/b plain/d=2/a");
     assert_eq!(found(root.path(), "own/data").await, "own/data/a");
+    assert!(found(root.path(), "sink").await.contains("failed and repeated batches"));
     for (places, format) in [("delta delta/d=1 delta/d=1/a", "a Delta"), ("ice ice/data/ ice/data/d=1/a", "an Iceberg")]
     {
         for place in places.split(' ') {

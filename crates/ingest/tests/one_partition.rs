@@ -19,8 +19,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const TABLE: TableId = TableId(1);
-const TABLE_FILE: &str =
-    r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]}"#;
+const TABLE_FILE: &str = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp", "format": "epoch_ms"},
+    {"name": "text", "type": "string"}]}"#;
 const PARTITION: Partition = Partition(0);
 const TIMEOUT: Duration = Duration::from_secs(60);
 const MOMENT: Duration = Duration::from_millis(10);

@@ -16,12 +16,22 @@ struct TableFormat {
     log: &'static str,
     /// What is in the name of some file of each log.
     entry: &'static str,
+    /// What its files hold that does not count.
+    surplus: &'static str,
 }
 
-const TABLE_FORMATS: [TableFormat; 3] = [
-    TableFormat { name: "a Delta", data: "", log: "_delta_log/", entry: ".json" },
-    TableFormat { name: "an Iceberg", data: "data/", log: "metadata/", entry: ".metadata.json" },
-    TableFormat { name: "a Hudi", data: "", log: ".hoodie/", entry: "hoodie.properties" },
+const DELETED: &str = "deleted and replaced rows";
+const TABLE_FORMATS: [TableFormat; 4] = [
+    TableFormat { name: "a Delta", data: "", log: "_delta_log/", entry: ".json", surplus: DELETED },
+    TableFormat { name: "an Iceberg", data: "data/", log: "metadata/", entry: ".metadata.json", surplus: DELETED },
+    TableFormat { name: "a Hudi", data: "", log: ".hoodie/", entry: "hoodie.properties", surplus: DELETED },
+    TableFormat {
+        name: "a Spark streaming",
+        data: "",
+        log: "_spark_metadata/",
+        entry: "",
+        surplus: "the rows of failed and repeated batches",
+    },
 ];
 
 /// A folder that would have the log of a table, if some files were that table's.
@@ -55,9 +65,9 @@ impl PossibleLog {
     /// Why the files cannot be loaded, if it is a log.
     pub fn refusal(&self) -> String {
         format!(
-            "it belongs to {} table, whose files also hold deleted and replaced rows (its log is {}); have the engine \
+            "it belongs to {} table, whose files also hold {} (its log is {}); have the engine \
              that writes the table export it as plain Parquet, and load that",
-            self.format.name, self.folder
+            self.format.name, self.format.surplus, self.folder
         )
     }
 }

@@ -30,7 +30,7 @@ def main():
     with Cluster("--ingesters", "1", "--threads", "2") as c:
         kafka = Kafka(c)
         kafka.create("t")
-        c.create("t", {}, source={"kafka": kafka.address, "format": "avro", "registry": "http://127.0.0.1:8081"})
+        c.create("t", {"__time": {"type": "timestamp", "format": "epoch_ms"}}, source={"kafka": kafka.address, "format": "avro", "registry": "http://127.0.0.1:8081"})
         record = lambda id: (b"\0" + id.to_bytes(4, "big") + b"\2", now_ms())
         count, rejected = lambda: one(c, "SELECT COUNT(*) FROM t"), lambda: table_status(c, "t").get("replayable")
         kafka.produce("t", [record(1)])

@@ -40,7 +40,8 @@ def main():
             c.append("live", [EVENT | {"n": number}])
             query = f"SELECT h, written FROM live WHERE n = {number}"
             need(until(lambda: c.sql(query)[1].get("rows")), "the event was not ingested")
-            expect(query, [[hour, f"2026-11-20T{written}:00.000Z"]])
+            c.load("live", [EVENT | {"n": number}])
+            expect(query, [[hour, f"2026-11-20T{written}:00.000Z"]] * 2)
 
         c.create("raw", COLUMNS, summaries=SUMMARIES)
         c.create("rolled", COLUMNS, summaries=SUMMARIES, keep={"raw": "30d"})

@@ -34,7 +34,7 @@ struct Run {
 impl Run {
     fn produce(&self, producer: Producer, partition: usize) {
         while !self.is_over.load(Relaxed) {
-            let offsets = producer.send("t", partition as u32, [r#"{"__time": 1}"#; BATCH_EVENTS]);
+            let offsets = producer.send("t", partition as u32, [r#"{"__time": 0}"#; BATCH_EVENTS]);
             self.waiting[partition].lock().unwrap().push_back((offsets[BATCH_EVENTS - 1], Instant::now()));
             self.acknowledged.fetch_add(BATCH_EVENTS as u64, Relaxed);
             sleep(TICK);

@@ -59,7 +59,8 @@ fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
 pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
     check_right(&access, replace.is_some() || begin.sampled.is_some())?;
-    let mut reply = json!({"load": load.to_string(), "max_file_bytes": access.service.broker.max_upload_bytes()});
+    let (max_file_bytes, format) = (access.service.broker.max_upload_bytes(), access.caller.catalog.format);
+    let mut reply = json!({"load": load.to_string(), "max_file_bytes": max_file_bytes, "format": format});
     note_if_deduplicated(&access.table.spec, &mut reply);
     let op = match begin.sampled {
         None => TableOp::BeginLoad { load, replace },

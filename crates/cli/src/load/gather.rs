@@ -5,7 +5,7 @@ use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{FileLimits, Interval, Level, TableSpec};
+use baton_types::{FileLimits, Format, Interval, Level, TableSpec};
 use std::sync::{
     Arc,
     atomic::{AtomicBool, AtomicU64, Ordering},
@@ -21,6 +21,7 @@ type Upload = Box<dyn Fn(Vec<Segment>) -> anyhow::Result<()> + Send + Sync>;
 /// What the workers of one load share.
 pub struct LoadContext {
     pub spec: Arc<TableSpec>,
+    pub cluster_format: Format,
     pub plan: LoadPlan,
     pub split: Split,
     /// The most decoded bytes that the cluster takes in one file.
@@ -61,7 +62,12 @@ pub struct Gatherer<'a> {
 impl<'a> Gatherer<'a> {
     pub fn new(context: &'a LoadContext) -> anyhow::Result<Self> {
         let rows = Rows::new(&context.spec);
-        Ok(Self { context, shaper: Shaper::for_loads(&context.spec, &rows)?, rows, measured: 0 })
+        Ok(Self {
+            context,
+            shaper: Shaper::for_loads(&context.spec, &rows, context.cluster_format)?,
+            rows,
+            measured: 0,
+        })
     }
 
     pub fn spec(&self) -> &Arc<TableSpec> {

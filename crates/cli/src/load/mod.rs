@@ -23,7 +23,7 @@ use baton_import::{
     input::{Input, NullMarkers, Quoting},
 };
 use baton_segment::Segment;
-use baton_types::{TableSpec, format};
+use baton_types::{Format, TableSpec, format};
 use futures::{StreamExt, TryStreamExt, stream};
 use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -155,6 +155,8 @@ async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Ins
     };
     let context = Arc::new(LoadContext {
         spec,
+        // Only brokers of the previous release do not name it.
+        cluster_format: serde_json::from_value(begun["format"].clone()).unwrap_or(Format::PREVIOUS),
         plan,
         split: gather::by_month(),
         file_bytes,

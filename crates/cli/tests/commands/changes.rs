@@ -41,7 +41,7 @@ fn columns_are_renamed_widened_and_dropped_without_a_gap() {
     let without_time = |rows: Value| -> Value {
         rows.as_array().unwrap().iter().map(|row| Value::from(&row.as_array().unwrap()[1..])).collect()
     };
-    produce(&cluster, &[json!({"__time": 1, "s": "a", "n": 1, "x": 0.5, "b": true})], 1);
+    produce(&cluster, &[json!({"__time": time(1), "s": "a", "n": 1, "x": 0.5, "b": true})], 1);
 
     let mut spec = columns(json!([
         {"name": "label", "type": "string", "was": "s"},
@@ -55,7 +55,7 @@ fn columns_are_renamed_widened_and_dropped_without_a_gap() {
     let dry_run: Value = serde_json::from_str(&put("?dry_run=true").1).unwrap();
     assert_eq!(dry_run, json!({"rows": 0, "dropped_columns": ["x"], "widened_columns": ["n", "b"]}));
     update(&cluster, &spec).unwrap();
-    produce(&cluster, &[json!({"__time": 2, "s": "b", "n": 2.5, "x": "no number", "b": "maybe"})], 2);
+    produce(&cluster, &[json!({"__time": time(2), "s": "b", "n": 2.5, "x": "no number", "b": "maybe"})], 2);
     assert_eq!(without_time(all(&cluster)), json!([["a", 1.0, "true"], ["b", 2.5, "maybe"]]));
     refused(cluster.command(), &["sql", "SELECT x FROM t"], &["x"]);
 
@@ -71,7 +71,7 @@ fn columns_are_renamed_widened_and_dropped_without_a_gap() {
     let reused = [json!({"name": "x", "type": "string"}), json!({"name": "s", "type": "long", "from": "size"})];
     spec["columns"].as_array_mut().unwrap().extend(reused);
     update(&cluster, &spec).unwrap();
-    produce(&cluster, &[json!({"__time": 3, "s": "a", "size": 7, "x": "new"})], 3);
+    produce(&cluster, &[json!({"__time": time(3), "s": "a", "size": 7, "x": "new"})], 3);
     let loaded = file(&cluster, "more.csv", "__time,s,n,b,x,size\n2020-01-01T00:00:00Z,b,4.5,true,loaded,8\n");
     baton(&cluster, &["load", "t", &loaded]);
     let expected = json!([
@@ -97,7 +97,7 @@ fn columns_are_renamed_widened_and_dropped_without_a_gap() {
 #[test]
 fn a_change_that_would_alter_values_is_refused() {
     let cluster = cluster(&[]);
-    produce(&cluster, &[json!({"__time": 1, "n": (1u64 << 53) + 1})], 1);
+    produce(&cluster, &[json!({"__time": time(1), "n": (1u64 << 53) + 1})], 1);
     refuse_update(&cluster, &columns(json!([{"name": "n", "type": "double"}])), "too large for a double");
     refuse_update(&cluster, &columns(json!([{"name": "x", "type": "long"}])), "reinterpret");
     refuse_update(&cluster, &columns(json!([{"name": "m", "type": "long", "was": "typo"}])), "no column \"typo\"");
@@ -115,9 +115,9 @@ fn rejected_events_are_replayed_once_each_however_many_ask() {
     let mut cluster = cluster(&[]);
     // Far more than sys.rejected shows, and more than one batch of a replay.
     const EVENTS: u64 = 30_000;
-    let event = |n: u64| json!({"__time": n, "n": n as f64 + 0.5, "padding": "p".repeat(400)});
+    let event = |n: u64| json!({"__time": time(n), "n": n as f64 + 0.5, "padding": "p".repeat(400)});
     let mut events: Vec<_> = (0..EVENTS).map(event).collect();
-    events.extend([json!({"n": 1}), json!({"__time": 1, "n": 0})]);
+    events.extend([json!({"n": 1}), json!({"__time": time(1), "n": 0})]);
     produce(&cluster, &events, 1);
     wait_for_rejected(&cluster, EVENTS + 1);
     assert!(baton(&cluster, &["status"]).contains("baton table replay t"));
@@ -162,7 +162,7 @@ fn the_exit_status_tells_what_was_done_even_if_no_message_can_be_written() {
 #[test]
 fn a_discard_also_takes_the_replayed_events_out_of_sys_rejected() {
     let cluster = cluster(&[]);
-    produce(&cluster, &[json!({"__time": 1, "n": 0.5})], 0);
+    produce(&cluster, &[json!({"__time": time(1), "n": 0.5})], 0);
     wait_for_rejected(&cluster, 1);
     update(&cluster, &columns(json!([{"name": "n", "type": "double"}]))).unwrap();
     assert!(baton(&cluster, &["table", "replay", "t"]).contains("replayed 1 event"));
@@ -181,7 +181,7 @@ fn a_trickle_of_rejected_records_from_many_partitions_is_merged_and_replayed() {
     spec["source"] = json!({"kafka": kafka.address()});
     run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
     for n in 0..PARTITIONS {
-        kafka.producer(&[]).send("t", n as _, [json!({"ts": n, "n": n}).to_string()]);
+        kafka.producer(&[]).send("t", n as _, [json!({"ts": time(n), "n": n}).to_string()]);
     }
     wait_for_rejected(&cluster, PARTITIONS);
     let merges = || {
@@ -208,7 +208,7 @@ fn a_trickle_of_rejected_records_from_many_partitions_is_merged_and_replayed() {
 fn a_run_of_deletions_does_not_keep_a_replay_from_its_end() {
     const EVENTS: u64 = 20_000;
     let cluster = cluster(&[]);
-    produce(&cluster, &(0..EVENTS).map(|n| json!({"__time": n, "n": n as f64 + 0.5})).collect::<Vec<_>>(), 0);
+    produce(&cluster, &(0..EVENTS).map(|n| json!({"__time": time(n), "n": n as f64 + 0.5})).collect::<Vec<_>>(), 0);
     wait_for_rejected(&cluster, EVENTS);
     update(&cluster, &columns(json!([{"name": "n", "type": "double"}]))).unwrap();
     let delete = |n: f64| cluster.post("/v1/tables/t/delete", &json!({"where": format!("n = {n}")}).to_string());

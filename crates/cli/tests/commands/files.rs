@@ -58,7 +58,7 @@ fn plain_parquet_in_hives_folders_is_converted_as_records_are() {
     file(&cluster, "lake/_SUCCESS", "done");
     baton(&cluster, &["load", "t", cluster.dir().join("lake").to_str().unwrap()]);
     for (columns, told) in [
-        (vec![("__time", longs(45_356))], "from 1990 to 2199"),
+        (vec![("__time", longs(45_356))], "from 1979 to 2199"),
         (vec![("__time", longs(0)), ("x", longs((1 << 53) + 1))], "would round"),
         (vec![("__time", longs(0)), ("n", Arc::new(TimestampMicrosecondArray::from(vec![1])))], "epoch_us"),
     ] {
@@ -78,15 +78,15 @@ fn files_fill_columns_that_have_been_renamed_widened_or_added_again() {
     spec["columns"].as_array_mut().unwrap().push(json!({"name": "x", "type": "string"}));
     update(&spec);
     let columnar = parquet(vec![
-        ("__time", Arc::new(Int64Array::from(vec![4]))),
+        ("__time", Arc::new(Int64Array::from(vec![0]))),
         ("s", Arc::new(StringArray::from(vec!["a"]))),
         ("n", Arc::new(Float64Array::from(vec![1.5]))),
         ("x", Arc::new(StringArray::from(vec!["b"]))),
         ("b", Arc::new(BooleanArray::from(vec![true]))),
     ]);
-    let files = [file(&cluster, "a.parquet", columnar), file(&cluster, "a.csv", "__time,s,n,x,b\n4,a,1.5,b,true\n")];
+    let files = [file(&cluster, "a.parquet", columnar), file(&cluster, "a.csv", "__time,s,n,x,b\n0,a,1.5,b,true\n")];
     baton(&cluster, &["load", "t", &files[0], &files[1]]);
-    let row = json!(["1970-01-01T00:00:00.004Z", "a", 1.5, "b"]);
+    let row = json!(["1970-01-01T00:00:00.000Z", "a", 1.5, "b"]);
     assert_eq!(rows(cluster.command(), "SELECT * FROM t"), json!([row, row]));
 }
 
@@ -104,13 +104,13 @@ fn a_file_that_is_cut_into_slices_and_written_in_parts_keeps_each_line_once() {
 #[test]
 fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
     let cluster = cluster(&[]);
-    let times = || ("__time", Arc::new(Int64Array::from(vec![1, 2])) as ArrayRef);
+    let times = || ("__time", Arc::new(Int64Array::from(vec![-1, 0])) as ArrayRef);
     let (zipped, whole) = (gzip(&events(0..999)), parquet(vec![times()]));
     let cases: [(&str, Vec<u8>, &[&str]); 12] = [
-        ("type.ndjson", (events(0..2) + r#"{"__time": 1, "n": "x"}"#).into(), &["line 3", "n:"]),
+        ("type.ndjson", (events(0..2) + r#"{"__time": 0, "n": "x"}"#).into(), &["line 3", "n:"]),
         ("long.ndjson", " ".repeat(3 << 20).into(), &["line 1", "limit"]),
         ("cut.ndjson.gz", zipped[..zipped.len() - 9].into(), &["line"]),
-        ("type.csv", "__time,n\n1,2\n1,2.5\n".into(), &["line 3", "n:", "whole number"]),
+        ("type.csv", "__time,n\n0,2\n0,2.5\n".into(), &["line 3", "n:", "whole number"]),
         ("short.csv", "__time,n\n1\n".into(), &["line 2", "2 cells"]),
         ("headless.csv", "1,2\n".into(), &["line 1", "__time"]),
         ("cut.parquet", whole[..whole.len() - 1].into(), &["not a whole Parquet"]),
@@ -118,7 +118,7 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
         ("wide.parquet", parquet(vec![times(), ("n", Arc::new(UInt64Array::from(vec![1, !0])))]), &["row 2: n:"]),
         (
             "null.parquet",
-            parquet(vec![("__time", Arc::new(Int64Array::from(vec![Some(1), None])))]),
+            parquet(vec![("__time", Arc::new(Int64Array::from(vec![Some(0), None])))]),
             &["row 2: __time"],
         ),
         ("timeless.parquet", parquet(vec![("n", times().1)]), &["no column __time"]),
@@ -182,7 +182,7 @@ fn destroying_data_says_how_much_and_takes_a_yes() {
 
 #[test]
 fn events_and_files_may_have_their_own_name_for_the_time() {
-    let (cluster, mut spec) = (cluster(&[]), table("t"));
+    let (cluster, mut spec) = (cluster(&[]), table_of_millis());
     let update = |spec: &Value| run(cluster.command(), &["table", "update", "-"], &spec.to_string());
     spec["source"] = json!({"time_field": "n"});
     assert!(update(&spec).unwrap_err().1.contains("leave it out of columns"));
@@ -216,7 +216,7 @@ fn a_new_time_field_spares_the_events_that_were_acknowledged_before() {
     assert!(update(&cluster).unwrap_err().1.contains("not saved yet"));
     ["ingester-0", "ingester-1"].into_iter().for_each(|node| cluster.signal(node, libc::SIGCONT));
     wait_for("the update to be accepted", || update(&cluster).ok());
-    run(cluster.command(), &["produce", "t"], "{\"ts\": 1}\n").unwrap();
+    run(cluster.command(), &["produce", "t"], "{\"ts\": 0}\n").unwrap();
     wait_for_count(|| cluster.command(), 51);
 }
 

@@ -12,7 +12,7 @@ use std::{
 const INGESTERS: [&str; 2] = ["ingester-0", "ingester-1"];
 
 fn spec(address: &str) -> String {
-    let mut spec = table("t");
+    let mut spec = table_of_millis();
     spec["source"] = json!({"kafka": address});
     spec.to_string()
 }

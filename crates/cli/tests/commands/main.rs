@@ -35,6 +35,13 @@ fn table(name: &str) -> Value {
     json!({"name": name, "chunk": "1s", "columns": columns.map(|(name, kind)| json!({"name": name, "type": kind}))})
 }
 
+/// A table `t` that takes even small numbers as times.
+fn table_of_millis() -> Value {
+    let mut spec = table("t");
+    spec["columns"][0]["format"] = "epoch_ms".into();
+    spec
+}
+
 /// With an empty table `t`.
 fn cluster(flags: &[&str]) -> Cluster {
     let cluster = Cluster::start(BATON, flags);
@@ -72,8 +79,11 @@ fn rows(command: Command, sql: &str) -> Value {
     serde_json::from_str::<Value>(&answer).unwrap()["rows"].take()
 }
 
+fn time(millis: u64) -> String {
+    baton_types::time::format(millis as i64)
+}
+
 fn events(numbers: std::ops::Range<u64>) -> String {
-    let time = |n| baton_types::time::format(n as i64);
     numbers.map(|n| format!("{}\n", json!({"__time": time(n), "s": format!("k{}", n % 3), "n": n}))).collect()
 }
 

@@ -55,7 +55,7 @@ fn a_change_with_a_key_is_made_once_on_any_broker_and_after_a_restart() {
     change("POST /v1/tables", table("t"));
     change("PUT /v1/tables/t", table("t"));
     change("POST /v1/tables/t/delete", json!({"where": "n >= 0"}));
-    change("POST /v1/tables/t/events?partition=1", json!({"__time": 5_000}));
+    change("POST /v1/tables/t/events?partition=1", json!({"__time": "1970-01-01T00:00:05Z"}));
     let load = change("POST /v1/tables/t/loads", json!({"replace": "0/1000"}))["load"].take();
     let replaced = change(&format!("POST /v1/tables/t/loads/{}/finish", load.as_str().unwrap()), json!({"files": 0}));
     change("POST /v1/tables/t/rollback", replaced);

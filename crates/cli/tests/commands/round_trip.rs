@@ -57,7 +57,7 @@ fn value(kind: &str, random: &mut SmallRng) -> Value {
 fn generate(seed: u64) -> (Value, String) {
     let (random, is_shaped) = (&mut SmallRng::seed_from_u64(seed), seed % 2 == 1);
     let mut columns = vec![json!({"name": "__time", "type": "timestamp"})];
-    let mut events: Vec<_> = (0..ROWS).map(|time| json!({"__time": time})).collect();
+    let mut events: Vec<_> = (0..ROWS).map(|time| json!({"__time": baton_types::time::format(time as i64)})).collect();
     let kinds = TYPES.into_iter().filter(|_| seed < 2 || random.random_bool(0.5)).collect::<Vec<_>>();
     for (number, kind) in kinds.into_iter().enumerate() {
         let name = format!("c, {number}");
@@ -126,7 +126,7 @@ fn a_file_with_the_fields_of_rows_is_shaped_only_on_its_owners_word() {
         let table = json!({"name": name, "columns": [{"name": "__time", "type": "timestamp"}, column]});
         run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
         for (value, holds) in [(&event, "events"), (&row, "rows")] {
-            let path = file(&cluster, "a.ndjson", json!({"__time": 5, "x": value, "note": 1}).to_string());
+            let path = file(&cluster, "a.ndjson", json!({"__time": 0, "x": value, "note": 1}).to_string());
             refused(cluster.command(), &["load", &name, &path], &["--holds rows"]);
             baton(&cluster, &["load", &name, &path, "--holds", holds]);
         }
@@ -150,7 +150,7 @@ fn an_export_with_an_added_column_is_refused() {
         run(cluster.command(), &["table", "create", "-"], &table.to_string()).unwrap();
         baton(
             &cluster,
-            &["load", &name, &file(&cluster, "events.csv", "__time,x,y,z\n5,1,7,1\n"), "--holds", "events"],
+            &["load", &name, &file(&cluster, "events.csv", "__time,x,y,z\n0,1,7,1\n"), "--holds", "events"],
         );
         for ending in ["parquet", "csv", "ndjson"] {
             let path = file(&cluster, &format!("rows.{ending}"), "");

@@ -110,7 +110,7 @@ fn bad_requests_get_a_code_and_a_message() {
 fn a_repeated_append_counts_once_and_bad_events_are_kept_with_their_offsets() {
     let cluster = cluster(&[]);
     let append = || {
-        cluster.post("/v1/tables/t/events?partition=2&producer=p&sequence=0", "{\"__time\":1}\r\n\nbad\n{\"__time\":2}")
+        cluster.post("/v1/tables/t/events?partition=2&producer=p&sequence=0", "{\"__time\":0}\r\n\nbad\n{\"__time\":0}")
     };
     assert_eq!([append(), append()], [0; 2].map(|_| (200, json!({"partition": 2, "from": 0, "to": 3}))));
     wait_for_count(|| cluster.command(), 2);

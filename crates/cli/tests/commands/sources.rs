@@ -5,7 +5,7 @@ use baton_testkit::{Kafka, SchemaRegistry, install};
 use std::{collections::BTreeMap, fs, path::Path};
 
 fn create(cluster: &Cluster, source: Value, more_columns: Value) -> Value {
-    let mut spec = table("t");
+    let mut spec = table_of_millis();
     spec["source"] = source;
     spec["columns"].as_array_mut().unwrap().extend(more_columns.as_array().cloned().unwrap());
     run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();

@@ -28,7 +28,8 @@ fn sharing_a_pack(flags: &[&str]) -> (Cluster, u64) {
     let common = ["--ingesters=1", "--no-restart", "--garbage-grace=2s", "--tail-scrub-interval=200ms"];
     let cluster = Cluster::start(env!("CARGO_BIN_EXE_baton"), &[&common, flags].concat());
     for name in TABLES {
-        let columns = json!([{"name": "__time", "type": "timestamp"}, {"name": "text", "type": "string"}]);
+        let columns =
+            json!([{"name": "__time", "type": "timestamp", "format": "epoch_ms"}, {"name": "text", "type": "string"}]);
         let table = json!({"name": name, "columns": columns, "chunk": "1d", "source": {"partitions": 1}});
         assert!(cluster.post("/v1/tables", &table.to_string()).0 < 300);
     }

@@ -99,13 +99,13 @@ fn bad_events_are_kept_and_skipped() {
     let mut site = Site::start(json!({}), &[]);
     let oversized = json!({"__time": 0, "label": "x".repeat(2 << 20)}).to_string();
     let bad = [
-        ("{\"__time\": 1, \"id\": 5", "malformed"),
+        ("{\"__time\": 0, \"id\": 5", "malformed"),
         ("[1, 2]", "object"),
         ("{\"id\": 1}", "__time"),
         ("{\"__time\": \"yesterday\"}", "__time"),
-        ("{\"__time\": 1, \"small\": \"7.5\"}", "small"),
-        ("{\"__time\": 1, \"big\": 9223372036854775808}", "big"),
-        ("{\"__time\": 1, \"tenant\": \"ghost\", \"flag\": 2}", "flag"),
+        ("{\"__time\": 0, \"small\": \"7.5\"}", "small"),
+        ("{\"__time\": 0, \"big\": 9223372036854775808}", "big"),
+        ("{\"__time\": 0, \"tenant\": \"ghost\", \"flag\": 2}", "flag"),
         (&oversized, "limit"),
     ];
     let mut offsets = Vec::new();

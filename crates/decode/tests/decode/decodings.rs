@@ -113,12 +113,14 @@ fn only_the_newer_decoding_takes_a_scale_from_connects_parameters() {
     assert_eq!(by_each(&spec, &Schemas::default(), Record::of(&[0, 2, 125])), ["125", "1.25"]);
 }
 
+const MILLIS: &str = "__time timestamp from=t format=epoch_ms";
+
 fn newest_table(columns: &[&str], source: Value) -> TableSpec {
-    TableSpec { decoding: Decoding::NEWEST, ..table(columns, source) }
+    TableSpec { decoding: Decoding::NEWEST, ..table(&[&[MILLIS], columns].concat(), source) }
 }
 
 fn before_and_since_0_4(column: &str, source: Value, record: &[u8]) -> [String; 2] {
-    by([Decoding::V0_3_1, Decoding::V0_4], &table(&[column], source), &Schemas::default(), Record::of(record))
+    by([Decoding::V0_3_1, Decoding::V0_4], &table(&[MILLIS, column], source), &Schemas::default(), Record::of(record))
 }
 
 #[test]
@@ -184,4 +186,18 @@ fn each_event_of_a_record_is_exploded_apart_and_has_its_envelope() {
     let (rows, _) =
         shape_records(&spec, &Schemas::default(), &[Record { envelope: Some(&envelope), ..Record::of(events) }]);
     assert_eq!(rows, json!([[0, 1, 7, "k"], [0, 2, 7, "k"], [2, 3, null, "k"]]));
+}
+
+#[test]
+fn a_number_that_could_count_seconds_is_no_longer_taken_for_milliseconds() {
+    let read = |column, number: i64| {
+        before_and_since_0_4(column, json!({"kafka": "k:1"}), json!({"t": 0, "v": number}).to_string().as_bytes())
+    };
+    for number in [7, 45_356, 20_240_305, 1_709_625_600, 202_403_050_815, 20_240_305_081_500, 253_402_300_799] {
+        assert_eq!(read("v timestamp", number), [&number.to_string(), "rejected"]);
+        assert_eq!(read("v timestamp format=epoch_ms", number), [&*number.to_string(); 2]);
+    }
+    for number in [0, -1, 1_709_625_600_000, 473_385_600_000, -631_152_000_000, 253_402_300_799_999] {
+        assert_eq!(read("v timestamp", number), [&*number.to_string(); 2]);
+    }
 }

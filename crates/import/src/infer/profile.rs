@@ -84,6 +84,10 @@ pub struct Field {
     /// Some of Parquet's numbers is not whole.
     has_fractions: bool,
     pub members: IndexMap<String, Field>,
+    /// The members' names, [`folded`].
+    folded_names: BTreeSet<Vec<u8>>,
+    /// Those that one object spelled in two ways, which are then two fields.
+    distinct_spellings: BTreeSet<Vec<u8>>,
     /// It had members or elements that are not kept track of.
     pub is_open_ended: bool,
     pub elements: Option<Box<Field>>,
@@ -178,14 +182,15 @@ impl Profile {
     }
 
     /// A record of CSV, as each column's name and its text. Null cells have none.
-    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)>, delimiter: u8) {
+    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)> + Clone, delimiter: u8) {
         self.delimiters.insert(delimiter);
         self.root.objects += 1;
-        for (position, (name, text)) in cells.enumerate() {
+        for (position, (name, text)) in cells.clone().enumerate() {
             if let (Some(field), Some(text)) = (self.root.member(name, position, 0, &mut self.fields), text) {
                 field.add_cell(text.trim());
             }
         }
+        self.root.note_spellings(cells.map(|(name, _)| name));
     }
 
     /// Adds a field that has one value in the last so many `records`, as a folder's has. It is typed as a cell of CSV is.
@@ -229,7 +234,39 @@ impl Field {
             return None;
         }
         *fields += 1;
+        self.folded_names.insert(folded(name));
         Some(self.members.entry(name.to_owned()).or_default())
+    }
+
+    /// Takes the names of one object, after its members were added.
+    fn note_spellings<'a>(&mut self, names: impl Iterator<Item = &'a str>) {
+        if self.folded_names.len() + self.distinct_spellings.len() < self.members.len() {
+            let mut seen = BTreeSet::new();
+            let known = BTreeSet::from_iter(names.filter(|name| self.members.contains_key(*name)));
+            self.distinct_spellings.extend(known.into_iter().map(folded).filter(|name| !seen.insert(name.clone())));
+        }
+    }
+
+    /// A table takes `Price` for `price`, so records that have one each must not give two columns, each half null.
+    /// `joined` gets each name that stays, with one that it now stands for.
+    pub fn join_spellings(&mut self, joined: &mut impl FnMut(&str, &str)) {
+        let mut first_names = BTreeMap::<_, String>::new();
+        for (name, member) in std::mem::take(&mut self.members) {
+            let key = folded(&name);
+            if let Some(first) = first_names.get(&key).filter(|_| !self.distinct_spellings.contains(&key)) {
+                self.members[first].merge(&member, 0, &mut 0);
+                joined(first, &name);
+            } else {
+                first_names.insert(key, name.clone());
+                self.members.insert(name, member);
+            }
+        }
+        self.members.values_mut().for_each(|member| member.join_spellings(joined));
+        if let Some(elements) = &mut self.elements {
+            // A list of keys and values is read by those very names.
+            self.has_unfit_keys |= elements.folded_names.len() < elements.members.len();
+            elements.join_spellings(joined);
+        }
     }
 
     fn elements_mut(&mut self, depth: usize) -> Option<&mut Self> {
@@ -266,11 +303,12 @@ impl Field {
 
     fn add_object(&mut self, Members(members): Members, depth: usize, fields: &mut usize) {
         self.objects += 1;
-        for (position, (Text(name), value)) in members.into_iter().enumerate() {
-            if let Some(member) = self.member(&name, position, depth, fields) {
+        for (position, (Text(name), value)) in members.iter().enumerate() {
+            if let Some(member) = self.member(name, position, depth, fields) {
                 member.add_json(value.get(), depth + 1, fields);
             }
         }
+        self.note_spellings(members.iter().map(|(Text(name), _)| &**name));
     }
 
     /// `json` is well formed, but for its escapes. A value with a wrong one is left for the decoder to name.
@@ -351,6 +389,7 @@ impl Field {
                         member.add_array(column, depth + 1, fields)?;
                     }
                 }
+                self.note_spellings(members.iter().map(|it| it.name().as_str()));
             }
             DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
                 // The keys of the rows that are not looked at may be of any kind.
@@ -401,12 +440,8 @@ impl Field {
         self.pair_values.extend(&later.pair_values);
         self.times.merge(&later.times);
         later.declared.iter().for_each(|kind| self.declare(kind));
-        // A load takes `Price` for `price`, so files that have one each must not give two columns, each half null.
-        let unmatched = self.members.keys().filter(|name| !later.members.contains_key(*name));
-        let mut spellings: BTreeMap<_, _> = unmatched.map(|name| (folded(name), name.clone())).collect();
+        self.distinct_spellings.extend(later.distinct_spellings.iter().cloned());
         for (position, (name, other)) in later.members.iter().enumerate() {
-            let earlier = if self.members.contains_key(name) { None } else { spellings.remove(&folded(name)) };
-            let name = earlier.as_ref().unwrap_or(name);
             if let Some(member) = self.member(name, position, depth, fields) {
                 member.merge(other, depth + 1, fields);
             }

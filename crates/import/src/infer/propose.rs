@@ -235,7 +235,10 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
     if profile.root.is_open_ended {
         return Err(InferError::TooManyFields);
     }
-    let mut root = profile.root.clone();
+    let (mut root, mut notes) = (profile.root.clone(), Vec::new());
+    root.join_spellings(&mut |name, other| {
+        notes.push(format!("{other:?} is read as {name:?}, since no record has both."))
+    });
     explode_lone_values(&[], &mut root, hints);
     let mut proposer = Proposer {
         hints,
@@ -245,7 +248,7 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         lacks_times: false,
         amounts_as_text: Vec::new(),
         decimal_commas: profile.evidence_of_decimal_commas(),
-        notes: Vec::new(),
+        notes,
     };
     proposer.flatten(&[], &root, true, 0);
     if let Some(leaf) = proposer.leaves.iter().find(|leaf| leaf.is_named_by_a_record()) {

@@ -91,7 +91,9 @@ impl TimeFits {
     pub fn add(&mut self, text: &str) {
         if let Some(number) = TimeUnit::Milli.read(text) {
             self.numbers.add(number);
-            self.needs_format = self.needs_format || !convert::time_of_number(text).is_ok_and(needs_no_time_format);
+            // Among early times, such as dates of birth, later records are likely to have some that need it.
+            let is_usual = |time| needs_no_time_format(time) && (time >= LIKELY_TIMES.start || matches!(time, -1 | 0));
+            self.needs_format = self.needs_format || !convert::time_of_number(text).is_ok_and(is_usual);
         }
         let is_hopeless = |fits: u64| self.values - fits > fits + GIVE_UP_AFTER_MISSES;
         if !is_hopeless(self.best_fits) {

@@ -5,7 +5,7 @@ use anyhow::{Context, bail, ensure};
 use baton_decode::MAX_RECORD_BYTES;
 use std::io::BufRead;
 
-const WITHOUT_QUOTING: &str = "if quotes are ordinary characters in this file, add --quoting off";
+const OTHER_QUOTING: &str = "if quotes are ordinary characters in this file, add --quoting off. If it has \\\" for them, add --quoting backslash";
 /// A record may be longer than an event, since the cells that the table ignores are left out of that.
 const MAX_TEXT_BYTES: usize = 16 * MAX_RECORD_BYTES;
 
@@ -16,6 +16,15 @@ pub enum Quoting {
     On,
     /// Quotes are ordinary characters, and each line is a record
     Off,
+    /// As `on`, but within quotes \" is a quote and \\ a backslash, as Spark writes them
+    Backslash,
+}
+
+/// How a file writes a quote within a quoted cell.
+#[derive(Clone, Copy, PartialEq)]
+enum Escape {
+    Doubled,
+    Backslash,
 }
 
 #[derive(Clone, Copy)]
@@ -42,7 +51,7 @@ impl Cells {
         self.text.trim_start().is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Cell<'_>> {
+    pub fn iter(&self) -> impl Iterator<Item = Cell<'_>> + Clone {
         let mut start = 0;
         self.ends.iter().map(move |&(end, is_quoted)| {
             let text = &self.text[std::mem::replace(&mut start, end)..end];
@@ -129,6 +138,8 @@ pub struct Splitter<'a> {
     delimiter: u8,
     /// Without it, cells are quoted, but a record is refused if its lines could be records too.
     quoting: Option<Quoting>,
+    /// The first cell that the two ways read differently settles this. Quotes are doubled unless that cell rules it out.
+    escape: Option<Escape>,
     /// Which cell of a record has its time, if that is known.
     pub time_place: Option<usize>,
     lines: u64,
@@ -138,7 +149,8 @@ pub struct Splitter<'a> {
 
 impl<'a> Splitter<'a> {
     pub fn new(text: &'a mut dyn BufRead, delimiter: u8, quoting: Option<Quoting>) -> Self {
-        Self { text, delimiter, quoting, time_place: None, lines: 0, raw: Vec::new() }
+        let escape = (quoting == Some(Quoting::Backslash)).then_some(Escape::Backslash);
+        Self { text, delimiter, quoting, escape, time_place: None, lines: 0, raw: Vec::new() }
     }
 
     /// Reads the first record that is not empty. Quotes count there in any case.
@@ -185,7 +197,7 @@ impl<'a> Splitter<'a> {
                 at = self.unquote(at + 1, &mut text)?;
                 ensure!(
                     self.raw.get(at).is_none_or(ends_cell),
-                    "a quoted cell goes on after its closing quote, in line {}; double the quotes within it, or, {WITHOUT_QUOTING}",
+                    "a quoted cell goes on after its closing quote, in line {}; double the quotes within it, or, {OTHER_QUOTING}",
                     self.lines
                 );
             } else {
@@ -211,20 +223,30 @@ impl<'a> Splitter<'a> {
     fn unquote(&mut self, mut at: usize, text: &mut Vec<u8>) -> anyhow::Result<usize> {
         loop {
             let rest = &self.raw[at..];
-            let Some(length) = memchr::memchr(b'"', rest) else {
+            let Some(length) = memchr::memchr2(b'"', b'\\', rest) else {
                 text.extend_from_slice(rest);
                 at = self.raw.len();
-                let unclosed = || format!("a quote is not closed; close it, or, {WITHOUT_QUOTING}");
+                let unclosed = || format!("a quote is not closed; close it, or, {OTHER_QUOTING}");
                 ensure!(self.add_line().with_context(unclosed)?, unclosed());
                 continue;
             };
             text.extend_from_slice(&rest[..length]);
-            at += length + 1;
-            if self.raw.get(at) != Some(&b'"') {
-                return Ok(at);
-            }
-            text.push(b'"');
-            at += 1;
+            let shown = match rest[length..] {
+                [b'\\', b'"', next, ..] if ![b'"', b'\n', b'\r', self.delimiter].contains(&next) => {
+                    Some(Escape::Backslash)
+                }
+                [b'\\', b'"' | b'\\', ..] | [b'"', b'"', ..] => Some(Escape::Doubled),
+                _ => None,
+            };
+            self.escape = self.escape.or(shown);
+            let (meant, written_bytes) = match (&rest[length..], self.escape) {
+                (&[b'"', b'"', ..], Some(Escape::Doubled)) => (b'"', 2),
+                (&[b'\\', escaped @ (b'"' | b'\\'), ..], Some(Escape::Backslash)) => (escaped, 2),
+                (&[b'\\', ..], _) => (b'\\', 1),
+                _ => return Ok(at + length + 1),
+            };
+            text.push(meant);
+            at += length + written_bytes;
         }
     }
 
@@ -272,6 +294,17 @@ mod tests {
     #[test]
     fn sound_text_is_split_however_its_lines_end() {
         assert_eq!(split(b"a,\"b\"\r\n\"\"\"\",\"x\r\ny\"\r12\",\n,\"\"", None), "a|b;\"|x\r\ny;12\"|;|");
+    }
+
+    #[test]
+    fn a_backslash_escapes_only_in_a_file_that_cannot_double_its_quotes() {
+        assert_eq!(split(br#""say \"hi\"",c:\\,"a,\\","\d\"""#, None), r#"say "hi"|c:\\|a,\|\d""#);
+        assert_eq!(split(br#""c:\","\\host","\""a\""""#, None), r#"c:\|\\host|\"a\""#);
+        for open_at_first in [&br#""\\","\"a""#[..], br#""12\"",b"#] {
+            assert!(split(open_at_first, None).contains("--quoting backslash"));
+        }
+        assert_eq!(split(br#""12\"","\\""#, Some(Quoting::Backslash)), r#"12"|\"#);
+        assert!(split(br#""\"a","b""c""#, None).contains("goes on after its closing quote"));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
     fields::{Binding, path_of, time_field},
+    pg_array,
 };
 use crate::infer::is_named_like_a_time;
 use anyhow::{Context, bail, ensure};
@@ -207,6 +208,9 @@ impl Csv {
         let is_string = self.taken_as_strings(spec);
         // Such a cell stays a string, since `1.250` as a number of JSON would be a fraction.
         let has_separators = self.taken_by(spec, |it| matches!(it.value_format(), Ok(Some(ValueFormat::Number(_)))));
+        let is_array = self.taken_by(spec, |it| it.kind.element().is_some());
+        let is_other_than_array = self.taken_by(spec, |it| it.kind.element().is_none());
+        let has_booleans = self.taken_by(spec, |it| it.kind == ColumnType::BooleanArray);
         // An empty row has no time, so it is a row of nulls only in a table whose time is fixed.
         let has_fixed_time =
             spec.formulas.iter().any(|it| it.column.as_deref() == Some(TIME) && it.operands().is_empty());
@@ -238,7 +242,12 @@ impl Csv {
                 };
                 event.extend_from_slice(if event.len() > 1 { b"," } else { b"" });
                 event.extend_from_slice(key.as_bytes());
-                if *used >= Use::Nested && is_meant_as_json(text, *used == Use::Json) {
+                if is_array[place]
+                    && !is_other_than_array[place]
+                    && let Some(elements) = pg_array::elements(text, has_booleans[place])
+                {
+                    serde_json::to_writer(&mut event, &elements)?;
+                } else if *used >= Use::Nested && is_meant_as_json(text, *used == Use::Json) {
                     serde_json::from_str::<&RawValue>(text).with_context(|| format!("{name}: expected JSON"))?;
                     event.extend_from_slice(text.as_bytes());
                 } else if *used != Use::Text && !has_separators[place] && is_number(text) {

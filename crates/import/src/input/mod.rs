@@ -7,6 +7,7 @@ mod fields;
 mod folders;
 mod int96;
 mod json;
+mod pg_array;
 mod source;
 
 pub use self::csv::NullMarkers;

@@ -38,7 +38,7 @@ pub enum Decoding {
     V0_3_1,
     /// A field may be spelled otherwise than its column: see [`fold_name`]. A 32-bit float is the double of its shortest
     /// digits, half a surrogate pair is U+FFFD, and PostgreSQL's words are booleans. A column of epoch times also takes times
-    /// as text. Kafka's JSON may follow a schema's id, and be several objects.
+    /// as text. Kafka's JSON may follow a schema's id, and be several objects. A bare number that could be seconds is no time.
     V0_4,
 }
 
