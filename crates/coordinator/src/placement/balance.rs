@@ -12,6 +12,8 @@ use tokio::time::Instant;
 const UNEVEN: Distance = Distance { share: 0.07, files: 6.0 };
 /// Balancing goes on until all servers are this close to the mean. The gap between the two keeps it from starting again.
 const EVEN: Distance = Distance { share: 0.03, files: 1.0 };
+/// After a change of the servers, one with less than this share of the mean is filled up, however few files that takes.
+const NEWCOMERS_SHARE: f64 = 0.5;
 /// A server gives up every 97th segment, wrapping round at the end, so that what leaves it is an even slice of all time.
 const STRIDE: usize = 97;
 /// How many of a server's segments are tried, beside its share of `CHECKS_AT_ONCE`, before concluding that none can move.
@@ -32,6 +34,10 @@ struct Distance {
 pub(super) enum Balance {
     /// Something has changed since the servers were last compared.
     Unknown,
+    /// The servers themselves have changed since then.
+    NewServers,
+    /// Segments are being moved to a server that had far less than its share.
+    Filling,
     /// Segments are being moved.
     InProgress,
     Even,
@@ -67,8 +73,9 @@ impl Placement {
         // Zones of unequal size may be unable to meet at one mean. Each can still be even within itself.
         if matches!(balance, Balance::GivenUp { .. }) && self.usable_zones.len() > 1 {
             for zone in self.usable_zones.clone() {
-                if self.even_among(|it| it.zone == zone, moves) == Balance::InProgress {
-                    balance = Balance::InProgress;
+                if let moving @ (Balance::InProgress | Balance::Filling) = self.even_among(|it| it.zone == zone, moves)
+                {
+                    balance = moving;
                 }
             }
         }
@@ -81,27 +88,42 @@ impl Placement {
         let mut donors: BinaryHeap<_> =
             self.servers.iter().filter(|it| among(it)).map(|it| (it.load(), it.id)).collect();
         let mean = donors.iter().map(|(load, _)| load).sum::<u64>() as f64 / donors.len().max(1) as f64;
+        if self.balance == Balance::NewServers {
+            for server in self.servers.iter_mut().filter(|it| among(it)) {
+                server.is_newcomer = (server.load() as f64) < NEWCOMERS_SHARE * mean;
+            }
+        }
         let held = || self.servers.iter().filter(|it| among(it));
         // The size of a typical file: the one that the average byte is in.
         let file =
             held().map(|it| it.squares).sum::<u128>() as f64 / held().map(|it| it.bytes).sum::<u64>().max(1) as f64;
         let is_off = |load: u64, by: Distance| (load as f64 - mean).abs() > (by.share * mean).max(by.files * file);
-        let within = if self.balance == Balance::InProgress { EVEN } else { UNEVEN };
-        if !donors.iter().any(|(load, _)| is_off(*load, within)) {
+        let (within, moving) = match self.balance {
+            Balance::NewServers | Balance::Filling if held().any(|it| it.is_newcomer) => (EVEN, Balance::Filling),
+            Balance::InProgress => (EVEN, Balance::InProgress),
+            _ => (UNEVEN, Balance::InProgress),
+        };
+        let is_filling = |it: &Server| {
+            moving == Balance::Filling && it.is_newcomer && (it.load() as f64) < (1.0 - EVEN.share) * mean
+        };
+        if !donors.iter().any(|(load, _)| is_off(*load, within)) && !held().any(is_filling) {
             return Balance::Even;
         }
         let mut goes_on = false;
         // How many segments could have moved, if their new servers had not been out of budget.
         let mut passed = 0;
         while let Some((load, donor)) = donors.pop().filter(|(load, _)| *load as f64 > mean) {
-            let is_taker =
-                |it: &Server| among(it) && (it.load() as f64) < mean && (is_off(load, EVEN) || is_off(it.load(), EVEN));
+            let is_taker = |it: &Server| {
+                among(it)
+                    && (it.load() as f64) < mean
+                    && (is_off(load, EVEN) || is_off(it.load(), EVEN) || is_filling(it))
+            };
             let Some(lightest) = self.servers.iter().filter(|it| is_taker(it)).map(Server::load).min() else { break };
             if passed >= PASSES_AT_ONCE
                 || !self.has_budget()
                 || !self.servers.iter().any(|it| is_taker(it) && self.can_take_move(it))
             {
-                return Balance::InProgress;
+                return moving;
             }
             for attempt in 0..(TRIES + CHECKS_AT_ONCE / self.servers.len()).min(self.holding(donor).segments as usize) {
                 let Some(key) = self.next_segment(donor, if attempt == 0 { STRIDE } else { 1 }) else { break };
@@ -129,7 +151,7 @@ impl Placement {
                 }
             }
         }
-        if goes_on { Balance::InProgress } else { Balance::GivenUp { until: self.now + RETRY_AFTER } }
+        if goes_on { moving } else { Balance::GivenUp { until: self.now + RETRY_AFTER } }
     }
 
     /// Moves the server's cursor on by `stride` segments, and returns the segment that it reaches.

@@ -59,6 +59,8 @@ struct Server {
     liveness: Liveness,
     draining: bool,
     steady: bool,
+    /// Whether it had far less than its share when the servers last changed.
+    is_newcomer: bool,
     incarnation: u64,
     /// The segments that the catalog says it holds.
     segments: BTreeSet<SegmentKey>,
@@ -236,6 +238,7 @@ impl Placement {
                 liveness: Liveness::Lost,
                 draining: false,
                 steady: false,
+                is_newcomer: false,
                 incarnation: 0,
                 segments: BTreeSet::new(),
                 bytes: 0,
@@ -399,7 +402,7 @@ impl Placement {
         if !changed {
             return false;
         }
-        self.balance = Balance::Unknown;
+        self.balance = Balance::NewServers;
         self.needs_move.append(&mut self.stuck);
         let had = self.usable_zones.len();
         self.usable_zones = self.servers.iter().filter(|it| it.counts_as_replica()).map(|it| it.zone).collect();

@@ -164,6 +164,22 @@ fn a_stream_that_is_compacted_on_servers_with_few_files_moves_next_to_nothing() 
 }
 
 #[test]
+fn an_added_server_takes_its_share_of_few_files() {
+    for (segments, servers) in [(4, 2), (7, 2), (12, 5), (60, 30)] {
+        let mut world = World::new(servers, 1, GRACE);
+        world.append(segments);
+        world.pass(10 * GRACE);
+        world.take_moved_bytes();
+        world.add_servers(1, 1);
+        world.pass(10 * GRACE);
+        let disks = world.disks();
+        let mean = disks.iter().sum::<u64>() / disks.len() as u64;
+        assert!(disks[servers] > mean * 2 / 3, "{disks:?}");
+        assert!(world.take_moved_bytes() < 2 * mean && world.placement.is_settled());
+    }
+}
+
+#[test]
 fn a_full_server_is_given_nothing_until_it_has_room() {
     const CAPACITY: u64 = 5_000_000_000;
     const LARGEST_FILE: u64 = 240_000_000;
