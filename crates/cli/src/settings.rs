@@ -186,12 +186,12 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
 });
 
 role_settings!(Server, "Servers", baton_server::Config {
-    "Files that stay mapped" open_files: Count = open_files,
+    "Files of over 8 KiB that stay mapped; keep it well below vm.max_map_count" open_files: Count = open_files,
     "A server that holds this much is given no more files; zero is 80% of its disk" disk_capacity: Size = capacity_bytes,
     "For extra copies of busy tables' newest files, on the disk and in the page cache; 0MiB for none" extra_copies: Size = extra_copy_bytes in 50,
     "The cache of files and ranges read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
     "The cache on disk of ranges read through from deep storage; a tenth of the disk at most" read_through_disk: Size = read_through_disk_bytes,
-    "For the metadata of the files that stay mapped" open_file_memory: Size = open_file_bytes in 5,
+    "For the metadata of the files that stay open, and the bytes of small ones" open_file_memory: Size = open_file_bytes in 5,
     "For the files that are being fetched from deep storage, or checked there" fetch_memory: Size = fetch_bytes in 10,
     "For all compactions and summaries; a larger job runs in steps" job_memory: Size = job_bytes in 25,
     "How much of its disk is checked for damage each second" scrub_rate: Size = scrub_bytes_per_second,

@@ -149,7 +149,7 @@ impl Server {
         let (mut open, mut bytes) = (Vec::with_capacity(rest.len()), 0);
         while let Some(&asked) = rest.front().filter(|_| bytes <= most_bytes) {
             if let Some(mapped) = self.segment_cache.opened(&asked.1.file) {
-                bytes += mapped.segment.metadata_bytes();
+                bytes += mapped.memory_bytes();
                 open.push((asked, OpenSegment::Disk(mapped)));
                 rest.pop_front();
                 continue;
@@ -161,7 +161,7 @@ impl Server {
             for (asked, source) in next.into_iter().zip(sources) {
                 match source {
                     Ok(source) => {
-                        bytes += source.segment().metadata_bytes();
+                        bytes += source.on_disk().map_or(source.segment().metadata_bytes(), |it| it.memory_bytes());
                         open.push((asked, source));
                     }
                     Err(error) => failed.push((asked, error.to_string())),

@@ -89,7 +89,7 @@ impl ExtraCopies {
             return false;
         }
         loop {
-            let metadata_bytes: u64 = self.ready().map(|(_, mapped, _)| mapped.segment.metadata_bytes()).sum();
+            let metadata_bytes: u64 = self.ready().map(|(_, mapped, _)| mapped.memory_bytes()).sum();
             let fits = self.bytes() + file.bytes <= self.most_bytes
                 && self.copies.len() < MAX_COPIES
                 && metadata_bytes <= self.most_metadata_bytes;

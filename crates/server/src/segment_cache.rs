@@ -7,7 +7,7 @@
 use crate::{Config, extra_copies::ExtraCopies};
 use baton_holder::{DeepStore, FetchError, WantedFile};
 use baton_segment::Segment;
-use baton_storage::{Store, StoreError};
+use baton_storage::{DirStore, Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, FileId, FileRef};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
@@ -83,7 +83,15 @@ pub struct MappedSegment {
     fingerprint: Option<u64>,
 }
 
-/// A file counts as one, or as several if its metadata is larger than its share of the memory.
+impl MappedSegment {
+    /// Its metadata, and its bytes if it is too small to be mapped.
+    pub fn memory_bytes(&self) -> u64 {
+        let size = self.segment.bytes().len() as u64;
+        self.segment.metadata_bytes() + if DirStore::maps(size) { 0 } else { size }
+    }
+}
+
+/// A file weighs the memory that it takes. A mapped one weighs at least its share, which bounds their number.
 #[derive(Clone)]
 struct ByMetadata {
     bytes_per_file: u64,
@@ -91,7 +99,8 @@ struct ByMetadata {
 
 impl Weighter<FileId, Arc<MappedSegment>> for ByMetadata {
     fn weight(&self, _: &FileId, mapped: &Arc<MappedSegment>) -> u64 {
-        mapped.segment.metadata_bytes().div_ceil(self.bytes_per_file).max(1)
+        let is_mapped = DirStore::maps(mapped.segment.bytes().len() as u64);
+        mapped.memory_bytes().max(if is_mapped { self.bytes_per_file } else { 0 })
     }
 }
 
@@ -137,7 +146,7 @@ impl SegmentCache {
             in_doubt: Mutex::default(),
             holds: Mutex::default(),
             job_inputs: Mutex::default(),
-            open: Cache::with(open_files, open_files as u64, weighter, hasher, lifecycle),
+            open: Cache::with(open_files, config.open_file_bytes, weighter, hasher, lifecycle),
             locks: (0..LOCKS).map(|_| tokio::sync::Mutex::default()).collect(),
             fetches: Budget::new(config.fetch_bytes / 3 * 2),
             originals: Budget::new(config.fetch_bytes / 3),

@@ -62,7 +62,13 @@ impl DirStore {
         Self::open(root.as_ref(), false)
     }
 
-    /// Opens a node's own disk. `get` maps the file, and the mapping outlives the file's deletion.
+    /// Whether a file of this size on a node's own disk is mapped. A smaller one is read into memory, which is faster,
+    /// and takes none of the mappings that the kernel allows a process.
+    pub fn maps(bytes: u64) -> bool {
+        bytes > 8 << 10
+    }
+
+    /// Opens a node's own disk. `get` maps all but small files, and the mapping outlives the file's deletion.
     pub fn mapped(root: impl AsRef<Path>) -> Result<Self, StoreError> {
         Self::open(root.as_ref(), true)
     }
@@ -303,7 +309,14 @@ impl Dir {
         if !self.own {
             return Ok(fs::read(path)?.into());
         }
-        Ok(Bytes::from_owner(mapped::Mapping::of(&File::open(path)?)?))
+        let mut file = File::open(path)?;
+        let size = file.metadata()?.len();
+        if DirStore::maps(size) {
+            return Ok(Bytes::from_owner(mapped::Mapping::of(&file)?));
+        }
+        let mut bytes = vec![0; size as usize];
+        file.read_exact(&mut bytes)?;
+        Ok(bytes.into())
     }
 
     fn get_range(&self, path: &str, range: Range<usize>) -> io::Result<Bytes> {
