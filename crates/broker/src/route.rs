@@ -3,10 +3,10 @@
 use crate::{busy::Stripes, peers::DOWN_PENALTY};
 use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
 use baton_types::{Content, Intervals, NodeId, scan::Scan};
-use baton_wire::Piece;
+use baton_wire::{AlikeTails, Piece};
 use smallvec::SmallVec;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     hash::{BuildHasher, Hash},
     sync::Arc,
 };
@@ -23,11 +23,15 @@ const ROWS_BEFORE_SPREADING_IN_A_STRIPE: u64 = 100_000_000;
 const STRIPE_CHOICES: usize = 3;
 /// A scan that picks values of a segment's first key column skips most blocks. Its rows are estimated as this many times fewer.
 const SEEK_SAVING: u64 = 8;
+/// A piece of a tail is compared with so many of its leader's sub-requests. If they differ so often, few are alike.
+const MAX_KINDS_OF_PIECES: usize = 16;
 
 /// A piece on its way to being answered.
 #[derive(Clone)]
 pub(crate) struct SubRequest<'a> {
     pub piece: Piece,
+    /// Further pieces of the same leader's tails. They stay with `piece` only while all goes well: see [`Self::apart`].
+    pub alike: AlikeTails,
     /// The segment, unless it is a piece of the tail.
     pub segment: Option<&'a SegmentEntry>,
     /// The time that its file has rows in. `None` for a tail, which falls back on its files.
@@ -62,6 +66,7 @@ impl<'a> SubRequest<'a> {
         let (excluded, last_failure) = (SmallVec::new(), None);
         Self {
             piece,
+            alike: Vec::new(),
             segment: None,
             spans,
             rows,
@@ -90,7 +95,49 @@ impl<'a> SubRequest<'a> {
         Self { segment: Some(segment), ..sub_request }
     }
 
-    pub fn of_tail(piece: TailPiece, table: &Table) -> Self {
+    /// One sub-request for each leader, unless its pieces differ in more than their partitions and offsets.
+    pub fn of_tails(pieces: Vec<TailPiece>, table: &Table) -> Vec<Self> {
+        let mut sub_requests = Vec::<Self>::new();
+        let mut by_leader = BTreeMap::<_, Vec<usize>>::new();
+        for piece in pieces {
+            let tail = &table.tails[piece.partition.0 as usize];
+            let positions = by_leader.entry((tail.leader, tail.follower.is_some())).or_default();
+            let is_alike = |position: &&usize| match &sub_requests[**position].piece {
+                Piece::Tail(first) => first.intervals == piece.intervals && first.hidden == piece.hidden,
+                Piece::File(_) => false,
+            };
+            match positions.iter().take(MAX_KINDS_OF_PIECES).find(is_alike) {
+                Some(&position) => {
+                    sub_requests[position].rows += tail.rows_in(&piece.offsets);
+                    sub_requests[position].alike.push((piece.partition, piece.offsets));
+                }
+                None => {
+                    positions.push(sub_requests.len());
+                    sub_requests.push(Self::of_tail(piece, table));
+                }
+            }
+        }
+        sub_requests
+    }
+
+    /// How many pieces it stands for.
+    pub fn pieces(&self) -> usize {
+        1 + self.alike.len()
+    }
+
+    /// A sub-request for each of its pieces, in order. Each partition has its own follower and files to fall back on.
+    pub fn apart(&self, table: &Table) -> Vec<Self> {
+        match &self.piece {
+            Piece::Tail(first) if !self.alike.is_empty() => {
+                let like_first = |(partition, offsets)| TailPiece { partition, offsets, ..first.clone() };
+                let pieces = std::iter::once(first.clone()).chain(self.alike.iter().cloned().map(like_first));
+                pieces.map(|piece| Self::of_tail(piece, table)).collect()
+            }
+            _ => vec![self.clone()],
+        }
+    }
+
+    fn of_tail(piece: TailPiece, table: &Table) -> Self {
         let tail = &table.tails[piece.partition.0 as usize];
         let rows = tail.rows_in(&piece.offsets);
         // A follower gets the newest checkpoint a moment after the leader.
@@ -143,6 +190,7 @@ impl<'a> SubRequest<'a> {
 /// fail at a read-through.
 pub(crate) fn route<'a>(
     sub_requests: Vec<SubRequest<'a>>,
+    table: &Table,
     affinity: u64,
     mut health_penalty: impl FnMut(NodeId) -> Option<u8>,
     servers: impl Fn() -> Vec<(NodeId, bool)>,
@@ -150,8 +198,16 @@ pub(crate) fn route<'a>(
     let (mut routed, mut unroutable) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
     let servers = std::cell::LazyCell::new(servers);
-    for sub_request in sub_requests {
+    let mut waiting = VecDeque::from(sub_requests);
+    while let Some(sub_request) = waiting.pop_front() {
         let mut state = |node| *nodes.entry(node).or_insert_with(|| (health_penalty(node), 0));
+        if !sub_request.alike.is_empty() {
+            match sub_request.holders.first().filter(|leader| state(**leader).0 == Some(0)) {
+                Some(&node) => routed.entry(Target { node, read_through: false }).or_default().push(sub_request),
+                None => waiting.extend(sub_request.apart(table)),
+            }
+            continue;
+        }
         let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
             let (health_penalty, rows) = state(node);
             let staler = sub_request.first_is_fresher && position > 0;

@@ -29,6 +29,32 @@ pub struct TailPiece {
     pub hidden: Vec<HiddenRows>,
 }
 
+impl TailPiece {
+    /// Whether a tombstone hides rows of only some of its offsets.
+    pub fn is_fenced(&self) -> bool {
+        self.hidden.iter().any(|hidden| hidden.below.is_some())
+    }
+
+    /// The same rows in pieces that are not fenced, and so can be read from bundles. It stays whole if those would be many.
+    pub fn cut_at_fences(self) -> Vec<Self> {
+        const MAX_PIECES: usize = 8;
+        let fences = self.hidden.iter().filter_map(|hidden| hidden.below).filter(|fence| self.offsets.contains(fence));
+        let mut edges: Vec<_> = fences.chain([self.offsets.start, self.offsets.end]).collect();
+        edges.sort_unstable();
+        edges.dedup();
+        if edges.len() > MAX_PIECES + 1 {
+            return vec![self];
+        }
+        let part = |pair: &[_]| {
+            let offsets: Offsets = pair[0]..pair[1];
+            let hidden = self.hidden.iter().filter(|hidden| hidden.below.is_none_or(|fence| offsets.end <= fence));
+            let hidden = hidden.map(|hidden| HiddenRows { below: None, ..hidden.clone() }).collect();
+            Self { offsets, hidden, intervals: self.intervals.clone(), ..self }
+        };
+        edges.windows(2).map(part).collect()
+    }
+}
+
 /// A piece, together with the timeline's entry for the segment that it reads.
 #[derive(Clone, Debug)]
 pub struct PlannedSegment<'a> {
@@ -223,6 +249,9 @@ impl Table {
     }
 
     fn tail_piece(&self, partition: Partition, offsets: Offsets, wanted: &Intervals) -> TailPiece {
+        if self.tombstones.is_empty() && wanted.as_slice().len() <= SegmentMeta::MAX_SPANS {
+            return TailPiece { table: self.id, partition, offsets, intervals: wanted.clone(), hidden: Vec::new() };
+        }
         let spans = LazyCell::new(|| self.tails[partition.0 as usize].spans_in(&offsets));
         // Pieces with equal intervals are read together, so only a long list of times is cut down to the partition's own.
         let own = (wanted.as_slice().len() > SegmentMeta::MAX_SPANS).then(|| wanted.touching(&spans));

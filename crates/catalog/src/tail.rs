@@ -67,7 +67,11 @@ pub struct Tail {
 /// A cache of what planning needs of each tail entry, in one array, since every query looks at every partition's
 /// entries. It is computed when first asked for, and cleared by [`Table::tail_mut`].
 #[derive(Clone, Debug, Default)]
-struct Outline(OnceLock<Box<[EntryOutline]>>);
+struct Outline {
+    entries: OnceLock<Box<[EntryOutline]>>,
+    /// All the entries with rows, together. Most queries want all of a tail or none, and look no further.
+    whole: OnceLock<EntryOutline>,
+}
 
 #[derive(Clone, Debug)]
 struct EntryOutline {
@@ -356,12 +360,29 @@ impl Tail {
             hull: entry.files.iter().map(|file| file.spans.hull()).collect::<Intervals>().hull(),
             rows: entry.files.iter().map(SegmentMeta::rows).sum(),
         };
-        self.outline.0.get_or_init(|| self.entries.iter().map(outlined).collect())
+        self.outline.entries.get_or_init(|| self.entries.iter().map(outlined).collect())
+    }
+
+    fn whole_outline(&self) -> &EntryOutline {
+        self.outline.whole.get_or_init(|| {
+            let with_rows = || self.outline().iter().filter(|it| !it.hull.is_empty());
+            let ends = with_rows().next().zip(with_rows().next_back());
+            EntryOutline {
+                offsets: ends.map(|(first, last)| first.offsets.start..last.offsets.end).unwrap_or_default(),
+                hull: with_rows().map(|it| it.hull).collect::<Intervals>().hull(),
+                rows: with_rows().map(|it| it.rows).sum(),
+            }
+        })
     }
 
     /// The offsets from the first tail entry that may have rows in `intervals` to the last.
     pub fn touching(&self, intervals: &Intervals) -> Option<Offsets> {
-        let hull = intervals.hull();
+        let (hull, whole) = (intervals.hull(), self.whole_outline());
+        if whole.offsets.is_empty() || !whole.hull.overlaps(hull) {
+            return None;
+        } else if matches!(intervals.as_slice(), [only] if only.covers(whole.hull)) {
+            return Some(whole.offsets.clone());
+        }
         let both = self.outline().iter().zip(&self.entries);
         let mut touching = both.filter(|(it, entry)| it.hull.overlaps(hull) && entry.touches(intervals));
         let first = touching.next()?;
@@ -370,6 +391,9 @@ impl Tail {
 
     /// The rows of the tail entries that hold any of `offsets`.
     pub fn rows_in(&self, offsets: &Offsets) -> u64 {
+        if self.whole_outline().offsets == *offsets {
+            return self.whole_outline().rows;
+        }
         let from_last = self.outline().iter().rev().take_while(|it| offsets.start < it.offsets.end);
         from_last.filter(|it| it.offsets.start < offsets.end).map(|it| it.rows).sum()
     }

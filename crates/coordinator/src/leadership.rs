@@ -23,7 +23,7 @@ use crate::{
 };
 use baton_catalog::{Catalog, Op, Refusal, Role, TableOp, Tail};
 use baton_types::Version;
-use baton_wire::{Assignments, CallError, Propose, Save, Status, WatchTails, Welcome};
+use baton_wire::{AssignmentChanges, Assignments, CallError, Propose, Save, Status, WatchTails, Welcome};
 use std::{
     sync::{
         Arc,
@@ -111,6 +111,10 @@ impl Leadership {
 
     pub async fn watch_tails(&self, request: WatchTails) -> Result<Assignments, CallError> {
         partitions::watch(&self.term, &self.watchers, request).await
+    }
+
+    pub async fn watch_tail_changes(&self, request: WatchTails) -> Result<AssignmentChanges, CallError> {
+        partitions::watch_changes(&self.term, &self.watchers, request).await
     }
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {

@@ -10,11 +10,11 @@ use baton_holder::{
     Exchange, ScanAnswer, refusal,
     tail::{TailBatch, TailInputs},
 };
-use baton_scan::Pool;
+use baton_scan::{Input, Pool};
 use baton_types::{Partition, TableId};
 use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
 use bytes::Bytes;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// How long one request waits, in all, for offsets that have not arrived. A broker can hear of a commit a moment before
@@ -24,9 +24,8 @@ const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a mirror's request for the next checkpoint is kept. A partition with fewer checkpoints is cheap to copy later.
 const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Adds the inputs that have the piece's rows: all of them, or none.
-fn collect<'a>(held: &HeldTail, piece: &'a TailPiece, inputs: &mut TailInputs<'a>) -> Result<(), MissingRows> {
-    held.select(&piece.offsets).map(|batches| inputs.add(piece, batches))
+fn is_same_table((_, one): &(usize, &TailPiece), (_, other): &(usize, &TailPiece)) -> bool {
+    one.table == other.table
 }
 
 /// Answers the requests that read this node's tails.
@@ -40,27 +39,52 @@ impl Responder {
     /// Scans the pieces that this node holds in full, and declines the others.
     pub async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let mut answer = ScanAnswer::new(&request, &self.exchange)?;
-        let mut inputs = TailInputs::default();
-        let mut deadline = None;
+        let mut pieces = Vec::with_capacity(request.pieces.len());
         for (position, piece) in request.pieces.iter().enumerate() {
-            if let Err(why) = self.find(piece, &mut inputs, &mut deadline).await {
-                answer.decline(position, why);
+            match piece {
+                Piece::Tail(piece) => pieces.push((position, piece)),
+                Piece::File(_) => answer.decline(position, "an ingester holds no files".into()),
             }
         }
-        let scanned = answer.scan(&self.pool, inputs.finish()).await.map_err(refusal)?;
+        let (mut inputs, mut deadline) = (Vec::new(), None);
+        for of_table in pieces.chunk_by(is_same_table) {
+            inputs.extend(self.find(of_table, &mut answer, &mut deadline).await);
+        }
+        let scanned = answer.scan(&self.pool, inputs).await.map_err(refusal)?;
         answer.add(&*self.context.env, &self.pool, scanned).await?;
         answer.finish(&self.exchange).await
     }
 
-    /// Adds the piece's rows to `inputs`, or gives the reason for declining it, which is sent to the broker.
-    async fn find<'a>(
+    /// The inputs that have the rows of one table's pieces, which come with their positions in the request. A piece that
+    /// is not here in full is declined, and the inputs have none of its rows.
+    async fn find(
         &self,
-        piece: &'a Piece,
-        inputs: &mut TailInputs<'a>,
+        pieces: &[(usize, &TailPiece)],
+        answer: &mut ScanAnswer,
         deadline: &mut Option<Instant>,
-    ) -> Result<(), String> {
-        let Piece::Tail(piece) = piece else { return Err("an ingester holds no files".into()) };
-        self.look_up(piece.table, piece.partition, deadline, |held| collect(held, piece, inputs)).await
+    ) -> Vec<Input> {
+        let index = self.context.bundles.read().get(&pieces[0].1.table).cloned().unwrap_or_default();
+        let mut declined = BTreeSet::new();
+        loop {
+            let (positions, pieces): (Vec<_>, Vec<_>) =
+                pieces.iter().copied().filter(|(position, _)| !declined.contains(position)).unzip();
+            let (mut inputs, rest) = TailInputs::indexed(&index, &pieces);
+            let declined_before = declined.len();
+            for (number, offsets) in rest {
+                let piece = pieces[number];
+                let add = |held: &HeldTail| held.select(&offsets).map(|batches| inputs.add(piece, &offsets, batches));
+                let found = self.look_up(piece.table, piece.partition, deadline, add).await;
+                if let Err(why) = found
+                    && declined.insert(positions[number])
+                {
+                    answer.decline(positions[number], why);
+                }
+            }
+            // Otherwise the inputs may have some rows of a piece that has been declined.
+            if declined.len() == declined_before {
+                return inputs.finish();
+            }
+        }
     }
 
     /// The newest of the wanted batches that fit in `most_bytes`, for a broker's mirror of the tail.

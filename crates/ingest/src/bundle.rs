@@ -1,58 +1,117 @@
-//! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains.
+//! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains, and keeps an index of those.
 
-use crate::{context::Context, held::HeldTail, partition::PartitionState};
-use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch};
+use crate::{context::Context, held::HeldTail, pack::Packer, partition::PartitionState};
+use baton_holder::tail::{BundleIndex, BundleMember, BundlePolicy, TailBatch};
 use baton_types::Millis;
 use futures::{StreamExt, stream};
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::time::sleep;
+use tokio::{sync::Mutex, time::sleep};
 
-/// How many times in each checkpoint interval the policy is asked, so that new batches are bundled soon after they come.
+/// How many times in each checkpoint interval new batches are looked for, so that they are bundled soon after they come.
 const POLLS_PER_CHECKPOINT: u32 = 10;
+/// At every so many polls, bundles are also merged or given up. That takes a look at every batch.
+const POLLS_PER_REVIEW: u32 = 5;
+/// A merged checkpoint is bundled anew once it is so many times `seal_lag` old. Until then cached results may want only
+/// its last few seconds, and without its parts' bundles they would open a file of each partition for those.
+const PARTS_KEPT_LAGS: u32 = 2;
 /// How many groups of partitions are bundled at once. Each takes a thread from queries.
 const BUNDLED_AT_ONCE: usize = 2;
 
-/// Bundles batches for as long as the node runs. A partition is grouped with those of its table that have the same
-/// leader, since queries ask for those together.
-pub async fn run(context: Arc<Context>) {
-    loop {
-        sleep(context.config.checkpoint_interval / POLLS_PER_CHECKPOINT).await;
-        let mut groups = BTreeMap::<_, Vec<Arc<PartitionState>>>::new();
-        for state in context.partitions.read().values() {
-            let held = state.held.borrow();
-            let group = (held.epoch_led().is_none(), state.table, held.tail.leader);
-            groups.entry(group).or_default().push(state.clone());
+/// Partitions whose batches may share a bundle: those of a table that have the same leader, since queries ask for those together.
+type Group = Vec<Arc<PartitionState>>;
+type Member = BundleMember<Arc<PartitionState>>;
+
+/// Bundles batches for as long as the node runs.
+///
+/// A leader bundles each round of checkpoints while it is being saved. Otherwise the queries that come right after the
+/// commit would each open a checkpoint of every partition.
+pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
+    let (context, bundling_unsaved) = (&*context, Mutex::new(()));
+    let unsaved = async {
+        loop {
+            packer.round_encoded.notified().await;
+            let _until_done = bundling_unsaved.lock().await;
+            stream::iter(groups(context)).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_unsaved(context, it)).await;
         }
-        stream::iter(groups.into_values()).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_group(&context, it)).await;
-    }
+    };
+    let saved = async {
+        let mut indexed_version = context.version();
+        for poll in (0..POLLS_PER_REVIEW).cycle() {
+            sleep(context.config.checkpoint_interval / POLLS_PER_CHECKPOINT).await;
+            // A round that is committed before its bundle is ready would otherwise be bundled twice.
+            drop(bundling_unsaved.lock().await);
+            let (is_review, mut groups) = (poll == 0, groups(context));
+            groups
+                .retain(|group| is_review || group.iter().any(|state| state.held.borrow().has_unbundled_checkpoint()));
+            stream::iter(groups).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_saved(context, it)).await;
+            if is_review || indexed_version < context.version() {
+                indexed_version = context.version();
+                index_bundles(context);
+            }
+        }
+    };
+    tokio::join!(biased; unsaved, saved);
 }
 
-/// Takes the policy's next step for one group of partitions.
-async fn bundle_group(context: &Context, partitions: Vec<Arc<PartitionState>>) {
-    let mut members = Vec::new();
-    for state in &partitions {
+fn groups(context: &Context) -> Vec<Group> {
+    let mut groups = BTreeMap::<_, Group>::new();
+    for state in context.partitions.read().values() {
         let held = state.held.borrow();
-        let member = |batch: &Arc<TailBatch>| BundleMember {
-            batch: batch.clone(),
-            sealed: batch.offsets.start < held.tail.sealed,
-            owner: state.clone(),
-        };
-        members.extend(held.batches().iter().map(member));
+        groups.entry((held.epoch_led().is_none(), state.table, held.tail.leader)).or_default().push(state.clone());
     }
-    let now: Millis = context.clock().steady;
+    groups.into_values().collect()
+}
+
+async fn bundle_unsaved(context: &Context, group: Group) {
+    let member = |state: &Arc<PartitionState>| {
+        Some(Member { batch: state.held.borrow().unsaved_batch()?.into(), sealed: false, owner: state.clone() })
+    };
+    let members: Vec<_> = group.iter().filter_map(member).collect();
+    take_step(context, &group, members.len(), members).await;
+}
+
+async fn bundle_saved(context: &Context, group: Group) {
+    let parts_kept_from = context.clock().steady - (context.config.seal_lag * PARTS_KEPT_LAGS).as_millis() as Millis;
+    let mut members = Vec::new();
+    for state in &group {
+        let held = state.held.borrow();
+        let member = |batch: &Arc<TailBatch>, sealed| Member { batch: batch.clone(), sealed, owner: state.clone() };
+        for batch in held.batches() {
+            members.extend(batch.parts.iter().map(|part| member(part, true)));
+            if batch.parts.is_empty() || batch.saved_at <= parts_kept_from {
+                members.push(member(batch, batch.offsets.start < held.tail.sealed));
+            }
+        }
+    }
+    take_step(context, &group, group.len(), members).await;
+}
+
+/// Takes the policy's next step for these batches of a group, in which a whole round has `round_size` checkpoints.
+async fn take_step(context: &Context, group: &Group, round_size: usize, members: Vec<Member>) {
     let budget = &context.memory.budgets.checkpoints;
     let policy = BundlePolicy::new(context.config.checkpoint_interval, context.config.merge_after, budget);
-    let mut bundling = policy.next_step(partitions.len(), members, now);
+    let mut bundling = policy.next_step(round_size, members, context.clock().steady);
     if !bundling.gather.is_empty() && !context.memory.usage().has_room_for_copies() {
         bundling.gather.clear();
     }
     // No task waits for a batch to change its bundle, so none is woken.
-    let place = |member: &BundleMember<Arc<PartitionState>>, place| {
+    let place = |member: &Member, place| {
         member.owner.held.send_if_modified(|held: &mut HeldTail| {
-            held.place(&member.batch.offsets, place);
+            held.place(&member.batch, place);
             false
         });
     };
-    let spec = partitions[0].held.borrow().spec.clone();
+    let spec = group[0].held.borrow().spec.clone();
     bundling.carry_out(&*context.env, &spec, budget, place).await;
+}
+
+fn index_bundles(context: &Context) {
+    let partitions: Vec<_> = context.partitions.read().values().cloned().collect();
+    let index = |of_table: &[Arc<PartitionState>]| {
+        let index =
+            BundleIndex::new(|add| of_table.iter().for_each(|it| add(it.partition, it.held.borrow().batches())));
+        (of_table[0].table, Arc::new(index))
+    };
+    let indexes = partitions.chunk_by(|one, other| one.table == other.table).map(index).collect();
+    *context.bundles.write() = indexes;
 }

@@ -17,6 +17,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// A checkpoint is made early once it has this many bytes of events.
     pub checkpoint_bytes: usize,
+    /// A node with more partitions than this fetches from each thin one of the built-in log only once for each checkpoint.
+    pub many_partitions: usize,
     /// A seal is made when this many rows are older than `seal_lag`, or the oldest row is a chunk old.
     pub seal_rows: u64,
     /// How long rows normally stay in the tail, where cached results are updated from them. Half a chunk is the most
@@ -50,6 +52,7 @@ impl Config {
             coordinators,
             checkpoint_interval: Duration::from_secs(1),
             checkpoint_bytes: 32 << 20,
+            many_partitions: 64,
             seal_rows: 500_000,
             seal_lag: Duration::from_secs(30),
             merged_checkpoints: 16,

@@ -10,7 +10,7 @@ use crate::{
 use baton_catalog::{EarlierDefinition, Tail, TailEntry};
 use baton_holder::tail::{self, BundlePlace, TailBatch};
 use baton_segment::Segment;
-use baton_types::{Content, Epoch, FileId, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
+use baton_types::{Content, Epoch, FileId, Intervals, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -62,6 +62,8 @@ pub struct HeldTail {
     leads_in: Option<Epoch>,
     /// Invariant: in order, without overlaps, and none beyond `tail.saved`. There may be gaps.
     batches: Vec<Arc<TailBatch>>,
+    /// True only if each batch starts where the one before it ends. That saves looking at them all.
+    is_gapless: bool,
     /// The rows before this offset have been dropped after their handoff. Invariant: it is at most `tail.cut`.
     dropped: Offset,
     /// Verified copies of files that the tail lists.
@@ -71,6 +73,8 @@ pub struct HeldTail {
     /// The last checkpoint that this node has encoded, until it or another is saved. Mirrors copy it ahead of its commit.
     /// No query is answered from it.
     pub unsaved: Option<(Offsets, Option<Segment>)>,
+    /// A checkpoint that has been bundled ahead of its commit. Its place counts only if this very file is saved.
+    bundled_ahead: Option<TailBatch>,
     /// Earlier values of `cut`, each with a time by which it had been reached, oldest first.
     cuts: VecDeque<(Millis, Offset)>,
     /// The rows that have been handed off since the tail was last whole in memory, less those that have been evicted.
@@ -96,10 +100,12 @@ impl HeldTail {
             tail: Arc::default(),
             leads_in: None,
             batches: Vec::new(),
+            is_gapless: true,
             dropped: Offset::default(),
             copies: BTreeMap::new(),
             offered: Default::default(),
             unsaved: None,
+            bundled_ahead: None,
             cuts: VecDeque::new(),
             evictable_rows: 0,
             charge: TailCharge::new(totals),
@@ -179,6 +185,10 @@ impl HeldTail {
             self.copies.extend(offered.extract_if(.., |(id, _)| listed.contains(id)));
         }
         self.absorb(|_| now.steady);
+        if let Some(mut batch) = self.bundled_ahead.take_if(|batch| batch.offsets.start < tail.saved) {
+            let place = batch.place.take();
+            self.place(&batch, place);
+        }
         true
     }
 
@@ -223,8 +233,7 @@ impl HeldTail {
         // A seal displaces the batches that it overlaps, which can uncover its neighbours. Each round adds a tail entry.
         loop {
             let Some(batch) = self.missing().find_map(|entry| self.batch_of(entry, saved_at(entry))) else { break };
-            let overlapped = self.overlapping(&batch.offsets);
-            self.batches.splice(overlapped, [Arc::new(batch)]);
+            self.replace(&batch.offsets.clone(), Some(batch));
         }
         debug_assert!(self.batches.is_sorted_by(|one, next| one.offsets.end <= next.offsets.start), "batches overlap");
         self.follow_merges();
@@ -235,7 +244,13 @@ impl HeldTail {
     /// file is here.
     fn follow_merges(&mut self) {
         let tail = self.tail.clone();
-        for entry in tail.entries_in(&(tail.sealed..tail.saved)) {
+        let (unsealed, entries) = (tail.sealed..tail.saved, tail.entries_in(&(tail.sealed..tail.saved)));
+        let is_one_each =
+            |held: &[Arc<TailBatch>]| held.len() == entries.len() && held.iter().all(|it| it.segments.len() <= 1);
+        if self.select(&unsealed).is_ok_and(is_one_each) {
+            return;
+        }
+        for entry in entries {
             let Ok(batches @ [first, ..]) = self.select(&entry.offsets) else { continue };
             if batches.len() == 1 && first.segments.len() <= 1 {
                 continue;
@@ -245,8 +260,8 @@ impl HeldTail {
                 (batches.len() > 1).then(|| TailBatch::of(entry, segments, first.saved_at))
             };
             if let Some(batch) = self.batch_of(entry, first.saved_at).or_else(joined) {
-                let overlapped = self.overlapping(&entry.offsets);
-                self.batches.splice(overlapped, [Arc::new(batch)]);
+                let batch = batch.merged_from(batches);
+                self.replace(&entry.offsets, Some(batch));
             }
         }
     }
@@ -297,6 +312,23 @@ impl HeldTail {
         Some(TailBatch::of(entry, segments, saved_at))
     }
 
+    /// Takes out the batches that hold any of `offsets`, and puts `batch` in their place.
+    fn replace(&mut self, offsets: &Offsets, batch: Option<TailBatch>) {
+        let is_appended = self.batches.last().is_some_and(|last| last.offsets.end == offsets.start);
+        self.batches.splice(self.overlapping(offsets), batch.map(Arc::new));
+        if !is_appended {
+            self.is_gapless = self.batches.is_sorted_by(|one, next| one.offsets.end == next.offsets.start);
+        }
+    }
+
+    /// The leading ones of these batches of ours that cover the offsets after `from` without a gap.
+    fn unbroken<'a>(&self, batches: &'a [Arc<TailBatch>], from: Offset) -> &'a [Arc<TailBatch>] {
+        let mut reach = from;
+        let mut doubtful = batches.iter().take(if self.is_gapless { 1 } else { usize::MAX });
+        let gap = doubtful.position(|batch| batch.offsets.start > std::mem::replace(&mut reach, batch.offsets.end));
+        &batches[..gap.unwrap_or(batches.len())]
+    }
+
     /// The positions of the batches that hold any of `offsets`.
     fn overlapping(&self, offsets: &Offsets) -> std::ops::Range<usize> {
         let first = self.batches.partition_point(|batch| batch.offsets.end <= offsets.start);
@@ -305,7 +337,7 @@ impl HeldTail {
 
     /// The batches that follow on from `from` without a gap. The first may start before it.
     fn run_from(&self, from: Offset) -> &[Arc<TailBatch>] {
-        unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
+        self.unbroken(&self.batches[self.batches.partition_point(|batch| batch.offsets.end <= from)..], from)
     }
 
     /// The offset up to which all rows after `from` are in memory.
@@ -318,7 +350,7 @@ impl HeldTail {
         if offsets.start < self.dropped {
             return Err(MissingRows::Dropped(self.dropped));
         }
-        let run = unbroken(&self.batches[self.overlapping(offsets)], offsets.start);
+        let run = self.unbroken(&self.batches[self.overlapping(offsets)], offsets.start);
         let reach = run.last().map_or(offsets.start, |batch| batch.offsets.end);
         if reach < offsets.end {
             return Err(MissingRows::NotYet(reach));
@@ -340,7 +372,7 @@ impl HeldTail {
 
     /// Forgets the batches that hold any of `offsets`, and their files, so that they are fetched again.
     pub fn discard(&mut self, offsets: &Offsets) {
-        self.batches.drain(self.overlapping(offsets));
+        self.replace(offsets, None);
         for file in self.tail.entries_in(offsets).iter().flat_map(|entry| &entry.files) {
             self.copies.remove(&file.file.id);
         }
@@ -401,15 +433,45 @@ impl HeldTail {
         &self.batches
     }
 
-    /// Notes which bundle has the rows of exactly these offsets, if they are still a batch.
-    pub fn place(&mut self, offsets: &Offsets, place: Option<BundlePlace>) {
-        let found = self.overlapping(offsets);
-        if let [batch] = &mut self.batches[found]
-            && batch.offsets == *offsets
+    pub fn has_unbundled_checkpoint(&self) -> bool {
+        let mut checkpoints = self.batches.iter().rev().take_while(|batch| batch.offsets.start >= self.tail.sealed);
+        checkpoints.any(|batch| batch.place.is_none() && batch.parts.is_empty() && batch.segments.len() == 1)
+    }
+
+    /// The unsaved checkpoint, unless it has been bundled. The batch is fit for nothing but bundling.
+    pub fn unsaved_batch(&self) -> Option<TailBatch> {
+        let (offsets, Some(segment)) = self.unsaved.clone().filter(|_| self.bundled_ahead.is_none())? else {
+            return None;
+        };
+        let rows = segment.sections()[0].rows() as u64;
+        Some(TailBatch {
+            offsets,
+            segments: vec![segment],
+            spans: Intervals::all(),
+            rows,
+            saved_at: 0,
+            place: None,
+            parts: Vec::new(),
+        })
+    }
+
+    /// Notes which bundle has the rows of `bundled`, if its very file is a batch here or may yet become one. Another
+    /// attempt at the same offsets can have other rows. If a part of a batch leaves its bundle, all its parts do.
+    pub fn place(&mut self, bundled: &TailBatch, place: Option<BundlePlace>) {
+        let file = |segment: &Segment| segment.file_ref(FileId::default());
+        let is_same = |batch: &TailBatch| {
+            batch.offsets == bundled.offsets && batch.segments.iter().map(file).eq(bundled.segments.iter().map(file))
+        };
+        let found = self.overlapping(&bundled.offsets);
+        if bundled.offsets.start >= self.tail.saved {
+            self.bundled_ahead = Some(TailBatch { place, ..bundled.clone() });
+        } else if let [batch] = &mut self.batches[found]
+            && (is_same(batch) || place.is_none() && !batch.parts.is_empty())
         {
             let batch = Arc::make_mut(batch);
             let others = self.charge.bytes() - batch.bundled_bytes();
             batch.place = place;
+            batch.parts = Vec::new();
             let bytes = others + batch.bundled_bytes();
             self.set_bytes(bytes);
         }
@@ -439,18 +501,6 @@ fn thin_out(cuts: &mut VecDeque<(Millis, Offset)>, now: Millis) {
         }
     }
     *cuts = kept;
-}
-
-/// The leading `batches` that cover the offsets after `from` without a gap.
-fn unbroken(batches: &[Arc<TailBatch>], from: Offset) -> &[Arc<TailBatch>] {
-    let mut reach = from;
-    for (position, batch) in batches.iter().enumerate() {
-        if batch.offsets.start > reach {
-            return &batches[..position];
-        }
-        reach = batch.offsets.end;
-    }
-    batches
 }
 
 #[cfg(test)]

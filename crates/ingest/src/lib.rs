@@ -12,7 +12,7 @@
 //! ```text
 //! lead ───► stop, read, seal ► merge ─┬─► save ► pack ──┬─► context ► partition ► held ► memory ► policy ► config
 //! follow, scrub ► repair ─────────────┴─► source, write │
-//! answer, bundle, pressure, probe ──────────────────────┘
+//! answer, pressure, probe, bundle ► pack ───────────────┘
 //! ```
 //!
 //! In `dedupe`, `upkeep` and `reader` lie to the left of `repair`, and the other modules to the right of `partition`.
@@ -50,10 +50,10 @@ use baton_holder::Exchange;
 use baton_log::Log;
 use baton_scan::Pool;
 use baton_storage::Store;
-use baton_types::{Env, EnvExt};
+use baton_types::{Env, EnvExt, Format};
 use baton_wire::{
     Assignments, CallError, CopyTail, CopyUnsaved, Handler, Leader, Ping, Reach, Report, Request, Transport,
-    WatchTails, answer,
+    WatchTailChanges, WatchTails, answer,
 };
 use bytes::Bytes;
 use config::RETRY_PAUSE;
@@ -135,7 +135,7 @@ impl Ingester {
             repairer,
         });
         env.start(ingester.clone().watch_tails());
-        env.start(bundle::run(context.clone()));
+        env.start(bundle::run(context.clone(), packer.clone()));
         env.start(pressure::run(context.clone()));
         env.start(packer.run());
         env.start(scrub::choose_files(context.clone()));
@@ -149,19 +149,35 @@ impl Ingester {
     }
 
     async fn watch_tails(self: Arc<Self>) {
+        let mut known = Assignments::default();
         loop {
-            let watch = WatchTails { node: self.context.config.node.name.clone(), after: self.context.version() };
-            match self.coordinator.call(watch, WATCH_TIMEOUT).await {
-                Ok(assignments) if assignments.version >= self.context.version() => self.assign(assignments),
+            match self.next_assignments(&known).await {
+                Ok(assignments) if assignments.version >= known.version => {
+                    self.assign(&assignments);
+                    known = assignments;
+                }
                 _ => sleep(RETRY_PAUSE).await,
             }
         }
     }
 
+    /// Waits for the assignments that follow the `known` ones.
+    async fn next_assignments(&self, known: &Assignments) -> Result<Assignments, CallError> {
+        let watch = WatchTails { node: self.context.config.node.name.clone(), after: known.version };
+        if self.coordinator.format() >= Format::V0_4 {
+            let changes = self.coordinator.call(WatchTailChanges(watch.clone()), WATCH_TIMEOUT).await?;
+            match known.with_changes(changes) {
+                Some(assignments) => return Ok(assignments),
+                None => tracing::error!(version = %known.version, "the coordinator has other tails for this version"),
+            }
+        }
+        self.coordinator.call(watch, WATCH_TIMEOUT).await
+    }
+
     /// Starts the work on new partitions, updates the tails of known ones, and ends the work on all others.
-    fn assign(self: &Arc<Self>, Assignments { version, tables }: Assignments) {
+    fn assign(self: &Arc<Self>, Assignments { version, tables }: &Assignments) {
         let context = &self.context;
-        context.set_version(version);
+        context.set_version(*version);
         let mut former = context.partitions.read().clone();
         let mut partitions = BTreeMap::new();
         for table in tables {
@@ -173,7 +189,7 @@ impl Ingester {
                     context.env.start(self.clone().run_partition(state.clone()));
                     state
                 });
-                state.held.send_if_modified(|held| held.assign(&table, assigned, context.clock()));
+                state.held.send_if_modified(|held| held.assign(table, assigned, context.clock()));
                 let others = assigned.sealers.iter().filter(|sealer| **sealer != self.coordinator.incarnation);
                 state.status.lock().failed_seals = others.count() as u32;
                 partitions.insert(key, state);

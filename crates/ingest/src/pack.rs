@@ -11,7 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::{oneshot, watch},
+    sync::{Notify, oneshot, watch},
     time::{sleep, timeout},
 };
 
@@ -69,6 +69,8 @@ pub struct Packer {
     /// The queue is bounded: a partition has at most one checkpoint, its rejected events and ids, and two merges here.
     queue: Mutex<Vec<Queued>>,
     demand: watch::Sender<Demand>,
+    /// Notified when the checkpoints of a tick have been encoded, and are about to be written.
+    pub round_encoded: Notify,
 }
 
 /// While this guard lives, the next pack waits a little for one more checkpoint.
@@ -76,7 +78,7 @@ pub struct Expected<'a>(&'a Packer);
 
 impl Packer {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, queue: Mutex::default(), demand: watch::Sender::default() }
+        Self { context, queue: Mutex::default(), demand: watch::Sender::default(), round_encoded: Notify::new() }
     }
 
     /// Announces a checkpoint that is about to be encoded.
@@ -123,6 +125,7 @@ impl Packer {
             self.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
             // The last checkpoint to be encoded is still on its way to the queue.
             sleep(hundredth * SETTLING_PERCENT).await;
+            self.round_encoded.notify_one();
             self.demand.send_modify(|demand| {
                 demand.has_files = false;
                 demand.is_urgent = false;

@@ -6,7 +6,7 @@ use baton_types::{FileLimits, Millis, Offset, Partition, TableId};
 use std::sync::Arc;
 
 /// A checkpoint is *thin* up to this size: keeping track of it costs about as much as its rows do.
-const THIN: FileLimits = FileLimits { rows: 1_000, bytes: 128 << 10 };
+pub const THIN: FileLimits = FileLimits { rows: 1_000, bytes: 128 << 10 };
 /// A merge ends with the checkpoint that reaches this size.
 const MERGED: FileLimits = FileLimits { rows: 100_000, bytes: 4 << 20 };
 
@@ -204,6 +204,7 @@ mod tests {
                 rows,
                 saved_at,
                 place: None,
+                parts: Vec::new(),
             })
         };
         (0..).zip(rows).map(batch).collect()

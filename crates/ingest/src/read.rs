@@ -29,7 +29,7 @@ use bytes::Bytes;
 use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::{Semaphore, mpsc},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 /// How many checkpoints are encoded at once. Each takes a thread, and one tick wakes every partition.
@@ -47,6 +47,10 @@ const CAUGHT_UP_WITHIN: Duration = Duration::from_millis(500);
 /// to this long, or it would make a request for each append.
 const TRICKLE_RECORDS: usize = 1_000;
 const LONGEST_TRICKLE_PAUSE: Duration = Duration::from_millis(100);
+/// A partition that rests between fetches makes one so long before the tick, in percent of the checkpoint interval.
+const LAST_FETCH_PERCENT: u32 = 15;
+/// It rests for no longer than this, so that its lag stays known.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 /// A log that has not been heard from for this long may have been restored meanwhile, so its history is checked again.
 const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
 /// Memory is set aside for shaped or binary records to give rows of this many times their size. Their checkpoint ends
@@ -201,6 +205,10 @@ impl Checkpointer {
                 sleep((ROOM_PAUSE_PER_PARTITION * partitions).clamp(SHORTEST_ROOM_PAUSE, RETRY_PAUSE)).await;
                 continue;
             }
+            if let Some(end) = self.end_of_rest(state, cursor, tick).filter(|end| Instant::now() < *end) {
+                sleep_until(end).await;
+                continue;
+            }
             let deadline = if has_some { tick } else { Instant::now() + 2 * FETCH_TIMEOUT };
             let Ok(turn) = timeout_at(deadline, self.turn_to_fetch(state, cursor)).await else { continue };
             if turn.is_some() && !self.context.make_room() {
@@ -244,6 +252,19 @@ impl Checkpointer {
             }
         }
         Ok(())
+    }
+
+    /// When a thin partition that has caught up fetches again, if this node has many. The built-in log would answer each of
+    /// them ten times a second, and those requests would cost more than the events do.
+    fn end_of_rest(&self, state: &PartitionState, cursor: &Cursor, tick: Instant) -> Option<Instant> {
+        let config = &self.context.config;
+        let caught_up = cursor.caught_up.filter(|_| self.context.partitions.read().len() > config.many_partitions)?;
+        let held = state.held.borrow();
+        let is_thin =
+            held.tail.entries.last().is_none_or(|it| it.offsets.end.0 - it.offsets.start.0 <= policy::THIN.rows);
+        let last_fetch = tick - config.checkpoint_interval * LAST_FETCH_PERCENT / 100;
+        let end = if caught_up < last_fetch { last_fetch } else { tick };
+        (is_thin && held.spec.source.kafka.is_none()).then_some(end.min(caught_up + LONGEST_REST))
     }
 
     /// Reserves the memory for a fetch, if the partition is behind the built-in log. Otherwise hundreds of partitions would

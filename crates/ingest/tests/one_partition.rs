@@ -59,32 +59,11 @@ impl Transport for Rig {
                     file_bytes: u64::MAX,
                 });
             }
-            (_, Request::WatchTails(watch)) => {
-                sleep(MOMENT).await;
-                let catalog = self.catalog.lock();
-                if self.only_ingester.lock().as_ref().is_some_and(|name| *name != watch.node) {
-                    return answer::<WatchTails>(Assignments { version: catalog.version, tables: Vec::new() });
-                }
-                let table = &catalog.tables[&TABLE];
-                let partitions = vec![AssignedPartition {
-                    partition: PARTITION,
-                    leads: true,
-                    tail: table.tails[0].clone(),
-                    sealers: self.sealers.lock().clone(),
-                }];
-                let tables = vec![AssignedTable {
-                    layouts: Arc::default(),
-                    earlier_definitions: if *self.tells_definitions.lock() {
-                        table.earlier_definitions.clone()
-                    } else {
-                        Vec::new()
-                    },
-                    id: TABLE,
-                    spec: table.spec.clone(),
-                    accepted_from: table.expiry.accepted_from,
-                    partitions,
-                }];
-                return answer::<WatchTails>(Assignments { version: catalog.version, tables });
+            (_, Request::WatchTails(watch)) => return answer::<WatchTails>(self.assignments(watch).await),
+            (_, Request::WatchTailChanges(WatchTailChanges(watch))) => {
+                return answer::<WatchTailChanges>(
+                    self.assignments(watch).await.changes_since(&Assignments::default()),
+                );
             }
             (_, Request::Save(save)) => {
                 self.commit(Op::Table(TABLE, save.op))?;
@@ -186,6 +165,34 @@ impl Rig {
         self.commit(Op::Table(TABLE, op)).unwrap();
     }
 
+    async fn assignments(&self, watch: WatchTails) -> Assignments {
+        sleep(MOMENT).await;
+        let catalog = self.catalog.lock();
+        if self.only_ingester.lock().as_ref().is_some_and(|name| *name != watch.node) {
+            return Assignments { version: catalog.version, tables: Vec::new() };
+        }
+        let table = &catalog.tables[&TABLE];
+        let partitions = vec![AssignedPartition {
+            partition: PARTITION,
+            leads: true,
+            tail: table.tails[0].clone(),
+            sealers: self.sealers.lock().clone(),
+        }];
+        let tables = vec![AssignedTable {
+            layouts: Arc::default(),
+            earlier_definitions: if *self.tells_definitions.lock() {
+                table.earlier_definitions.clone()
+            } else {
+                Vec::new()
+            },
+            id: TABLE,
+            spec: table.spec.clone(),
+            accepted_from: table.expiry.accepted_from,
+            partitions,
+        }];
+        Assignments { version: catalog.version, tables }
+    }
+
     fn tail(&self) -> Arc<Tail> {
         self.catalog.lock().tables[&TABLE].tails[0].clone()
     }
@@ -229,6 +236,7 @@ impl Rig {
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
         let request = RunScan {
             filters: Default::default(),
+            alike_tails: Vec::new(),
             origin: Default::default(),
             striping: None,
             query: QueryId(0),

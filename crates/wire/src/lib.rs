@@ -2,6 +2,8 @@
 //!
 //! Every exchange is one request and one reply. Any request may be lost, repeated or arrive very late.
 
+mod alike_tails;
+mod assignment_changes;
 mod call;
 mod copy_messages;
 mod exchange_messages;
@@ -14,6 +16,8 @@ mod shared_filters;
 mod tcp;
 mod user_messages;
 
+pub use alike_tails::AlikeTails;
+pub use assignment_changes::{AssignmentChanges, WatchTailChanges};
 pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, answer, decode_request};
 pub use copy_messages::*;
 pub use exchange_messages::*;

@@ -1,5 +1,6 @@
 //! Every request that one node can send to another.
 
+use crate::{AlikeTails, AssignmentChanges, WatchTailChanges};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
@@ -108,6 +109,8 @@ requests! {
     GetCatalog -> bytes::Bytes;
     // To servers and ingesters
     KeepLookup -> ();
+    // To the coordinator
+    WatchTailChanges -> AssignmentChanges;
 }
 
 impl Request {
@@ -264,7 +267,7 @@ pub struct WatchTails {
 
 /// All the partitions that one ingester leads or follows, as of a committed version. The ingester ignores assignments
 /// that are older than the last ones that it got.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Assignments {
     pub version: Version,
     pub tables: Vec<AssignedTable>,
@@ -454,6 +457,9 @@ pub struct RunScan {
     pub origin: Origin,
     #[serde(with = "Since0_3_1")]
     pub filters: SharedFilters,
+    /// For each piece of a tail, the further pieces that it stands for. A handler finds those among the `pieces`, and this empty.
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub alike_tails: Vec<AlikeTails>,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.

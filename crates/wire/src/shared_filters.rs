@@ -79,10 +79,12 @@ impl RunJob {
     }
 }
 
-/// Gives the pieces of a request that has arrived their filters again.
+/// Gives the pieces of a request that has arrived their filters again, and spells out those that were sent as one.
 pub(crate) fn restore(request: &mut Request) -> Result<(), CallError> {
     match request {
-        Request::RunScan(scan) => std::mem::take(&mut scan.filters).put_back(scan.hidden_rows()),
+        Request::RunScan(scan) => {
+            std::mem::take(&mut scan.filters).put_back(scan.hidden_rows()).map(|()| scan.spell_out_tails())
+        }
         Request::RunJob(job) => std::mem::take(&mut job.filters).put_back(job.hidden_rows()),
         _ => Ok(()),
     }

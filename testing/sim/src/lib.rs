@@ -17,7 +17,7 @@ mod world;
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
@@ -91,6 +91,8 @@ pub fn run(seed: u64) -> Outcome {
     let has_outages = (FIRST_OUTAGE_SEED..FIRST_BUSY_SEED).contains(&(seed % FIRST_ROLL_UP_SEED));
     let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
     let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
+    let partitions = if seed % 10_000 >= FIRST_WIDE_SEED { scenario::WIDE_PARTITIONS } else { scenario.partitions };
+    let scenario = Scenario { partitions, ..scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);

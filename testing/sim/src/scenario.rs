@@ -114,6 +114,10 @@ pub const FIRST_OUTAGE_SEED: u64 = 800_000;
 /// In each ten thousand seeds, these have dashboards.
 pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
 
+/// In each ten thousand seeds, those from this one on have [`WIDE_PARTITIONS`], so that each ingester has many.
+pub const FIRST_WIDE_SEED: u64 = 8_000;
+pub const WIDE_PARTITIONS: u32 = 24;
+
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
 pub const MAX_STALE: Duration = ms(8_000);
@@ -215,6 +219,7 @@ impl Scenario {
         baton_ingest::Config {
             checkpoint_interval: ms(dice.one_of([300, 1_000, 1_000])),
             checkpoint_bytes: dice.spread(2_000, 100_000) as usize,
+            many_partitions: WIDE_PARTITIONS as usize / 2,
             seal_rows: dice.spread(20, 300),
             seal_lag: dice.duration(100, 30_000),
             merged_checkpoints: dice.one_of([2, 4, 16]),
@@ -295,6 +300,7 @@ impl Scenario {
         let busy = BusyConfig {
             fewest_ingesters: 1,
             least_tail_requests_per_s: 0.1,
+            least_mirror_gain: 0.0,
             fewest_servers: 2,
             least_file_scans_per_s: 0.1,
             idle_timeout: dice.duration(2_000, 30_000),

@@ -1,6 +1,6 @@
 use baton_sim::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, run, run_all,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -49,6 +49,7 @@ const MUST_HAPPEN: [&str; 36] = [
 const ROLL_UP_SEEDS: u64 = 200;
 const SHAPED_SEEDS: u64 = 200;
 const OUTAGE_SEEDS: u64 = 200;
+const WIDE_SEEDS: u64 = 20;
 const BUSY_SEEDS: u64 = 200;
 
 const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
@@ -132,6 +133,16 @@ fn the_promises_hold_when_panels_share_their_refreshes() {
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED] {
         assert_promises_hold(first + DASHBOARD_SEEDS.start..first + DASHBOARD_SEEDS.start + 100, &must_happen, 1);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_each_ingester_has_many_partitions() {
+    let must_happen = ["answers that used a family's cells", "ops: deletes", "ops: handoffs"];
+    for first in [0, FIRST_BUSY_SEED, FIRST_SHAPED_SEED + FIRST_OUTAGE_SEED + FIRST_DEDUPE_SEED]
+        .map(|range| range + FIRST_WIDE_SEED)
+    {
+        assert_promises_hold(first..first + WIDE_SEEDS, &must_happen, 4);
     }
 }
 

@@ -11,6 +11,7 @@ use crate::{
 };
 use axum::{body::Body, http::StatusCode, response::Response};
 use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
+use baton_catalog::Table;
 use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows, SampleRead};
 use baton_types::{
     Interval, QueryId, Value, Zone,
@@ -20,7 +21,13 @@ use baton_types::{
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
-use std::{borrow::Cow, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow,
+    cell::RefCell,
+    num::NonZeroU64,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 /// A query's text and parameters are copied for the engine, and again on the way to a worker process.
 pub const QUERY_COPIES: usize = 3;
@@ -209,15 +216,33 @@ fn write_as_of(AsOf { now, catalog, tables, filtered_tables }: &AsOf, out: &mut 
     out.extend_from_slice(br#","offsets":{"#);
     for table in tables().filter(|table| !filtered_tables.contains(&table.id)) {
         encode::json_string(&table.spec.name, out);
-        out.extend_from_slice(b":{");
-        for (partition, tail) in table.partitions() {
-            encode::formatted(format_args!(r#""{partition}":{},"#, tail.log_offset(tail.saved)), out);
-        }
-        encode::close(b'}', out);
+        out.push(b':');
+        write_offsets(table, out);
         out.push(b',');
     }
     encode::close(b'}', out);
     out.push(b'}');
+}
+
+/// Writes each partition's saved offset. With a thousand partitions that takes as long as all the rest of a refresh, so
+/// each thread keeps the text for the last such table.
+fn write_offsets(table: &Arc<Table>, out: &mut Vec<u8>) {
+    const FEWEST_KEPT: usize = 16;
+    thread_local!(static LAST: RefCell<(Weak<Table>, Vec<u8>)> = RefCell::default());
+    LAST.with_borrow_mut(|(last, text)| {
+        if last.as_ptr() == Arc::as_ptr(table) {
+            return out.extend_from_slice(text);
+        }
+        let start = out.len();
+        out.push(b'{');
+        for (partition, tail) in table.partitions() {
+            encode::formatted(format_args!(r#""{partition}":{},"#, tail.log_offset(tail.saved)), out);
+        }
+        encode::close(b'}', out);
+        if table.tails.len() >= FEWEST_KEPT {
+            (*last, *text) = (Arc::downgrade(table), out[start..].to_vec());
+        }
+    });
 }
 
 pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {

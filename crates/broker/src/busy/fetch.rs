@@ -86,5 +86,13 @@ fn verified(file: Bytes) -> Result<Segment, Error> {
 fn open(CopiedBatch { offsets, spans, age, segments }: CopiedBatch, now: Millis) -> Result<Arc<TailBatch>, Error> {
     let segments: Vec<_> = segments.into_iter().map(verified).collect::<Result<_, _>>()?;
     let rows = segments.iter().flat_map(Segment::sections).map(|section| section.rows() as u64).sum();
-    Ok(Arc::new(TailBatch { offsets, segments, spans, rows, saved_at: now.saturating_sub(age), place: None }))
+    Ok(Arc::new(TailBatch {
+        offsets,
+        segments,
+        spans,
+        rows,
+        saved_at: now.saturating_sub(age),
+        place: None,
+        parts: Vec::new(),
+    }))
 }

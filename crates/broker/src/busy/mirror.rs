@@ -10,7 +10,7 @@
 use super::{fetch, run::MirroredTail};
 use crate::{Broker, peers::Peer};
 use baton_catalog::{Catalog, Table, Tail, TailEntry, TailPiece};
-use baton_holder::tail::{BundleMember, BundlePolicy, TailBatch, TailInputs};
+use baton_holder::tail::{BundleIndex, BundleMember, BundlePolicy, TailBatch, TailInputs};
 use baton_scan::Input;
 use baton_segment::Segment;
 use baton_types::{Budget, EnvExt, FileRef, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
@@ -53,6 +53,8 @@ const OLDER_COPY_BYTES: u64 = 1 << 20;
 const OLDER_COPIES_AT_ONCE: usize = 2;
 /// How often batches are bundled, and those that are no longer wanted dropped.
 const TIDY_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the bundles are indexed. Newer ones are found through their batches.
+const INDEX_INTERVAL: Duration = Duration::from_millis(500);
 /// The ingesters' defaults. With other settings there, bundles are only of other sizes.
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(1);
 const MERGE_AFTER: Duration = Duration::from_secs(2);
@@ -93,6 +95,7 @@ pub(crate) struct Mirror {
     table: TableId,
     /// By partition.
     runs: RwLock<Vec<MirroredTail>>,
+    bundles: RwLock<BundleIndex>,
     /// [`MirrorMemory::bytes`], of which the runs' bytes are a part.
     all_bytes: Arc<AtomicU64>,
     /// Wakes the queries that wait for the newest offsets.
@@ -132,9 +135,9 @@ impl Drop for Mirror {
 
 impl Mirror {
     fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
-        let (runs, changed, committed, is_stopped) = Default::default();
+        let (runs, bundles, changed, committed, is_stopped) = Default::default();
         let bypassing = Arc::new(Semaphore::new(MAX_BYPASSING));
-        Self { table, runs, all_bytes, changed, committed, bypassing, is_stopped, started: Instant::now() }
+        Self { table, runs, bundles, all_bytes, changed, committed, bypassing, is_stopped, started: Instant::now() }
     }
 
     /// Starts a mirror, which follows the table until it is stopped or the table is dropped.
@@ -159,10 +162,9 @@ impl Mirror {
     /// nothing but the tail, which the ingesters can answer quickly.
     pub async fn take(&self, tails: &mut Vec<TailPiece>, may_bypass: bool) -> Mirrored {
         let mut taken = Mirrored { bypass: self.wait_for(tails, may_bypass).await, ..Mirrored::default() };
-        let (runs, mut selected) = (self.runs.read(), Vec::new());
+        let runs = self.runs.read();
         for piece in std::mem::take(tails) {
-            let Some((common, batches)) = runs.get(piece.partition.0 as usize).and_then(|it| it.select(&piece.offsets))
-            else {
+            let Some(common) = runs.get(piece.partition.0 as usize).and_then(|it| it.common(&piece.offsets)) else {
                 tails.push(piece);
                 continue;
             };
@@ -171,11 +173,15 @@ impl Mirror {
                 rest.into_iter().filter(|it| !it.is_empty()).map(|it| TailPiece { offsets: it, ..piece.clone() }),
             );
             taken.pieces.push(TailPiece { offsets: common, ..piece });
-            taken.rows += batches.iter().map(|batch| batch.rows).sum::<u64>();
-            selected.push(batches);
         }
-        let mut inputs = TailInputs::default();
-        taken.pieces.iter().zip(selected).for_each(|(piece, batches)| inputs.add(piece, batches));
+        let pieces = Vec::from_iter(&taken.pieces);
+        let (mut inputs, rest) = TailInputs::indexed(&self.bundles.read(), &pieces);
+        for (position, offsets) in rest {
+            let piece = pieces[position];
+            let (_, batches) = runs[piece.partition.0 as usize].select(&offsets).expect("the run has the piece");
+            inputs.add(piece, &offsets, batches);
+        }
+        taken.rows = inputs.rows;
         taken.inputs = inputs.finish();
         taken
     }
@@ -229,13 +235,17 @@ impl Mirror {
         let (mut versions, mut copies) = (broker.replica.watch(), FuturesUnordered::new());
         let (mut newest, mut older) = (BTreeSet::new(), BTreeSet::new());
         let mut announced = Version::default();
+        // After a copy of the newest offsets, only its partition can have anything to start.
+        let mut only = None;
         loop {
             let catalog = versions.borrow_and_update().clone();
             if std::mem::replace(&mut announced, catalog.version) != catalog.version {
                 self.committed.notify_waiters();
+                only = None;
             }
             let Some(table) = catalog.tables.get(&self.table) else { return };
-            for (partition, tail) in table.partitions() {
+            for number in only.take().map_or(0..table.tails.len() as u32, |Partition(number)| number..number + 1) {
+                let (partition, tail) = (Partition(number), &table.tails[number as usize]);
                 let had = self.runs.read().get(partition.0 as usize).and_then(MirroredTail::offsets);
                 let start = |end: End, offsets: Offsets| {
                     let (catalog, tail) = (catalog.clone(), tail.clone());
@@ -269,6 +279,7 @@ impl Mirror {
                 Some((partition, end)) = copies.next() => {
                     let ended = if end == End::Newest { &mut newest } else { &mut older };
                     ended.remove(&partition);
+                    only = (end == End::Newest).then_some(partition);
                 }
                 _ = versions.changed() => {}
             }
@@ -398,6 +409,7 @@ impl Mirror {
     }
 
     async fn keep_tidying(&self, broker: &Broker) {
+        let mut indexed_at = Instant::now();
         while !self.is_stopped.load(Relaxed) {
             sleep(TIDY_INTERVAL).await;
             let catalog = broker.newest();
@@ -408,6 +420,12 @@ impl Mirror {
             while broker.busy.memory.is_full() && self.drop_oldest() {}
             metrics::gauge!("baton_broker_mirror_bytes").set(self.all_bytes.load(Relaxed) as f64);
             self.bundle(broker, table).await;
+            if indexed_at.elapsed() >= INDEX_INTERVAL {
+                let index = BundleIndex::new(|add| {
+                    (0..).zip(self.runs.read().iter()).for_each(|(number, run)| add(Partition(number), run.batches()));
+                });
+                (*self.bundles.write(), indexed_at) = (index, Instant::now());
+            }
         }
     }
 
@@ -461,7 +479,15 @@ mod tests {
 
     fn batch(offsets: std::ops::Range<u64>) -> Vec<Arc<TailBatch>> {
         let (offsets, spans) = (Offset(offsets.start)..Offset(offsets.end), Intervals::default());
-        vec![Arc::new(TailBatch { offsets, segments: Vec::new(), spans, rows: 0, saved_at: 0, place: None })]
+        vec![Arc::new(TailBatch {
+            offsets,
+            segments: Vec::new(),
+            spans,
+            rows: 0,
+            saved_at: 0,
+            place: None,
+            parts: Vec::new(),
+        })]
     }
 
     /// How many of so many simultaneous queries ask an ingester, if the copy of their newest offsets takes so long, and

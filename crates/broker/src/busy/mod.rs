@@ -32,6 +32,8 @@ use tokio::time::{Instant, sleep};
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A request to an ingester costs its two ends about as much CPU time as mirroring so many events does.
 const EVENTS_PER_REQUEST: f64 = 100.0;
+/// Mirroring a checkpoint costs as much as so many requests, however few events it has.
+const REQUESTS_PER_CHECKPOINT: f64 = 2.0;
 
 /// When a table counts as busy. The simulation lowers all of these.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +41,8 @@ pub struct BusyConfig {
     /// A tail is mirrored only if it has at least so many leaders, and if that saves so many requests a second.
     pub fewest_ingesters: usize,
     pub least_tail_requests_per_s: f64,
+    /// It must also save so many times what it costs.
+    pub least_mirror_gain: f64,
     /// Files are striped only if there are at least so many servers, and so many scans a second that read files.
     pub fewest_servers: usize,
     pub least_file_scans_per_s: f64,
@@ -51,6 +55,7 @@ impl Default for BusyConfig {
         Self {
             fewest_ingesters: 3,
             least_tail_requests_per_s: 200.0,
+            least_mirror_gain: 1.0,
             fewest_servers: 16,
             least_file_scans_per_s: 5.0,
             idle_timeout: Duration::from_secs(60),
@@ -105,8 +110,8 @@ impl BusyTables {
 /// What the reviews remember of a table.
 #[derive(Default)]
 struct History {
-    /// The sum of its partitions' saved offsets, which grows by about one for each event.
-    saved: Option<u64>,
+    /// Its partitions' saved offsets, which grow by about one for each event.
+    saved: Option<Vec<u64>>,
     mirror_worthwhile_at: Option<Instant>,
     striping_worthwhile_at: Option<Instant>,
 }
@@ -117,9 +122,17 @@ impl History {
         let per_s = |count: &AtomicU64| count.swap(0, Relaxed) as f64 / seconds;
         let leaders = table.tails.iter().filter_map(|tail| tail.leader).collect::<BTreeSet<_>>().len();
         let requests = per_s(&traffic.tail_pieces).min(per_s(&traffic.tail_scans) * leaders as f64);
-        let saved = table.tails.iter().fold(0, |sum: u64, tail| sum.wrapping_add(tail.saved.0));
-        let events = self.saved.replace(saved).map_or(f64::INFINITY, |was| saved.wrapping_sub(was) as f64 / seconds);
-        let least_requests = config.least_tail_requests_per_s.max(events / EVENTS_PER_REQUEST);
+        let saved: Vec<_> = table.tails.iter().map(|tail| tail.saved.0).collect();
+        // A partition that has new events is taken to have a checkpoint each second.
+        let cost_of_partition = |(was, now): (u64, u64)| match now.saturating_sub(was) {
+            0 => 0.0,
+            events => {
+                config.least_mirror_gain * (REQUESTS_PER_CHECKPOINT + events as f64 / seconds / EVENTS_PER_REQUEST)
+            }
+        };
+        let were = self.saved.replace(saved.clone());
+        let cost = were.map_or(f64::INFINITY, |were| were.into_iter().zip(saved).map(cost_of_partition).sum());
+        let least_requests = config.least_tail_requests_per_s.max(cost);
         if leaders >= config.fewest_ingesters && requests >= least_requests {
             self.mirror_worthwhile_at = Some(Instant::now());
         }

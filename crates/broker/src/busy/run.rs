@@ -59,10 +59,15 @@ impl MirroredTail {
         self.bytes -= self.batches.drain(..count).map(|batch| bytes_of(&batch)).sum::<u64>();
     }
 
-    /// The offsets of `wanted` that the run has, and the batches that hold them. The first and the last may hold more.
-    pub fn select(&self, wanted: &Offsets) -> Option<(Offsets, &[Arc<TailBatch>])> {
+    /// The offsets of `wanted` that the run has.
+    pub fn common(&self, wanted: &Offsets) -> Option<Offsets> {
         let had = self.offsets()?;
-        let common = Some(had.start.max(wanted.start)..had.end.min(wanted.end)).filter(|it| !it.is_empty())?;
+        Some(had.start.max(wanted.start)..had.end.min(wanted.end)).filter(|it| !it.is_empty())
+    }
+
+    /// Those offsets, and the batches that hold them. The first and the last may hold more.
+    pub fn select(&self, wanted: &Offsets) -> Option<(Offsets, &[Arc<TailBatch>])> {
+        let common = self.common(wanted)?;
         let rest = &self.batches[self.batches.partition_point(|batch| batch.offsets.end <= common.start)..];
         let count = rest.partition_point(|batch| batch.offsets.start < common.end);
         Some((common, &rest[..count]))
@@ -87,7 +92,15 @@ mod tests {
     fn batches(edges: &[u64]) -> Vec<Arc<TailBatch>> {
         let batch = |pair: &[u64]| {
             let (offsets, spans) = (Offset(pair[0])..Offset(pair[1]), Intervals::default());
-            Arc::new(TailBatch { offsets, segments: Vec::new(), spans, rows: 0, saved_at: 0, place: None })
+            Arc::new(TailBatch {
+                offsets,
+                segments: Vec::new(),
+                spans,
+                rows: 0,
+                saved_at: 0,
+                place: None,
+                parts: Vec::new(),
+            })
         };
         edges.windows(2).map(batch).collect()
     }

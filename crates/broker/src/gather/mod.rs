@@ -26,7 +26,7 @@ use crate::{
     trace::Trace,
 };
 use arrow_array::RecordBatch;
-use baton_catalog::{Catalog, ScanPlan, Table};
+use baton_catalog::{Catalog, ScanPlan, Table, TailPiece};
 use baton_scan::{
     sieve::{self, Verdict},
     summary,
@@ -251,6 +251,9 @@ impl<'a> Reader<'a> {
             Box::pin(self.broker.quotas.repaid(account)).await;
         }
         let may_read_below = !plan.needs_correction;
+        if plan.tails.iter().any(TailPiece::is_fenced) {
+            plan.tails = plan.tails.into_iter().flat_map(TailPiece::cut_at_fences).collect();
+        }
         let Shortcuts { mirror, stripes } = self.shortcuts(&plan, strategy);
         let mut mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
             Some(mirror) => mirror.take(&mut plan.tails, plan.segments.is_empty()).await,
@@ -297,7 +300,7 @@ impl<'a> Reader<'a> {
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
         self.trace.lock().planned(&plan);
         let segments = plan.segments.into_iter().map(|segment| SubRequest::of_segment(segment, self.table, self.scan));
-        segments.chain(plan.tails.into_iter().map(|tail| SubRequest::of_tail(tail, self.table))).collect()
+        segments.chain(SubRequest::of_tails(plan.tails, self.table)).collect()
     }
 
     /// The error that names the whole chunks in which the lost pieces have rows, each with one reason.

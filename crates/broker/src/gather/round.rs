@@ -17,7 +17,7 @@ use crate::{
 use baton_catalog::{Role, ScanPlan};
 use baton_scan::Limits;
 use baton_types::{
-    NodeId, QueryError,
+    Format, NodeId, QueryError,
     scan::{Grouping, Priority, Trial},
 };
 use baton_wire::{CallError, Piece, Ping, RunScan, Scanned, Span};
@@ -94,7 +94,9 @@ impl<'a> Round<'_, 'a> {
                 None => (BTreeMap::new(), sub_requests),
             };
             let (mut routed, unroutable) =
-                route(sub_requests, self.reader.affinity, health_penalty, || self.servers().collect());
+                route(sub_requests, self.reader.table, self.reader.affinity, health_penalty, || {
+                    self.servers().collect()
+                });
             for (target, sub_requests) in striped {
                 routed.entry(target).or_default().extend(sub_requests);
             }
@@ -120,7 +122,7 @@ impl<'a> Round<'_, 'a> {
             Limits { memory_bytes: broker.node_bytes, trial, priority, grouping, query: Some(self.reader.query()) };
         let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
-            return self.gather(pieces.into_iter().map(|piece| SubRequest::of_tail(piece, table)).collect(), &[]).await;
+            return self.gather(SubRequest::of_tails(pieces, table), &[]).await;
         };
         trace.lock().add_read(baton_holder::rows_read(stats));
         // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
@@ -260,7 +262,7 @@ impl<'a> Round<'_, 'a> {
         earlier: Vec<Arc<Exposure>>,
     ) -> BoxFuture<'s, Gathering<'a>> {
         let reason: Arc<str> = reason.into();
-        let again = sub_requests.iter().map(|it| it.clone().tried(target, false, reason.clone())).collect();
+        let again = self.apart(sub_requests).into_iter().map(|it| it.tried(target, false, reason.clone())).collect();
         async move {
             self.until_safe_to_repeat(|| earlier.clone()).await?;
             self.reader.trace.lock().second_tries += 1;
@@ -287,6 +289,7 @@ impl<'a> Round<'_, 'a> {
             return Ok(mine);
         }
         self.reader.trace.lock().second_tries += 1;
+        let sub_requests = self.apart(sub_requests);
         let again = |(index, why): (u32, String)| {
             sub_requests[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
@@ -296,6 +299,11 @@ impl<'a> Round<'_, 'a> {
             peer.note_bad_read_through();
         }
         Ok(rest.with(mine))
+    }
+
+    /// A sub-request for each piece, at the position that the piece has for the node.
+    fn apart(&self, sub_requests: &[SubRequest<'a>]) -> Vec<SubRequest<'a>> {
+        sub_requests.iter().flat_map(|sub_request| sub_request.apart(self.reader.table)).collect()
     }
 
     fn grouping(&self) -> Grouping {
@@ -333,11 +341,13 @@ impl<'a> Round<'_, 'a> {
     ) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
         let pieces = sub_requests.iter().map(|sub_request| sub_request.piece.clone()).collect();
+        let tails = sub_requests.iter().filter(|sub_request| matches!(sub_request.piece, Piece::Tail(_)));
+        let asked: usize = sub_requests.iter().map(SubRequest::pieces).sum();
         let mut span = Span::request(self.reader.options.trace, "ask node");
         span.set("baton.peer", || peer.name.clone());
-        span.set("baton.pieces", || sub_requests.len() as i64);
+        span.set("baton.pieces", || asked as i64);
         span.set("baton.read_through", || target.read_through);
-        let request = RunScan {
+        let mut request = RunScan {
             origin: self.reader.options.origin(&span),
             query: self.reader.options.id,
             scan: self.strategy.scan.clone(),
@@ -350,8 +360,12 @@ impl<'a> Round<'_, 'a> {
             priority: self.priority,
             vacant: Default::default(),
             filters: Default::default(),
+            alike_tails: tails.map(|sub_request| sub_request.alike.clone()).collect(),
+        };
+        if self.reader.catalog.format < Format::V0_4 {
+            request.spell_out_tails();
         }
-        .sharing_filters();
+        let request = request.sharing_filters();
         peers.earn_hedge(rows(sub_requests));
         let _busy = (rows(sub_requests) > LIGHT_ROWS).then(|| HeavyRequest::new(&self.reader.busy, target.node));
         let asked_at = Instant::now();
@@ -369,8 +383,8 @@ impl<'a> Round<'_, 'a> {
         let mut scanned = reply?;
         scanned.declined.sort();
         scanned.declined.dedup_by_key(|(index, _)| *index);
-        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < sub_requests.len());
-        if !in_range || scanned.covered as usize + scanned.declined.len() != sub_requests.len() {
+        let in_range = scanned.declined.last().is_none_or(|(index, _)| (*index as usize) < asked);
+        if !in_range || scanned.covered as usize + scanned.declined.len() != asked {
             return Err(CallError::Failed("its reply does not account for every piece".into()));
         }
         Ok(scanned)

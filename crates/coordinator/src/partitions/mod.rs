@@ -15,7 +15,10 @@ use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::{LogError, Stream};
 use baton_types::{NodeId, Offset, Partition, Start, TableId, TableSpec};
-use baton_wire::{AssignedPartition, AssignedTable, Assignments, CallError, LogContents, ReleaseLogLater, WatchTails};
+use baton_wire::{
+    AssignedPartition, AssignedTable, AssignmentChanges, Assignments, CallError, LogContents, ReleaseLogLater,
+    WatchTails,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::{
@@ -205,6 +208,17 @@ fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
         assignments.tables.iter().flat_map(|table| table.partitions.iter().map(move |it| of(table, it))).collect()
     };
     identities(one) == identities(other)
+}
+
+/// As [`watch`], but leaves out what the ingester has from the last reply, if it got that.
+pub(crate) async fn watch_changes(
+    term: &Term,
+    watchers: &Watchers,
+    request: WatchTails,
+) -> Result<AssignmentChanges, CallError> {
+    let told = term.catalog().node(&request.node).and_then(|(id, _)| watchers.0.lock().get(&id).cloned());
+    let known = told.filter(|told| told.version == request.after).unwrap_or_default();
+    Ok(watch(term, watchers, request).await?.changes_since(&known))
 }
 
 /// Answers an ingester's long poll, as soon as its assignments have changed or after [`LONG_POLL`].

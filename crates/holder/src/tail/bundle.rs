@@ -4,9 +4,9 @@
 //! opens one input for each second. A bundle is only a copy: which rows count is still decided batch by batch, and each
 //! row is labelled with its batch, so that any choice of batches can be read.
 
-use super::{TailBatch, known_section, limit_output, output_limit};
+use super::{TailBatch, known_section, with_room_to_grow};
 use baton_segment::{Error, Rows, Segment, Split};
-use baton_types::{Budget, Env, EnvExt, Intervals, Millis, TableSpec};
+use baton_types::{Budget, Env, EnvExt, FileId, FileLimits, Intervals, Millis, TableSpec};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A batch with more rows is not bundled, since opening it costs a scan little beside reading it.
@@ -16,7 +16,7 @@ const SMALL_BATCH_BYTES: u64 = 4 << 20;
 /// The most rows in a new bundle, which keeps it quick to write.
 const BUNDLE_ROWS: u64 = 1_000_000;
 /// The most batches in any bundle, which bounds the filter that selects some of them.
-const BUNDLE_BATCHES: usize = 4_096;
+const BUNDLE_BATCHES: usize = 16_384;
 /// How many small bundles are merged at a time.
 const MERGE_WIDTH: usize = 8;
 /// Bundles are merged only if they have at most this many rows together.
@@ -45,6 +45,13 @@ pub struct BundlePlace {
 }
 
 impl Bundle {
+    /// How large a bundle of these batches may come out. It describes each column once, where each of them does.
+    fn output_limit(batches: &[Arc<TailBatch>]) -> FileLimits {
+        let metadata_bytes = batches.iter().flat_map(|batch| &batch.segments).map(Segment::metadata_bytes).max();
+        let bytes = batches.iter().map(|batch| batch.row_bytes()).chain(metadata_bytes).sum();
+        with_room_to_grow(FileLimits { rows: batches.iter().map(|batch| batch.rows).sum(), bytes })
+    }
+
     /// Encodes the batches as one bundle. Each must have one segment, and its label is its position.
     fn write(spec: &TableSpec, batches: &[Arc<TailBatch>]) -> Result<Self, Error> {
         let mut rows = Rows::with_labels(spec);
@@ -53,14 +60,16 @@ impl Bundle {
             known_section(spec, segment)?;
             rows.push_section(segment, 0, None)?;
         }
-        limit_output(&mut rows, batches);
+        if batches.len() > 1 {
+            rows.limit_output(Self::output_limit(batches).bytes);
+        }
         let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
         // Columns and indexes are checked when they are first read. That is done now, so that no query waits for it.
         let section = &segment.sections()[0];
         for (name, _) in section.columns() {
             section.column(name)?.map(|column| column.index()).transpose()?;
         }
-        let spans = batches.iter().flat_map(|batch| batch.spans.iter()).collect();
+        let spans = segment.describe(FileId::default())?.spans;
         Ok(Self { spans, batches: batches.len(), rows: rows.len() as u64, segment })
     }
 }
@@ -68,7 +77,7 @@ impl Bundle {
 /// A batch of one of the partitions that are bundled together.
 pub struct BundleMember<T> {
     pub batch: Arc<TailBatch>,
-    /// Whether the batch has been sealed, and so will soon be dropped.
+    /// Whether the batch will soon be dropped, as a sealed one will. It then goes into no new bundle.
     pub sealed: bool,
     /// What the caller needs to find the batch's partition again.
     pub owner: T,
@@ -99,7 +108,7 @@ impl<T> Bundling<T> {
         let bundle = loop {
             let spec = spec.clone();
             let batches: Vec<_> = gather.iter().map(|it| it.batch.clone()).collect();
-            let memory = budget.reserve(output_limit(&batches).writing_memory()).await;
+            let memory = budget.reserve(Bundle::output_limit(&batches).writing_memory()).await;
             let write = move || {
                 let _until_written = memory;
                 Bundle::write(&spec, &batches)
@@ -125,7 +134,7 @@ fn rows_of<T>(members: &[BundleMember<T>]) -> u64 {
 }
 
 fn bytes_of<T>(members: &[BundleMember<T>]) -> u64 {
-    members.iter().map(|member| member.batch.decoded_bytes()).sum()
+    members.iter().map(|member| member.batch.row_bytes()).sum()
 }
 
 /// Decides what to bundle, and when. It does no I/O, and cannot change an answer.
@@ -135,7 +144,7 @@ pub struct BundlePolicy {
     checkpoint_interval: Duration,
     /// How old small bundles are before they are merged with each other.
     merge_after: Duration,
-    /// A new bundle is made of batches with at most so many decoded bytes together.
+    /// A new bundle is made of batches whose rows have at most so many bytes together.
     most_bytes: u64,
 }
 
@@ -180,7 +189,7 @@ impl BundlePolicy {
             let (mut rows, mut bytes) = (0, 0);
             let newest = loose.iter().rev().take(BUNDLE_BATCHES).take_while(|member| {
                 rows += member.batch.rows;
-                bytes += member.batch.decoded_bytes();
+                bytes += member.batch.row_bytes();
                 rows <= BUNDLE_ROWS && bytes <= most_bytes
             });
             return Bundling { dissolve, gather: loose.split_off(loose.len() - newest.count()) };
@@ -202,24 +211,28 @@ impl BundlePolicy {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use baton_types::{Offset, time::SECOND};
     use std::ops::Range;
 
-    /// A round of checkpoints at each of `seconds`. With `bundled`, each round is in a bundle of that many rows.
-    fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<BundleMember<Millis>> {
+    pub fn one_row() -> Segment {
         let spec =
             TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#).unwrap();
         let mut one = Rows::with_offsets(&spec);
         baton_decode::push_json(&mut one, &spec, br#"{"__time": 0}"#, Offset(0)).unwrap();
-        let segment = one.write(&Split::default()).unwrap().remove(0);
+        one.write(&Split::default()).unwrap().remove(0)
+    }
+
+    /// A round of checkpoints at each of `seconds`. With `bundled`, each round is in a bundle of that many rows.
+    fn rounds(seconds: Range<Millis>, partitions: usize, rows: u64, bundled: Option<u64>) -> Vec<BundleMember<Millis>> {
+        let segment = one_row();
         let round = |second: Millis| {
             let bundle = |rows| Bundle { segment: segment.clone(), spans: Intervals::all(), batches: partitions, rows };
             let place = bundled.map(|rows| BundlePlace { bundle: Arc::new(bundle(rows)), label: 0 });
             let (segments, saved_at) = (vec![segment.clone()], second * SECOND);
             let (offsets, spans) = (Offset(0)..Offset(1), Intervals::default());
-            let batch = Arc::new(TailBatch { offsets, segments, spans, rows, saved_at, place });
+            let batch = Arc::new(TailBatch { offsets, segments, spans, rows, saved_at, place, parts: Vec::new() });
             (0..partitions).map(move |_| BundleMember { batch: batch.clone(), sealed: false, owner: second })
         };
         seconds.flat_map(round).collect()

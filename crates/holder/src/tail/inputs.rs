@@ -1,22 +1,25 @@
 //! Turns pieces of tails into the inputs of a scan, with exactly the offsets that were asked for (rule 3 of ARCHITECTURE.md).
 
-use super::{Bundle, BundlePlace, TailBatch};
+use super::{Bundle, BundleIndex, BundlePlace, TailBatch};
 use baton_catalog::TailPiece;
 use baton_scan::Input;
-use baton_segment::{LABEL, Segment};
-use baton_types::{
-    Column, ColumnType, HiddenRows, Interval, Value,
-    scan::{Expr, Filter},
-};
-use std::{ops::Bound::Included, sync::Arc};
+use baton_segment::Segment;
+use baton_types::{HiddenRows, Offsets};
+use std::sync::Arc;
+
+/// A search of the index may read all of it. So it is made only for pieces that are alike, and are at least one in so
+/// many of their request.
+const INDEXED_SHARE: usize = 16;
 
 /// Collects the segments and bundles that have the rows of one request's pieces.
 #[derive(Default)]
 pub struct TailInputs<'a> {
-    /// The batches that are read from their own segments.
-    plain: Vec<Input>,
+    /// The batches that are read from their own segments, and the bundles that the index has found.
+    ready: Vec<Input>,
     /// The batches that are read from bundles. Each piece here stands for all that differ from it only in partition and offsets.
     bundled: Vec<(&'a TailPiece, Vec<Chosen>)>,
+    /// The rows of all the batches so far.
+    pub rows: u64,
 }
 
 /// The batches of one bundle that are to be read, by their labels.
@@ -29,21 +32,59 @@ fn input(segment: &Segment, piece: &TailPiece) -> Input {
     Input { intervals: piece.intervals.clone(), hidden: piece.hidden.clone(), ..Input::whole(segment.clone(), 0) }
 }
 
+fn bundle_input(bundle: &Bundle, others: Option<HiddenRows>, piece: &TailPiece) -> Option<Input> {
+    let mut input = bundle.spans.meets(&piece.intervals).then(|| input(&bundle.segment, piece))?;
+    input.hidden.extend(others);
+    Some(input)
+}
+
 impl<'a> TailInputs<'a> {
-    /// `batches` must have all of the piece's offsets, each once. The first and the last may have more.
-    pub fn add(&mut self, piece: &'a TailPiece, batches: &[Arc<TailBatch>]) {
-        let Self { plain, bundled } = self;
-        let alike = bundled.iter().position(|(it, _)| it.intervals == piece.intervals && it.hidden == piece.hidden);
-        let alike = alike.unwrap_or_else(|| {
-            bundled.push((piece, Vec::new()));
-            bundled.len() - 1
-        });
-        let chosen = &mut bundled[alike].1;
+    /// The position in `bundled` of the pieces like this one.
+    fn alike(&mut self, piece: &'a TailPiece) -> usize {
+        let known =
+            self.bundled.iter().position(|(it, _)| it.intervals == piece.intervals && it.hidden == piece.hidden);
+        known.unwrap_or_else(|| {
+            self.bundled.push((piece, Vec::new()));
+            self.bundled.len() - 1
+        })
+    }
+
+    /// Starts with the rows that `index` finds of these pieces of its table. Also returns the offsets that must still be
+    /// [added](Self::add), each with the position of its piece.
+    pub fn indexed(index: &BundleIndex, pieces: &[&'a TailPiece]) -> (Self, Vec<(usize, Offsets)>) {
+        let (mut inputs, mut groups, mut rest) = (Self::default(), Vec::<Vec<usize>>::new(), Vec::new());
+        for (position, piece) in pieces.iter().enumerate() {
+            let alike = inputs.alike(piece);
+            groups.resize_with(inputs.bundled.len(), Vec::new);
+            groups[alike].push(position);
+        }
+        for group in groups {
+            let first = pieces[group[0]];
+            if first.is_fenced() || group.len() * INDEXED_SHARE < pieces.len() {
+                rest.extend(group.into_iter().map(|position| (position, pieces[position].offsets.clone())));
+                continue;
+            }
+            let cover =
+                index.cover(group.iter().map(|&it| (pieces[it].partition, pieces[it].offsets.clone())).collect());
+            inputs.rows += cover.rows;
+            inputs.ready.extend(
+                cover.bundles.iter().filter_map(|(bundle, others)| bundle_input(bundle, others.clone(), first)),
+            );
+            rest.extend(cover.rest.iter().map(|(number, offsets)| (group[*number], offsets.clone())));
+        }
+        (inputs, rest)
+    }
+
+    /// Adds the `wanted` offsets of a piece. `batches` must have them all, each once. The first and the last may have more.
+    pub fn add(&mut self, piece: &'a TailPiece, wanted: &Offsets, batches: &[Arc<TailBatch>]) {
+        let alike = self.alike(piece);
+        let (ready, chosen) = (&mut self.ready, &mut self.bundled[alike].1);
         let mut last = 0;
         // A bundle's rows have no offsets, so it cannot serve a piece whose tombstones depend on offsets.
-        let is_fenced = piece.hidden.iter().any(|hidden| hidden.below.is_some());
+        let is_fenced = piece.is_fenced();
         for batch in batches {
-            let offsets = batch.exceeds(&piece.offsets).then(|| piece.offsets.clone());
+            self.rows += batch.rows;
+            let offsets = batch.exceeds(wanted).then(|| wanted.clone());
             match &batch.place {
                 Some(BundlePlace { bundle, label }) if offsets.is_none() && !is_fenced => {
                     // Partitions meet their bundles in the same order, so the search is short.
@@ -56,7 +97,7 @@ impl<'a> TailInputs<'a> {
                 }
                 _ if batch.spans.meets(&piece.intervals) => {
                     let inputs = batch.segments.iter().map(|it| Input { offsets: offsets.clone(), ..input(it, piece) });
-                    plain.extend(inputs);
+                    ready.extend(inputs);
                 }
                 _ => {}
             }
@@ -66,33 +107,9 @@ impl<'a> TailInputs<'a> {
     /// The scan's inputs. Each bundle is one input, with the batches that were not asked for hidden.
     pub fn finish(mut self) -> Vec<Input> {
         for (piece, chosen) in self.bundled {
-            for mut chosen in chosen.into_iter().filter(|it| it.bundle.spans.meets(&piece.intervals)) {
-                let mut input = input(&chosen.bundle.segment, piece);
-                input.hidden.extend(chosen.others());
-                self.plain.push(input);
-            }
+            let input = |Chosen { bundle, labels }| bundle_input(&bundle, bundle.all_but(labels), piece);
+            self.ready.extend(chosen.into_iter().filter_map(input));
         }
-        self.plain
-    }
-}
-
-impl Chosen {
-    /// A filter that hides the bundle's other batches, if it has any.
-    fn others(&mut self) -> Option<HiddenRows> {
-        self.labels.sort_unstable();
-        self.labels.dedup();
-        (self.labels.len() < self.bundle.batches).then(|| {
-            let within = |run: &[usize]| {
-                let [first, last] = [run[0], run[run.len() - 1]].map(|label| Included(Value::Long(label as i64)));
-                Filter::Range(Expr::Column(Column { name: LABEL.into(), kind: ColumnType::Long }), first, last)
-            };
-            let chosen = Filter::Any(self.labels.chunk_by(|a, b| a + 1 == *b).map(within).collect());
-            HiddenRows {
-                blank: Vec::new(),
-                interval: Interval::ALL,
-                below: None,
-                filter: Filter::Not(Box::new(chosen)).into(),
-            }
-        })
+        self.ready
     }
 }

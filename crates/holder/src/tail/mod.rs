@@ -1,9 +1,12 @@
 //! The rows of tails in memory: a batch for each checkpoint or seal, and bundles of small batches.
 
 mod bundle;
+mod index;
 mod inputs;
+mod labels;
 
 pub use bundle::{Bundle, BundleMember, BundlePlace, BundlePolicy, Bundling};
+pub use index::BundleIndex;
 pub use inputs::TailInputs;
 
 use baton_catalog::TailEntry;
@@ -23,6 +26,8 @@ pub struct TailBatch {
     pub saved_at: Millis,
     /// The bundle that has a copy of the rows, if there is one.
     pub place: Option<BundlePlace>,
+    /// Until a merged checkpoint has a place, the bundled batches that it was merged from, without their segments.
+    pub parts: Vec<Arc<Self>>,
 }
 
 impl TailBatch {
@@ -35,6 +40,7 @@ impl TailBatch {
             rows: files.iter().map(SegmentMeta::rows).sum(),
             saved_at,
             place: None,
+            parts: Vec::new(),
         }
     }
 
@@ -47,10 +53,25 @@ impl TailBatch {
         self.segments.iter().map(Segment::decoded_bytes).sum()
     }
 
+    /// What its rows add to a bundle. In a thin checkpoint that is a small part of the decoded bytes.
+    fn row_bytes(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.decoded_bytes() - segment.metadata_bytes()).sum()
+    }
+
     /// The bytes of the batch's bundle that count as its own, in proportion to its rows.
     pub fn bundled_bytes(&self) -> usize {
         let share = |it: &BundlePlace| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
         self.place.as_ref().map_or(0, share) as usize
+            + self.parts.iter().map(|part| part.bundled_bytes()).sum::<usize>()
+    }
+
+    /// Makes the batches that this one was merged from its [parts](Self::parts), if they are all in bundles.
+    pub fn merged_from(self, batches: &[Arc<Self>]) -> Self {
+        let parts = |batch: &Arc<Self>| match &batch.place {
+            Some(_) => Some(vec![Arc::new(Self { segments: Vec::new(), ..Self::clone(batch) })]),
+            None => Some(batch.parts.clone()).filter(|parts| !parts.is_empty() || batch.rows == 0),
+        };
+        Self { parts: batches.iter().map(parts).collect::<Option<Vec<_>>>().unwrap_or_default().concat(), ..self }
     }
 }
 
@@ -62,9 +83,12 @@ pub fn size_of(batches: &[Arc<TailBatch>]) -> FileLimits {
 
 /// How large the rows of `batches` may come out together. Sorting rows that packed well apart can make them far larger.
 pub fn output_limit(batches: &[Arc<TailBatch>]) -> FileLimits {
+    with_room_to_grow(size_of(batches))
+}
+
+fn with_room_to_grow(FileLimits { rows, bytes }: FileLimits) -> FileLimits {
     /// Small batches may grow by this much, however many times their size that is.
     const SLACK_BYTES: u64 = 1 << 20;
-    let FileLimits { rows, bytes } = size_of(batches);
     FileLimits { rows, bytes: bytes + bytes / 2 + SLACK_BYTES }
 }
 

@@ -58,8 +58,7 @@ impl Segment {
     /// What the file can take in memory: its own bytes, its metadata, and its compressed dictionaries' values. Queries
     /// read it in place, but merging it with other files expands those values.
     pub fn decoded_bytes(&self) -> u64 {
-        let columns = self.sections().iter().flat_map(|section| &section.entry.columns);
-        columns.fold(self.bytes().len() as u64 + self.metadata_bytes(), |sum, it| sum.saturating_add(it.expanded_bytes))
+        self.0.decoded_bytes
     }
 
     /// The memory for the descriptions of its columns, once all are open. In a small segment with thousands of columns,

@@ -41,6 +41,8 @@ struct Opened {
     checksum: u64,
     holds: Holds,
     sections: Vec<Section>,
+    /// See [`Segment::decoded_bytes`]. It is kept, since an ingester often adds it up over all its checkpoints.
+    decoded_bytes: u64,
 }
 
 impl Segment {
@@ -73,8 +75,14 @@ impl Segment {
         let footer_start = bytes.len().saturating_sub(format::TRAILER_BYTES + footer_bytes(&bytes)?);
         check!(footer_start >= SLACK, "the footer is too long");
         let body = Body { bytes: bytes.slice(..footer_start), access };
+        let expanded_bytes = sections.iter().flat_map(|entry| &entry.columns).map(|column| column.expanded_bytes);
+        let decoded_bytes = sections
+            .iter()
+            .map(SectionEntry::metadata_bytes)
+            .chain(expanded_bytes)
+            .fold(bytes.len() as u64, u64::saturating_add);
         let sections = sections.into_iter().map(|entry| Section::unchecked(Arc::new(entry), body.clone())).collect();
-        Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections })))
+        Ok(Self(Arc::new(Opened { bytes, checksum, holds, sections, decoded_bytes })))
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -104,10 +112,10 @@ impl Segment {
     /// The same file, for a reader that must not be misled by bytes that change under it. Each column is copied into
     /// memory when it is first asked for, and the copy is checked. The copies are freed with the view.
     pub fn private_view(&self) -> Self {
-        let Opened { bytes, checksum, holds, sections } = &*self.0;
+        let Opened { bytes, holds, sections, .. } = &*self.0;
         let view = |section: &Section| Section::unchecked(section.entry.clone(), section.body.copying());
         let sections = sections.iter().map(view).collect();
-        Self(Arc::new(Opened { bytes: bytes.clone(), checksum: *checksum, holds: holds.clone(), sections }))
+        Self(Arc::new(Opened { bytes: bytes.clone(), holds: holds.clone(), sections, ..*self.0 }))
     }
 
     /// Checks the whole file, trusting no earlier check.

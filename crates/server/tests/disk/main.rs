@@ -87,6 +87,7 @@ fn piece(&file: &FileRef) -> SegmentPiece {
 fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
     RunScan {
         filters: Default::default(),
+        alike_tails: Vec::new(),
         origin: Default::default(),
         striping: None,
         query: QueryId(0),

@@ -340,7 +340,7 @@ impl Cluster {
             1 => spec.replicas = dice.one_of([2, 3]).min(self.scenario.servers as u8),
             2 => spec.chunk = Span(dice.one_of([1, 2, 10]) * SECOND),
             _ => match &mut spec.source.partitions {
-                Some(partitions) => *partitions = MOST_PARTITIONS.min(*partitions + 1),
+                Some(partitions) => *partitions = MOST_PARTITIONS.clamp(*partitions, *partitions + 1),
                 None if self.kafka.kept().len() < MOST_PARTITIONS as usize => self.kafka.add_partition(Offset(0)),
                 None => {}
             },

@@ -117,7 +117,8 @@ impl Cluster {
 
 /// Until `stop`, and then until its last batch is acknowledged.
 pub async fn produce(cluster: &Arc<Cluster>, stop: &CancellationToken) {
-    let lanes = (0..super::admin::MOST_PARTITIONS).map(|partition| produce_into(cluster, Partition(partition), stop));
+    let partitions = super::admin::MOST_PARTITIONS.max(cluster.scenario.partitions);
+    let lanes = (0..partitions).map(|partition| produce_into(cluster, Partition(partition), stop));
     futures::future::join_all(lanes).await;
 }
 
