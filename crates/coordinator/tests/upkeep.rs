@@ -274,6 +274,40 @@ fn files_that_are_full_in_bytes_are_merged_no_further() {
 }
 
 #[test]
+fn shards_of_another_key_are_rewritten_together_for_a_tenant_column() {
+    let mut world = World::sorted_by(&["n"]);
+    for now in (START..START + HOUR).step_by(2 * MINUTE as usize) {
+        (0..4).for_each(|it| world.hand_off(Partition(it), Interval::new(now, now + MINUTE), 3_000_000));
+        world.settle(now + MINUTE);
+    }
+    let now = START + 2 * DAY;
+    world.settle(now);
+    let mut spec = TableSpec { tenant: Some("tenant".into()), ..TableSpec::clone(&world.table().spec) };
+    spec.columns.push(Column { name: "tenant".into(), kind: ColumnType::Long }.into());
+    world.commit([Op::Table(TABLE, TableOp::Update(Arc::new(spec)))]);
+
+    let table = world.table();
+    let shard = table.timeline.iter().find(|it| it.is_shard()).expect("the day is dense");
+    let fellows: BTreeSet<_> = table
+        .timeline
+        .iter()
+        .filter(|it| it.is_shard() && it.file.spans == shard.file.spans)
+        .map(|it| it.id())
+        .collect();
+    let rewritten = |window, busy: &BTreeSet<_>| {
+        let tasks = upkeep::due(&table, world.catalog.version, now, window, busy, &world.policy);
+        let locks = tasks.into_iter().map(|task| BTreeSet::from_iter(task.locks));
+        Vec::from_iter(locks.filter(|locks| !locks.is_disjoint(&fellows)))
+    };
+    let instant = Interval::new(shard.file.spans.hull().from, shard.file.spans.hull().from + 1);
+    assert!(fellows.len() > 1);
+    assert_eq!(rewritten(instant, &BTreeSet::new()), std::slice::from_ref(&fellows));
+    assert_eq!(rewritten(Interval::ALL, &[shard.id()].into()), []);
+    world.settle(now);
+    assert!(fellows.iter().all(|id| world.table().timeline.get(*id).is_none()));
+}
+
+#[test]
 fn under_a_row_filter_no_job_cuts_files_at_hidden_values() {
     let is = |name: &str, values: &[i64]| {
         let column = Column { name: name.into(), kind: ColumnType::Long };

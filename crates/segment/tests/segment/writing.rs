@@ -210,3 +210,31 @@ fn summaries_keep_their_sections_order_and_sketches() {
     let read = read.each_ref().map(Option::as_deref);
     assert_eq!(read, [Some(&b""[..]), None, Some(b"\xff\0")]);
 }
+
+#[test]
+fn a_tenants_rows_are_divided_by_their_own_number_alone() {
+    const MOST_ROWS: usize = 100;
+    for_seeds(40, |random| {
+        let spec = baton_types::TableSpec { sorts_by_tenant: true, ..model::spec(&["l"]) };
+        let sizes: Vec<usize> = (0..12).map(|_| *[1, 30, 99, 100, 101, 250].choose(random).unwrap()).collect();
+        let mut rows = Vec::new();
+        for (tenant, &size) in sizes.iter().enumerate() {
+            let mut own = at_times(0..size as i64);
+            own.iter_mut().for_each(|row| row[3] = Value::Long(tenant as i64));
+            rows.extend(own);
+        }
+        let files = model::gather(&spec, &rows).write(&Split { most_rows: MOST_ROWS, ..Split::default() }).unwrap();
+        let files: Vec<_> = files.iter().map(|file| model::read(&spec, file)).collect();
+        assert!(files.iter().all(|file| file.len() <= MOST_ROWS));
+        for (tenant, size) in sizes.into_iter().enumerate() {
+            let own_in = |file: &Vec<Row>| file.iter().filter(|row| row[3] == Value::Long(tenant as i64)).count();
+            let pieces: Vec<_> = files.iter().map(own_in).filter(|&count| count > 0).collect();
+            let expected = match size {
+                101 => vec![50, 51],
+                250 => vec![83, 83, 84],
+                _ => vec![size],
+            };
+            assert_eq!(pieces, expected);
+        }
+    });
+}
