@@ -26,7 +26,7 @@ unencoded copy for other filters was dropped.
 | Option | Why or why not |
 |---|---|
 | Search the shared dictionary, and compare an absent value with a stand-in code | The first plan. But two searches in one scan touch the same pages until a hidden value parts their paths, and each page is checked for rot in 0.5 µs. That would give away the dictionary's median, then its quartiles. Not built |
-| Decode each of the user's distinct values | About 1 ns a row and 30 ns a value, where comparing packed codes takes under 0.1 ns. It serves lists of over 16 values and most `LIKE`s |
+| Decode each of the user's distinct values | About 1 ns a row and 30 ns a value, where comparing packed codes takes under 0.1 ns. It serves lists of over 16 strings and most `LIKE`s |
 | **Narrow the range of possible codes by the user's own rows** | Chosen. Like quickselect, it decodes about 2 ln n values, and the pass that finds the next one is the comparison itself |
 
 ## Look-ups
@@ -42,6 +42,23 @@ unencoded copy for other filters was dropped.
 
 A file is cut between tenants, unless one alone is too large. Rewriting older files one by one would have kept their cuts, so the files of one job or load that
 overlap in time are rewritten together (`coordinator/src/upkeep/regroup.rs`). A cut stays if one of those files is purged before that, or if they span over a day and outgrow a job's memory.
+
+## What it costs
+
+CPU time of all nodes under a row filter, divided by that of an admin with the same condition, from `scripts/tenant-cost`: six million rows of 100,000 tenants, no summaries
+and no cache. This is one run on a busy machine, where equal work differed by up to a tenth, and in short queries by more.
+
+| | A fifth of the rows | One in 1,400 | One in 300,000 | `device <> 'tv'` |
+|---|---|---|---|---|
+| Seven group-bys, geometric mean | 1.12 | 1.00 | 0.98 | 1.12 |
+| The top of 20,000 pages | 1.23 | 0.94 | 1.08 | 1.21 |
+| `page LIKE '%7%'`, by `UPPER(device)` | 1.39 | 1.17 | 1.05 | 1.29 |
+| An indexed string | 1.31 | 1.35 | 1.00 | |
+| An indexed long | 1.05 | 0.45 | 0.97 | |
+| The newest 20 rows | 0.21 | 1.16 | 0.98 | |
+
+The aims were 1.2 for tenants and 2.5 for other filters. A second run gave 1.20, 1.33 and 1.19 for the large tenant's three misses. Their likely causes were not profiled: an admin's
+scan uses the vocabularies that all scans share, and searches a whole dictionary for a pattern at once.
 
 ## What is left
 

@@ -565,6 +565,7 @@ components:
         replicas: {type: integer, default: 2}
         retention: *string
         keep: {type: object, properties: {local: *string, raw: *string, sample: {type: integer, default: 512}, tuned: {type: boolean, default: false}}}
+        tenant: *string
         sort_by: &strings {type: array, items: *string}
         indexes: *strings
         summaries:

@@ -283,7 +283,7 @@ fn shards_of_another_key_are_rewritten_together_for_a_tenant_column() {
     let now = START + 2 * DAY;
     world.settle(now);
     let mut spec = TableSpec { tenant: Some("tenant".into()), ..TableSpec::clone(&world.table().spec) };
-    spec.columns.push(Column { name: "tenant".into(), kind: ColumnType::Long }.into());
+    spec.columns.push(Column { name: "tenant".into(), kind: ColumnType::Long });
     world.commit([Op::Table(TABLE, TableOp::Update(Arc::new(spec)))]);
 
     let table = world.table();

@@ -15,7 +15,7 @@ use super::{
     predicate::{Predicate, passing_bits, stream},
 };
 use crate::error::Result;
-use baton_segment::{BLOCK, BlockFilters, Column, Fingerprint, Mask, Section, ZONE, vectorized};
+use baton_segment::{BLOCK, BlockFilters, Column, Fingerprint, Kind, Mask, Section, ZONE, vectorized};
 use baton_types::{
     ColumnType, DRAW, Value,
     scan::{Expr, Filter},
@@ -78,12 +78,19 @@ fn wanted_by(filter: &Filter) -> Option<(&baton_types::Column, SmallVec<[Wanted<
     (column.name != DRAW).then_some((column, wanted))
 }
 
-/// Whether a filter is made of nothing but [`BlindTest`]s. Those cannot fail, and cost little however long the values are.
+/// The column and the values of an `IN` that lists too many longs for a [`BlindTest`], as those of joins do.
+fn long_list(filter: &Filter) -> Option<(&baton_types::Column, &[Value])> {
+    let Filter::In(Expr::Column(column), values) = filter else { return None };
+    (values.len() > MAX_VALUES && Kind::from(column.kind) == Kind::Long && column.name != DRAW)
+        .then_some((column, values))
+}
+
+/// Whether [`BlindTest::bind`] takes every condition in a filter. Those cannot fail, and cost little however long the values are.
 pub(super) fn covers(filter: &Filter) -> bool {
     match filter {
         Filter::All(parts) | Filter::Any(parts) => parts.iter().all(covers),
         Filter::Not(inner) => covers(inner),
-        _ => wanted_by(filter).is_some(),
+        _ => wanted_by(filter).is_some() || long_list(filter).is_some(),
     }
 }
 
@@ -174,8 +181,18 @@ pub(crate) struct BlindTest<'a> {
 }
 
 impl<'a> BlindTest<'a> {
-    /// `None` unless the filter compares one column with a few constants.
+    /// `None` unless the filter compares one column with a few constants, or with a list of longs.
     pub fn bind(filter: &'a Filter, section: &'a Section) -> Result<Option<Predicate<'a>>> {
+        if let Some((column, values)) = long_list(filter) {
+            let keys = values.iter().filter_map(|value| if let Value::Long(key) = value { Some(*key) } else { None });
+            let mut keys = Vec::from_iter(keys);
+            // A list should be sorted already, but the bitmap's loads are unchecked.
+            keys.sort_unstable();
+            return Ok(Some(match find_column(section, &column.name, Kind::Long)? {
+                Some(column) if !keys.is_empty() => Predicate::BlindList(column, keys, Default::default()),
+                _ => Predicate::Always(false),
+            }));
+        }
         let Some((column, wanted)) = wanted_by(filter) else { return Ok(None) };
         let predicate = match find_column(section, &column.name, column.kind.into())? {
             None => Predicate::Always(false),

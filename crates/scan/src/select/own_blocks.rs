@@ -5,7 +5,7 @@
 
 use super::{
     batch::Picked,
-    predicate::{Predicate, passing_bits},
+    predicate::{Predicate, passing_bits, within},
 };
 use crate::error::Result;
 use baton_segment::{Column, ZONE};
@@ -70,6 +70,9 @@ fn may_hold(condition: &Predicate, zone: usize, own: u32) -> u32 {
         Predicate::All(parts) => parts.iter().fold(own, |left, part| may_hold(part, zone, left)),
         Predicate::Any(parts) => parts.iter().fold(0, |found, part| found | may_hold(part, zone, own & !found)),
         Predicate::Blind(test) => test.may_hold(zone, own),
+        Predicate::BlindList(column, keys, _) => {
+            passing_bits(own, |i| !within(keys, column.block_bounds(zone * ZONE + i)).is_empty())
+        }
         Predicate::Always(false) => 0,
         _ => own,
     }

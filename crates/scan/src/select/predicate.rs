@@ -51,6 +51,8 @@ pub(crate) enum Predicate<'a> {
     Like(Box<LikeCodes<'a>>),
     /// What stands for the three above in [shared](Columns::Shared) columns.
     Blind(Box<BlindTest<'a>>),
+    /// A long `IN` on a shared column of longs. Unlike [`Self::AnyOf`], it has every key of the list, and looks at no bounds.
+    BlindList(&'a Column, Vec<i64>, KeySet),
     /// Any condition that cannot be decided from the keys of a single column.
     Computed(Box<Computed<'a>>),
 }
@@ -226,7 +228,7 @@ impl<'a> Predicate<'a> {
             Self::AnyOf(column, keys, _) => share(column, keys.len() as f64).min(1.0),
             Self::Not(inner) => inner.evaluation_order().max(1.0),
             Self::All(parts) | Self::Any(parts) => parts.iter().map(Self::evaluation_order).fold(0.0, f64::max),
-            Self::Blind(_) => 1.0,
+            Self::Blind(_) | Self::BlindList(..) => 1.0,
             Self::Like(..) => 2.0,
             Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
         }
@@ -243,6 +245,7 @@ impl<'a> Predicate<'a> {
             Self::AnyOf(_, keys, set) => set.add_cost(keys, cost),
             Self::Like(like) => like.add_cost(cost),
             Self::Blind(test) => test.add_cost(cost),
+            Self::BlindList(_, keys, set) => set.add_cost(keys, cost),
             Self::Computed(computed) => {
                 let Computed { left, check, memo, .. } = &mut **computed;
                 cost.add(CHECK_NANOS, 0);
@@ -276,7 +279,7 @@ impl<'a> Predicate<'a> {
                 _ => among,
             },
             Self::Like(like) => passing_bits(among, |i| like.may_match(bounds(like.column(), i))),
-            Self::Always(true) | Self::Blind(_) | Self::Computed(_) => among,
+            Self::Always(true) | Self::Blind(_) | Self::BlindList(..) | Self::Computed(_) => among,
         }
     }
 
@@ -346,6 +349,12 @@ impl<'a> Predicate<'a> {
             ),
             (Self::Blind(test), Some(batch)) => test.narrow_batch(batch, &mut picked[0].rows)?,
             (Self::Blind(test), None) => test.narrow(picked)?,
+            (Self::BlindList(column, keys, set), Some(batch)) => {
+                set.narrow_batch(keys, column, batch, &mut picked[0].rows)
+            }
+            (Self::BlindList(column, keys, set), None) => {
+                stream(column, picked, |_| true, |block, rows| set.narrow_block(keys, column, block, rows));
+            }
             (Self::Computed(computed), _) => {
                 picked.iter_mut().filter(|it| !it.rows.is_empty()).try_for_each(|it| computed.narrow(batch, it))?;
             }
@@ -418,7 +427,7 @@ pub(super) fn stream(
     );
 }
 
-fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
+pub(super) fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
     let keys = &keys[keys.partition_point(|&key| key < min)..];
     &keys[..keys.partition_point(|&key| key <= max)]
 }

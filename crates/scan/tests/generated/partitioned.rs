@@ -53,6 +53,15 @@ fn is_near(a: &Value, b: &Value) -> bool {
 
 #[test]
 fn partitions_agree_with_one_table() {
+    compare_with_one_table(|scan| scan);
+}
+
+#[test]
+fn partitions_agree_under_a_row_filter() {
+    compare_with_one_table(crate::tenants::without_one_tenant);
+}
+
+fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
     let pools = [Pool::inline(), Pool::new(3, 1 << 30)];
     let compared = AtomicUsize::new(0);
     for_each_seed(|seed| {
@@ -60,7 +69,7 @@ fn partitions_agree_with_one_table() {
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         for _ in 0..30 {
-            let mut scan = draw.scan(&[]);
+            let mut scan = as_asked(draw.scan(&[]));
             if matches!(scan.output, Output::Rows(_)) || scan.kinds().is_empty() {
                 continue;
             }

@@ -112,6 +112,22 @@ fn sifted_scans_agree_with_whole_ones() {
     }
 }
 
+#[test]
+fn sifted_scans_agree_under_a_row_filter() {
+    let (pool, tally) = (Pool::new(3, 1 << 30), Tally::default());
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let inputs: Vec<_> = files(&mut draw, &spec).into_iter().map(|file| file.0).collect();
+        for _ in 0..20 {
+            let mut scan = draw.scan(&[]);
+            sharpen(&mut draw, &mut scan);
+            try_sieves(&mut draw, &pool, &crate::tenants::without_one_tenant(scan), &inputs, &tally);
+        }
+    });
+    assert!(tally.proved.into_inner() > 50);
+}
+
 /// A few groups that cancel out in their bucket, or all but tie, through every sieve of four buckets.
 #[test]
 fn ceilings_hold_for_sums_that_cancel_and_for_close_calls() {

@@ -25,6 +25,11 @@ fn is(name: &str, value: &str) -> Filter {
     Filter::In(column(name, ColumnType::String), vec![text(value)])
 }
 
+/// The scan of a user from whom a tenth of the rows are hidden.
+pub fn without_one_tenant(scan: Scan) -> Scan {
+    restricted(&Filter::Not(Box::new(is("tenant", "t0"))), scan)
+}
+
 fn table(draw: &mut Draw) -> TableSpec {
     let names = |names: &[&str]| names.iter().map(|&it| it.into()).collect();
     let sort_by = names(draw.pick(&[&["tenant"][..], &["tenant", "name"], &["tenant", "small", "word"]]));
