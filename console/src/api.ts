@@ -66,6 +66,7 @@ export type Table = {
   retention?: string;
   keep?: { local?: string; raw?: string };
   dedupe?: { by: string[]; within: string };
+  tenant?: string;
   sort_by?: string[];
   indexes?: string[];
   tuning?: "auto" | "off";

@@ -71,7 +71,8 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
       ...draft.dedupe,
       by: draft.dedupe.by.map((it) => (it === column.name && next ? next.name : it)),
     };
-    edit({ columns, dedupe, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
+    const tenant = draft.tenant === column.name && next ? next.name : draft.tenant;
+    edit({ columns, dedupe, tenant, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
   };
   const name = (column: DeclaredColumn, saved?: DeclaredColumn) => (
     <Name
