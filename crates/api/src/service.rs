@@ -51,9 +51,10 @@ pub struct Service {
     /// The same for PostgreSQL's long messages, which take from the memory for requests.
     pub(crate) message_shares: UploadShares,
     registry: Arc<Registry>,
-    /// The handles of the two metrics that most queries update, kept so that no query has to look them up.
+    /// The handles of the metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
     complete: metrics::Counter,
+    overloaded: metrics::Counter,
 }
 
 /// A client's query and its options, independent of the protocol that it arrived by.
@@ -140,6 +141,7 @@ impl Service {
             registry,
             seconds,
             complete,
+            overloaded: metrics::counter!("baton_queries_total", "outcome" => Code::Overloaded.name()),
         })
     }
 
@@ -216,6 +218,9 @@ impl Service {
         query: &Query<'_>,
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
+        if query.lease.is_none() {
+            self.broker.require_room_for(query.by.log_tag()).inspect_err(|_| self.overloaded.increment(1))?;
+        }
         let (id, started, text) = (query.options.id, Instant::now(), QueryRecord::shorten(query.text));
         let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());
         let (mut entry, cancelled) =

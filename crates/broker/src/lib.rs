@@ -7,6 +7,7 @@
 
 mod busy;
 mod corrections;
+mod door;
 mod exchange;
 mod former_rows;
 mod freshness;
@@ -14,7 +15,6 @@ mod gather;
 mod lease;
 mod lookups;
 mod memory;
-mod miss_throttle;
 mod overload;
 mod peers;
 mod pin;
@@ -280,6 +280,7 @@ pub struct Broker {
     node_bytes: usize,
     round_rows: u64,
     sieves: SieveSizes,
+    door: door::Door,
     running: Semaphore,
     quotas: quota::Quotas,
     admission: overload::AdmissionControl,
@@ -328,6 +329,7 @@ impl Broker {
             node_bytes: config.node_bytes as usize,
             round_rows: config.round_rows,
             sieves: config.sieves,
+            door: door::Door::new(tokio::runtime::Handle::current().metrics().num_workers()),
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
             admission: overload::AdmissionControl::default(),
@@ -346,6 +348,7 @@ impl Broker {
         broker.env.start(pin::keep_running(broker.clone()));
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
+        broker.env.start(door::keep_time(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
         reuse::start_tasks(&broker);
         broker.env.start(tuning::keep_saving_log(broker.clone()));
@@ -433,12 +436,14 @@ impl Broker {
     where
         F: Future<Output = Result<T, QueryError>>,
     {
-        let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
-        let _admitted = self.running.try_acquire().map_err(overloaded)?;
         let is_long = lease.is_some();
         let longest = if is_long { QueryOptions::LONGEST_LEASED } else { QueryOptions::LONGEST };
         let arrived = Instant::now();
         let deadline = arrived + options.timeout.min(longest);
+        let at_door = QueryOptions { is_long, ..options };
+        let _turn = timeout_at(deadline, self.door.enter(&at_door)).await.unwrap_or(Err(QueryError::Deadline))?;
+        let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
+        let (_admitted, admitted_at) = (self.running.try_acquire().map_err(overloaded)?, Instant::now());
         let PinnedVersion { mut catalog, is_current } = match lease {
             Some(lease) => PinnedVersion { catalog: lease.catalog.clone(), is_current: true },
             None => {
@@ -449,7 +454,11 @@ impl Broker {
                 head?
             }
         };
-        self.pin_seconds.record(arrived.elapsed());
+        let pinned_after = admitted_at.elapsed();
+        self.pin_seconds.record(pinned_after);
+        if !is_long {
+            self.door.note_pin(&options, pinned_after);
+        }
         // The head has every limit that was confirmed before the query arrived.
         let quota = quota_in(catalog.clone());
         let _within_quota = quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;

@@ -85,6 +85,11 @@ fn rank(priority: Priority) -> usize {
     }
 }
 
+/// A read's [`rank`], and whether it is heavy.
+pub(crate) fn class(priority: Priority, rows: u64) -> (usize, bool) {
+    (rank(priority), rows > LIGHT_ROWS)
+}
+
 /// Takes a read out of the count of overdue ones when it ends or is cancelled.
 struct OverdueGuard<'a>(&'a AtomicUsize);
 
@@ -102,8 +107,7 @@ impl AdmissionControl {
         rows: u64,
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
-        let rank = rank(priority);
-        let heavy = rows > LIGHT_ROWS;
+        let (rank, heavy) = class(priority, rows);
         let shedding = &self.shedding[rows.max(1).ilog2() as usize / 3];
         let is_shed = priority == Priority::New && shedding.lock().should_shed();
         if is_shed || (priority != Priority::Continued && self.is_behind(rank, heavy)) {

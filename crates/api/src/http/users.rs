@@ -42,7 +42,7 @@ pub struct NewGrant {
 }
 
 // These keep one user from filling a broker or all cores. The gain was not measured. They are off for a new user, and
-// nodes then still serve dashboards and cheap scans first; no other reason is recorded. Set them when one user's
+// brokers then still serve tenants in turn. Set them when one user's
 // queries could starve others. See journal/sharing.md.
 /// A limit that is left out is removed.
 #[derive(Deserialize)]

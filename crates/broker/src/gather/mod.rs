@@ -275,7 +275,9 @@ impl<'a> Reader<'a> {
         let round =
             Round { reader: self, strategy, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
         let both = async { futures::try_join!(round.gather(sub_requests, &[]), round.scan_mirrored(mirrored)) };
-        let (asked, mirrored) = self.broker.admission.admit(priority, rows, both).await?;
+        let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, both));
+        let servers = || self.catalog.nodes.values().filter(|node| node.role == baton_catalog::Role::Server).count();
+        let (asked, mirrored) = self.broker.door.share(&self.options, priority, rows, servers, admitted).await?;
         let Gathered { replies, lost } = asked.with(mirrored);
         *self.priority.lock() = priority.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }

@@ -23,7 +23,7 @@ mod schedule;
 mod update;
 mod window;
 
-use crate::{Broker, gather::Reader, miss_throttle::MissThrottle, shapes::ShapeKind, strategy::Strategy};
+use crate::{Broker, gather::Reader, shapes::ShapeKind, strategy::Strategy};
 use arrow_array::RecordBatch;
 use baton_catalog::Table;
 use baton_types::{
@@ -111,7 +111,6 @@ impl Weighter<WindowKey, Entry> for ByBytes {
 pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
-    miss_throttle: MissThrottle,
     feeds: Feeds,
     background: BackgroundRefresh,
     refreshes: Schedule,
@@ -218,7 +217,6 @@ impl WindowCache {
         Self {
             cache,
             largest: (bytes / LARGEST_SHARE) as usize,
-            miss_throttle: MissThrottle::default(),
             feeds: Feeds::new(background, bytes as usize),
             background,
             refreshes: Schedule::new(bytes),
@@ -299,7 +297,7 @@ impl WindowCache {
             }
             let before = reader.trace.lock().effort();
             let read = Update::read_all(updates, reader, &window.strategy);
-            let Some(steps) = self.miss_throttle.pace(is_miss && !has_slid, read).await? else {
+            let Some(steps) = reader.broker.door.pace(&reader.options, is_miss && !has_slid, read).await? else {
                 // The next query joins the family again.
                 window.membership = None;
                 continue;

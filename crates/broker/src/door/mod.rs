@@ -1,0 +1,251 @@
+//! Shares a broker between tenants, and sheds the load that it cannot answer in time. See journal/door.md.
+//!
+//! A *tenant* is a stored token, or a subject of signed ones. One kind of [queue](queue) stands at three places:
+//!
+//! - **Queries** wait before they pin a version. A turn covers the broker's own work and the reads of a refresh.
+//! - **Cache misses** wait before they are planned, so that refreshes do not queue behind them on the nodes.
+//! - **A tenant's reads** of one class wait for each other, so that they cannot fill the nodes' queues for that class.
+
+mod queue;
+#[cfg(test)]
+mod tests;
+
+use crate::{Broker, QueryOptions, overload};
+use baton_types::{AccountId, QueryError, scan::Priority};
+use parking_lot::Mutex;
+use queue::{Entry, FairQueue, Policy};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep},
+};
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A dashboard's limit is 100 ms. Clients with a few hundred connections in all are never refused, however slow the machine.
+const QUERIES: Policy = Policy {
+    least_turns: 32,
+    target_latency: ms(12),
+    longest_turn: ms(100),
+    least_backlog: 256,
+    longest_wait: ms(60),
+    most_waiting: usize::MAX,
+};
+/// A broker with many threads has at least this many turns of [`QUERIES`] for each.
+const TURNS_PER_THREAD: usize = 8;
+/// A dashboard's first opening may take 1 s. So few turns still keep the cores busy.
+const MISSES: Policy = Policy {
+    least_turns: 16,
+    target_latency: ms(4),
+    longest_turn: ms(8),
+    least_backlog: 1_024,
+    longest_wait: ms(500),
+    most_waiting: 3_072,
+};
+/// For one tenant and class. With its misses, that is too few to use up [`crate::Config::max_queries`].
+const READS: Policy = Policy {
+    least_turns: 6,
+    target_latency: ms(12),
+    longest_turn: Duration::MAX,
+    least_backlog: 128,
+    longest_wait: ms(500),
+    most_waiting: 512,
+};
+/// How often turns are checked for their length, while work waits.
+const TURN_CHECK_INTERVAL: Duration = ms(2);
+/// A broker counts as shared for this long after it has had queries of two tenants.
+const SHARED_FOR: Duration = Duration::from_secs(60);
+/// A turn may last longer by this many of the catalog's shortest round trips, which no load explains.
+const PIN_ALLOWANCE: u32 = 4;
+
+struct Gate {
+    queue: Mutex<FairQueue>,
+    has_waiting: Notify,
+}
+
+/// Ends its turn, or its wait for one, when it is dropped.
+pub(crate) struct Turn<'a>(&'a Gate, u64);
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.0.queue.lock().leave(self.1, Instant::now());
+    }
+}
+
+fn refusal() -> QueryError {
+    QueryError::Overloaded(
+        "more queries arrive than can be answered in time, and this is beyond your share; try again".into(),
+    )
+}
+
+impl Gate {
+    fn new(policy: Policy) -> Self {
+        Self { queue: Mutex::new(FairQueue::new(policy, Instant::now())), has_waiting: Notify::new() }
+    }
+
+    async fn enter(&self, id: u64, tenant: u64) -> Result<Turn<'_>, QueryError> {
+        let entry = self.queue.lock().enter(id, tenant, Instant::now());
+        let called = match entry {
+            Entry::Admitted => return Ok(Turn(self, id)),
+            Entry::Refused => return Err(refusal()),
+            Entry::Waiting(called) => called,
+        };
+        // If this future is dropped, the wait ends before `turn` does, so no turn can be given after that.
+        let turn = Turn(self, id);
+        self.has_waiting.notify_one();
+        called.await.map_err(|_| refusal())?;
+        Ok(turn)
+    }
+
+    /// Ends the turns that have lasted too long. `check` is called as often, and told whether work has only begun to wait.
+    async fn keep_time(&self, mut check: impl FnMut(&mut FairQueue, bool)) {
+        loop {
+            self.has_waiting.notified().await;
+            for round in 0.. {
+                sleep(TURN_CHECK_INTERVAL).await;
+                let mut queue = self.queue.lock();
+                check(&mut queue, round == 0u64);
+                queue.pass_time(Instant::now());
+                if !queue.has_waiting() {
+                    break;
+                }
+            }
+        }
+    }
+}
+
+/// An account, and a class of reads as [`overload::class`] gives it.
+type ReadsKey = (AccountId, (usize, bool));
+
+#[derive(Default)]
+struct Pins {
+    count: u64,
+    shortest: Option<Duration>,
+    last_tenant: Option<u64>,
+    /// When a query last followed one of another tenant.
+    shared_at: Option<Instant>,
+}
+
+pub(crate) struct Door {
+    queries: Gate,
+    misses: Gate,
+    /// Each is kept only while it has reads.
+    reads: Mutex<foldhash::HashMap<ReadsKey, Arc<Gate>>>,
+    pins: Mutex<Pins>,
+    /// Numbers misses and reads, of which one query can have several.
+    last_id: AtomicU64,
+}
+
+/// One read's hold on a gate of [`Door::reads`].
+struct ReadsGate<'a>(&'a Door, ReadsKey, Option<Arc<Gate>>);
+
+impl Drop for ReadsGate<'_> {
+    fn drop(&mut self) {
+        let mut gates = self.0.reads.lock();
+        if self.2.take().is_some_and(|gate| Arc::strong_count(&gate) == 2) {
+            gates.remove(&self.1);
+        }
+    }
+}
+
+impl Door {
+    pub fn new(threads: usize) -> Self {
+        let queries = Gate::new(Policy { least_turns: QUERIES.least_turns.max(TURNS_PER_THREAD * threads), ..QUERIES });
+        let (reads, pins, last_id) = Default::default();
+        Self { queries, misses: Gate::new(MISSES), reads, pins, last_id }
+    }
+
+    /// Waits for a query's turn. A long query needs none, since the catalog limits those.
+    pub async fn enter(&self, query: &QueryOptions) -> Result<Option<Turn<'_>>, QueryError> {
+        if query.is_long { Ok(None) } else { self.queries.enter(query.id.0, query.user).await.map(Some) }
+    }
+
+    /// Notes that a query has got its version of the catalog, after so long.
+    pub fn note_pin(&self, query: &QueryOptions, took: Duration) {
+        let mut pins = self.pins.lock();
+        pins.count += 1;
+        pins.shortest = Some(pins.shortest.map_or(took, |shortest| shortest.min(took)));
+        if pins.last_tenant.replace(query.user).is_some_and(|last| last != query.user) {
+            pins.shared_at = Some(Instant::now());
+        }
+    }
+
+    /// Ends a query's turn early, because it goes on to wait for what no refresh needs.
+    fn step_aside(&self, query: &QueryOptions) {
+        drop(Turn(&self.queries, query.id.0));
+    }
+
+    /// Runs `read`. A cache miss waits for its turn first.
+    pub async fn pace<T>(
+        &self,
+        query: &QueryOptions,
+        is_miss: bool,
+        read: impl Future<Output = Result<T, QueryError>>,
+    ) -> Result<T, QueryError> {
+        let _turn;
+        if is_miss {
+            self.step_aside(query);
+            _turn = self.misses.enter(self.last_id.fetch_add(1, Relaxed), query.user).await?;
+        }
+        read.await
+    }
+
+    /// Runs `read` once it has a turn among its tenant's reads of that priority and size. There are more turns with more
+    /// `servers`. Neither an admin nor a broker's only tenant waits here.
+    pub async fn share<T>(
+        &self,
+        query: &QueryOptions,
+        priority: Priority,
+        rows: u64,
+        servers: impl FnOnce() -> usize,
+        read: impl Future<Output = Result<T, QueryError>>,
+    ) -> Result<T, QueryError> {
+        let class = overload::class(priority, rows);
+        if class != overload::class(Priority::Refresh, 0) {
+            self.step_aside(query);
+        }
+        let is_shared = || self.pins.lock().shared_at.is_some_and(|at| at.elapsed() < SHARED_FOR);
+        let Some(account) = query.account.filter(|_| !query.is_long && is_shared()) else { return read.await };
+        let policy = Policy { least_turns: READS.least_turns + servers(), ..READS };
+        let mut held = ReadsGate(self, (account, class), None);
+        let gate = held.2.insert(self.reads.lock().entry(held.1).or_insert_with(|| Gate::new(policy).into()).clone());
+        let _turn = gate.enter(self.last_id.fetch_add(1, Relaxed), query.user).await?;
+        read.await
+    }
+
+    async fn keep_time(&self) {
+        let (mut pins_seen, mut last_progress) = (0, Instant::now());
+        let allow_for_the_catalog = |queue: &mut FairQueue, is_first: bool| {
+            let (Pins { count, shortest, .. }, now) = (&*self.pins.lock(), Instant::now());
+            let allowance = PIN_ALLOWANCE * shortest.unwrap_or_default();
+            queue.policy.target_latency = QUERIES.target_latency + allowance;
+            queue.policy.longest_turn = QUERIES.longest_turn + allowance;
+            if std::mem::replace(&mut pins_seen, *count) != *count || is_first {
+                last_progress = now;
+            } else if now - last_progress > 2 * queue.policy.longest_turn {
+                // The catalog does not answer, as during an election. That is no overload, and has its own timeout.
+                queue.open(now);
+            }
+        };
+        tokio::join!(biased; self.queries.keep_time(allow_for_the_catalog), self.misses.keep_time(|_, _| {}));
+    }
+}
+
+impl Broker {
+    /// Fails if a query with this [`QueryOptions::user`] would be shed now, so that nothing need be spent on it.
+    pub fn require_room_for(&self, user: u64) -> Result<(), QueryError> {
+        if self.door.queries.queue.lock().refuses(user, Instant::now()) { Err(refusal()) } else { Ok(()) }
+    }
+}
+
+pub(crate) async fn keep_time(broker: Arc<Broker>) {
+    broker.door.keep_time().await;
+}
