@@ -219,7 +219,7 @@ impl Service {
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
         if query.lease.is_none() {
-            self.broker.require_room_for(query.by.log_tag()).inspect_err(|_| self.overloaded.increment(1))?;
+            self.broker.require_room_for(query.by.log_tag()).await.inspect_err(|_| self.overloaded.increment(1))?;
         }
         let (id, started, text) = (query.options.id, Instant::now(), QueryRecord::shorten(query.text));
         let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());

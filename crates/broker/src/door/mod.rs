@@ -23,7 +23,7 @@ use std::{
 };
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 const fn ms(millis: u64) -> Duration {
@@ -32,32 +32,37 @@ const fn ms(millis: u64) -> Duration {
 
 /// A dashboard's limit is 100 ms. Clients with a few hundred connections in all are never refused, however slow the machine.
 const QUERIES: Policy = Policy {
-    least_turns: 32,
-    target_latency: ms(12),
+    least_turns: 96,
+    target_latency: ms(24),
     longest_turn: ms(100),
     least_backlog: 256,
     longest_wait: ms(60),
     most_waiting: usize::MAX,
+    most_overdue: usize::MAX,
 };
+/// Stands for [`Policy::most_overdue`] of [`QUERIES`] on a shared broker.
+const MOST_OVERDUE_IF_SHARED: usize = 128;
 /// A broker with many threads has at least this many turns of [`QUERIES`] for each.
-const TURNS_PER_THREAD: usize = 8;
+const TURNS_PER_THREAD: usize = 16;
 /// A dashboard's first opening may take 1 s. So few turns still keep the cores busy.
 const MISSES: Policy = Policy {
-    least_turns: 16,
-    target_latency: ms(4),
+    least_turns: 24,
+    target_latency: ms(6),
     longest_turn: ms(8),
     least_backlog: 1_024,
     longest_wait: ms(500),
     most_waiting: 3_072,
+    most_overdue: usize::MAX,
 };
 /// For one tenant and class. With its misses, that is too few to use up [`crate::Config::max_queries`].
 const READS: Policy = Policy {
-    least_turns: 6,
-    target_latency: ms(12),
+    least_turns: 12,
+    target_latency: ms(24),
     longest_turn: Duration::MAX,
     least_backlog: 128,
     longest_wait: ms(500),
     most_waiting: 512,
+    most_overdue: 0,
 };
 /// How often turns are checked for their length, while work waits.
 const TURN_CHECK_INTERVAL: Duration = ms(2);
@@ -65,6 +70,13 @@ const TURN_CHECK_INTERVAL: Duration = ms(2);
 const SHARED_FOR: Duration = Duration::from_secs(60);
 /// A turn may last longer by this many of the catalog's shortest round trips, which no load explains.
 const PIN_ALLOWANCE: u32 = 4;
+/// Each thread may refuse a query this often. With its socket a refusal takes about 25 µs, so that is half of the time.
+const REFUSAL_INTERVAL: Duration = Duration::from_micros(50);
+/// The same while one tenant floods a shared broker, whose time belongs to the others.
+const FLOOD_REFUSAL_INTERVAL: Duration = Duration::from_millis(1);
+/// Refusals may be this far ahead of their budget before any is held back, and none is held longer than the next.
+const REFUSAL_BURST: Duration = ms(100);
+const LONGEST_HOLD: Duration = ms(1_000);
 
 struct Gate {
     queue: Mutex<FairQueue>,
@@ -105,14 +117,14 @@ impl Gate {
         Ok(turn)
     }
 
-    /// Ends the turns that have lasted too long. `check` is called as often, and told whether work has only begun to wait.
-    async fn keep_time(&self, mut check: impl FnMut(&mut FairQueue, bool)) {
+    /// Ends the turns that have lasted too long. Before each such check it calls `adjust`.
+    async fn keep_time(&self, adjust: impl Fn(&mut FairQueue)) {
         loop {
             self.has_waiting.notified().await;
-            for round in 0.. {
+            loop {
                 sleep(TURN_CHECK_INTERVAL).await;
                 let mut queue = self.queue.lock();
-                check(&mut queue, round == 0u64);
+                adjust(&mut queue);
                 queue.pass_time(Instant::now());
                 if !queue.has_waiting() {
                     break;
@@ -127,7 +139,8 @@ type ReadsKey = (AccountId, (usize, bool));
 
 #[derive(Default)]
 struct Pins {
-    count: u64,
+    /// Since when queries have been waiting for the catalog without any getting its version.
+    awaited_since: Option<Instant>,
     shortest: Option<Duration>,
     last_tenant: Option<u64>,
     /// When a query last followed one of another tenant.
@@ -142,6 +155,8 @@ pub(crate) struct Door {
     pins: Mutex<Pins>,
     /// Numbers misses and reads, of which one query can have several.
     last_id: AtomicU64,
+    threads: u32,
+    last_refusal_due: Mutex<Instant>,
 }
 
 /// One read's hold on a gate of [`Door::reads`].
@@ -160,18 +175,59 @@ impl Door {
     pub fn new(threads: usize) -> Self {
         let queries = Gate::new(Policy { least_turns: QUERIES.least_turns.max(TURNS_PER_THREAD * threads), ..QUERIES });
         let (reads, pins, last_id) = Default::default();
-        Self { queries, misses: Gate::new(MISSES), reads, pins, last_id }
+        Self {
+            queries,
+            misses: Gate::new(MISSES),
+            reads,
+            pins,
+            last_id,
+            threads: threads as u32,
+            last_refusal_due: Instant::now().into(),
+        }
+    }
+
+    fn is_shared(&self) -> bool {
+        self.pins.lock().shared_at.is_some_and(|at| at.elapsed() < SHARED_FOR)
+    }
+
+    /// A refusal costs a good part of what a cached answer does, so clients who ask again at once could leave no time for
+    /// answers. Refusals beyond a budget are therefore held back, which keeps those clients' connections waiting.
+    async fn require_room_for(&self, tenant: u64) -> Result<(), QueryError> {
+        let now = Instant::now();
+        let sheds_the_crowd = {
+            let mut queue = self.queries.queue.lock();
+            if !queue.refuses(tenant, now) {
+                return Ok(());
+            }
+            queue.sheds_the_crowd()
+        };
+        let is_flood = !sheds_the_crowd && self.is_shared();
+        let interval = if is_flood { FLOOD_REFUSAL_INTERVAL } else { REFUSAL_INTERVAL } / self.threads;
+        let due = {
+            let mut last = self.last_refusal_due.lock();
+            *last = (*last + interval).clamp(now, now + LONGEST_HOLD);
+            *last
+        };
+        if due > now + REFUSAL_BURST {
+            sleep_until(due).await;
+        }
+        Err(refusal())
     }
 
     /// Waits for a query's turn. A long query needs none, since the catalog limits those.
     pub async fn enter(&self, query: &QueryOptions) -> Result<Option<Turn<'_>>, QueryError> {
-        if query.is_long { Ok(None) } else { self.queries.enter(query.id.0, query.user).await.map(Some) }
+        if query.is_long {
+            return Ok(None);
+        }
+        let turn = self.queries.enter(query.id.0, query.user).await?;
+        self.pins.lock().awaited_since.get_or_insert_with(Instant::now);
+        Ok(Some(turn))
     }
 
     /// Notes that a query has got its version of the catalog, after so long.
     pub fn note_pin(&self, query: &QueryOptions, took: Duration) {
         let mut pins = self.pins.lock();
-        pins.count += 1;
+        pins.awaited_since = None;
         pins.shortest = Some(pins.shortest.map_or(took, |shortest| shortest.min(took)));
         if pins.last_tenant.replace(query.user).is_some_and(|last| last != query.user) {
             pins.shared_at = Some(Instant::now());
@@ -212,8 +268,7 @@ impl Door {
         if class != overload::class(Priority::Refresh, 0) {
             self.step_aside(query);
         }
-        let is_shared = || self.pins.lock().shared_at.is_some_and(|at| at.elapsed() < SHARED_FOR);
-        let Some(account) = query.account.filter(|_| !query.is_long && is_shared()) else { return read.await };
+        let Some(account) = query.account.filter(|_| !query.is_long && self.is_shared()) else { return read.await };
         let policy = Policy { least_turns: READS.least_turns + servers(), ..READS };
         let mut held = ReadsGate(self, (account, class), None);
         let gate = held.2.insert(self.reads.lock().entry(held.1).or_insert_with(|| Gate::new(policy).into()).clone());
@@ -222,27 +277,25 @@ impl Door {
     }
 
     async fn keep_time(&self) {
-        let (mut pins_seen, mut last_progress) = (0, Instant::now());
-        let allow_for_the_catalog = |queue: &mut FairQueue, is_first: bool| {
-            let (Pins { count, shortest, .. }, now) = (&*self.pins.lock(), Instant::now());
+        let adjust = |queue: &mut FairQueue| {
+            queue.policy.most_overdue = if self.is_shared() { MOST_OVERDUE_IF_SHARED } else { QUERIES.most_overdue };
+            let (Pins { awaited_since, shortest, .. }, now) = (&*self.pins.lock(), Instant::now());
             let allowance = PIN_ALLOWANCE * shortest.unwrap_or_default();
             queue.policy.target_latency = QUERIES.target_latency + allowance;
             queue.policy.longest_turn = QUERIES.longest_turn + allowance;
-            if std::mem::replace(&mut pins_seen, *count) != *count || is_first {
-                last_progress = now;
-            } else if now - last_progress > 2 * queue.policy.longest_turn {
+            if awaited_since.is_some_and(|since| now - since > 2 * queue.policy.longest_turn) {
                 // The catalog does not answer, as during an election. That is no overload, and has its own timeout.
                 queue.open(now);
             }
         };
-        tokio::join!(biased; self.queries.keep_time(allow_for_the_catalog), self.misses.keep_time(|_, _| {}));
+        tokio::join!(biased; self.queries.keep_time(adjust), self.misses.keep_time(|_| {}));
     }
 }
 
 impl Broker {
     /// Fails if a query with this [`QueryOptions::user`] would be shed now, so that nothing need be spent on it.
-    pub fn require_room_for(&self, user: u64) -> Result<(), QueryError> {
-        if self.door.queries.queue.lock().refuses(user, Instant::now()) { Err(refusal()) } else { Ok(()) }
+    pub async fn require_room_for(&self, user: u64) -> Result<(), QueryError> {
+        self.door.require_room_for(user).await
     }
 }
 

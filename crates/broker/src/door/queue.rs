@@ -1,11 +1,17 @@
 //! A fair queue that sheds load. It only decides, and is told the time.
 //!
 //! So much work has a *turn* at once as can end within a target latency, judging by how fast turns have ended lately. The
-//! rest waits here, where it can be seen, and tenants are served in rotation. A backlog that does not shrink is overload.
+//! rest waits here, where it can be seen, and tenants are served in rotation, those with the least running first. So costly
+//! work gets fewer turns than cheap work.
+//!
+//! A backlog that does not shrink is overload.
 //! If it is one tenant's, only that tenant is refused, and if it is the crowd's, whoever would have to wait too long.
 
 use foldhash::HashMap;
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{VecDeque, hash_map},
+    time::Duration,
+};
 use tokio::{sync::oneshot, time::Instant};
 
 /// How often the rate and the backlogs are measured.
@@ -16,8 +22,8 @@ const RATE_MEMORY: Duration = Duration::from_secs(1);
 const NEWEST_FIRST_AFTER: Duration = Duration::from_millis(200);
 /// Shedding begins once a backlog has stood for this long, and ends once nothing has been refused for as long.
 const GRACE: Duration = Duration::from_secs(1);
-/// While at most this many tenants wait, the others need not wait behind them.
-const FEW_TENANTS: usize = 8;
+/// The next turn goes to one of this many tenants at the head of the rotation.
+const COMPARED_TENANTS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
@@ -31,6 +37,8 @@ pub(super) struct Policy {
     pub longest_wait: Duration,
     /// A tenant's further work is refused even within the grace.
     pub most_waiting: usize,
+    /// A tenant with so much work running, beyond what may have turns, starts no more.
+    pub most_overdue: usize,
 }
 
 pub(super) enum Entry {
@@ -67,14 +75,31 @@ impl Backlog {
 #[derive(Default)]
 struct Tenant {
     waiting: VecDeque<(u64, oneshot::Sender<()>)>,
+    running: usize,
     backlog: Backlog,
+}
+
+impl Tenant {
+    /// A third of the turns are kept for tenants who have little running.
+    fn may_start(&self, turns: usize, limit: usize, policy: &Policy) -> bool {
+        let own_limit = if self.running < limit / 3 { limit } else { limit - limit / 3 };
+        turns < own_limit && self.running < limit.saturating_add(policy.most_overdue)
+    }
+}
+
+struct Running {
+    tenant: u64,
+    /// `None` once it has outlasted its turn.
+    turn_began: Option<Instant>,
 }
 
 pub(super) struct FairQueue {
     pub policy: Policy,
-    /// When each turn began, by the id of its work.
-    turns: HashMap<u64, Instant>,
-    /// Those who have work waiting, or are being shed.
+    /// By the work's id.
+    running: HashMap<u64, Running>,
+    /// How many of those still have their turn.
+    turns: usize,
+    /// Those who have work, or are being shed.
     tenants: HashMap<u64, Tenant>,
     /// Invariant: exactly the tenants who have work waiting, each once.
     rotation: VecDeque<u64>,
@@ -88,8 +113,8 @@ pub(super) struct FairQueue {
 
 impl FairQueue {
     pub fn new(policy: Policy, now: Instant) -> Self {
-        let (turns, tenants, rotation, crowd) = Default::default();
-        Self { policy, turns, tenants, rotation, crowd, rate: 0.0, ended: 0, measured_at: now }
+        let (running, turns, tenants, rotation, crowd) = Default::default();
+        Self { policy, running, turns, tenants, rotation, crowd, rate: 0.0, ended: 0, measured_at: now }
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -107,6 +132,10 @@ impl FairQueue {
     /// How much work a tenant that is being shed may have waiting, if so many tenants wait.
     fn allowance(&self, tenants: usize) -> usize {
         (self.policy.least_backlog / 8).max(self.done_within(self.policy.longest_wait / 4)) / tenants.max(1)
+    }
+
+    pub fn sheds_the_crowd(&self) -> bool {
+        self.crowd.refused_at.is_some()
     }
 
     /// Whether further work of this tenant is to be refused now.
@@ -129,10 +158,10 @@ impl FairQueue {
     /// Unless the work is refused, [`Self::leave`] must follow.
     pub fn enter(&mut self, id: u64, tenant: u64, now: Instant) -> Entry {
         self.measure(now);
-        let is_waiting = self.tenants.get(&tenant).is_some_and(|it| !it.waiting.is_empty());
-        // Those who wait get only the limit, so the spare turns are for those who ask for little.
-        if !is_waiting && self.rotation.len() <= FEW_TENANTS && self.turns.len() < self.limit() * 3 / 2 {
-            self.turns.insert(id, now);
+        let (limit, own) = (self.limit(), self.tenants.entry(tenant).or_default());
+        let is_waiting = !own.waiting.is_empty();
+        if !is_waiting && own.may_start(self.turns, limit, &self.policy) {
+            self.start(id, tenant, now);
             return Entry::Admitted;
         }
         if self.refuses(tenant, now) {
@@ -144,9 +173,11 @@ impl FairQueue {
         Entry::Waiting(called)
     }
 
-    /// Ends the work's turn, if it still has one.
+    /// Does nothing unless the work is running.
     pub fn leave(&mut self, id: u64, now: Instant) {
-        if self.turns.remove(&id).is_some() {
+        if let Some(Running { tenant, turn_began }) = self.running.remove(&id) {
+            self.tenants.get_mut(&tenant).expect("a tenant stays while it has work").running -= 1;
+            self.turns -= usize::from(turn_began.is_some());
             self.ended += 1;
             self.measure(now);
             self.give_turns(self.limit(), now);
@@ -155,7 +186,8 @@ impl FairQueue {
 
     /// Must be called every few milliseconds while work waits, if turns are to end by their length.
     pub fn pass_time(&mut self, now: Instant) {
-        self.turns.retain(|_, began| now - *began < self.policy.longest_turn);
+        let is_over = |began: &mut Instant| now - *began >= self.policy.longest_turn;
+        self.turns -= self.running.values_mut().filter_map(|it| it.turn_began.take_if(is_over)).count();
         self.measure(now);
         self.give_turns(self.limit(), now);
     }
@@ -168,24 +200,37 @@ impl FairQueue {
     }
 
     fn give_turns(&mut self, limit: usize, now: Instant) {
-        fn next<T>(queue: &mut VecDeque<T>, is_late: bool) -> Option<T> {
-            if is_late { queue.pop_back() } else { queue.pop_front() }
-        }
         let is_crowd_late = self.crowd.has_stood(NEWEST_FIRST_AFTER, now);
-        while self.turns.len() < limit
-            && let Some(name) = next(&mut self.rotation, is_crowd_late)
-        {
+        loop {
+            let waiting = self.rotation.len();
+            let places =
+                (0..waiting.min(COMPARED_TENANTS)).map(|nth| if is_crowd_late { waiting - 1 - nth } else { nth });
+            let Some(place) = places.min_by_key(|place| self.tenants[&self.rotation[*place]].running) else { return };
+            let name = self.rotation[place];
             let tenant = self.tenants.get_mut(&name).expect("a tenant stays while it waits");
-            let is_late = is_crowd_late || tenant.backlog.has_stood(NEWEST_FIRST_AFTER, now);
-            let (id, call) = next(&mut tenant.waiting, is_late).expect("it is in the rotation");
-            if call.send(()).is_ok() {
-                self.turns.insert(id, now);
+            if !tenant.may_start(self.turns, limit, &self.policy) {
+                return;
             }
+            let is_late = is_crowd_late || tenant.backlog.has_stood(NEWEST_FIRST_AFTER, now);
+            let next = if is_late { tenant.waiting.pop_back() } else { tenant.waiting.pop_front() };
+            let (id, call) = next.expect("it is in the rotation");
+            self.rotation.remove(place);
             match tenant.waiting.is_empty() {
                 true => {}
                 false if is_crowd_late => self.rotation.push_front(name),
                 false => self.rotation.push_back(name),
             }
+            if call.send(()).is_ok() {
+                self.start(id, name, now);
+            }
+        }
+    }
+
+    fn start(&mut self, id: u64, tenant: u64, now: Instant) {
+        if let hash_map::Entry::Vacant(place) = self.running.entry(id) {
+            place.insert(Running { tenant, turn_began: Some(now) });
+            self.tenants.entry(tenant).or_default().running += 1;
+            self.turns += 1;
         }
     }
 
@@ -203,13 +248,13 @@ impl FairQueue {
         let lengths = || self.tenants.values().map(|it| it.waiting.len());
         self.crowd.measure(lengths().sum::<usize>() - lengths().max().unwrap_or(0), least, now);
         let allowance = self.allowance(self.rotation.len());
-        self.tenants.retain(|_, Tenant { waiting, backlog }| {
+        self.tenants.retain(|_, Tenant { waiting, running, backlog }| {
             waiting.retain(|(_, call)| !call.is_closed());
             backlog.measure(waiting.len(), least, now);
             if backlog.has_stood(GRACE, now) || self.crowd.has_stood(GRACE, now) {
                 waiting.drain(..waiting.len().saturating_sub(allowance));
             }
-            !waiting.is_empty() || backlog.refused_at.is_some()
+            *running > 0 || !waiting.is_empty() || backlog.refused_at.is_some()
         });
         self.rotation.retain(|name| self.tenants.get(name).is_some_and(|it| !it.waiting.is_empty()));
     }

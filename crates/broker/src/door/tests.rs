@@ -3,7 +3,7 @@
 use super::*;
 use baton_types::QueryId;
 use futures::future::join_all;
-use tokio::{sync::Semaphore, time::sleep_until};
+use tokio::sync::Semaphore;
 
 /// With [`CHEAP`] queries, the machine answers 4,000 a second.
 const CORES: usize = 4;
@@ -55,6 +55,7 @@ impl Machine {
         sleep_until(due).await;
         let id = QueryId(self.door.last_id.fetch_add(1, Relaxed));
         let query = QueryOptions { user, account: Some(AccountId(1, user)), ..QueryOptions::new(id) };
+        self.door.require_room_for(user).await?;
         let _turn = self.door.enter(&query).await?;
         sleep_until(self.catalog_is_back).await;
         self.door.note_pin(&query, Duration::ZERO);

@@ -3,12 +3,13 @@
 //!
 //! A lane has a fixed number of slots. A job that has run far longer than a waiting one is *preempted*: its process is
 //! killed, and the job starts again later. It is then guaranteed a run twice as long, up to the lane's maximum. Jobs of
-//! similar length do not preempt each other.
+//! similar length do not preempt each other. No tenant starts two jobs in a row while a new job of another waits.
 //!
 //! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, though not the memory
 //! that it holds, and has it back when the borrower leaves. It is killed only for an ordinary query's job that needs the
 //! whole slot, and its runs then double without a maximum.
 
+use baton_types::{AccountId, cpu_usage};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -43,6 +44,8 @@ pub struct Applicant {
     pub is_long: bool,
     /// Whether a borrowed slot will not do for it.
     pub needs_whole_slot: bool,
+    /// Whose it is. [`Lane::enter`] sets this.
+    pub account: Option<AccountId>,
 }
 
 /// A job's longest run so far, and its number in the order of arrival.
@@ -63,6 +66,8 @@ struct State {
     /// Among equals, the oldest and the newest take turns. In a flood of slow jobs, a quick one that has just arrived
     /// then need not wait for all of them, and still none waits for ever.
     newest_goes_next: bool,
+    /// The account of the job that started last.
+    last_account: Option<AccountId>,
 }
 
 struct Running {
@@ -107,6 +112,11 @@ impl Running {
 impl State {
     /// The next to start among the waiting jobs that are `eligible`.
     fn next(&self, eligible: impl Fn(&Applicant) -> bool) -> Option<Key> {
+        let is_anothers = |job: &Applicant| job.account != self.last_account && job.ran_before.is_zero();
+        self.first_of(|job| is_anothers(job) && eligible(job)).or_else(|| self.first_of(eligible))
+    }
+
+    fn first_of(&self, eligible: impl Fn(&Applicant) -> bool) -> Option<Key> {
         let key_if_eligible = |(key, (job, _)): (&Key, &(Applicant, _))| eligible(job).then_some(*key);
         let oldest = self.waiting.iter().find_map(key_if_eligible)?;
         if self.newest_goes_next {
@@ -153,6 +163,7 @@ impl Lane {
 
     /// Waits for a slot.
     pub async fn enter(&self, job: Applicant) -> Slot<'_> {
+        let job = Applicant { account: cpu_usage::current_account(), ..job };
         let orders = Arc::<Orders>::default();
         let key = {
             let mut state = self.state.lock();
@@ -189,6 +200,7 @@ impl Lane {
         let turn_ends = self.end_of_turn(if is_paused_at_no_loss { MIN_RUN } else { job.ran_before * 2 });
         state.running.insert(key, Running { job, orders, since: Instant::now(), turn_ends, is_leaving: false, lender });
         state.newest_goes_next = !state.newest_goes_next;
+        state.last_account = job.account;
         self.changed.notify_waiters();
     }
 
@@ -293,6 +305,13 @@ mod tests {
             () = refresh => panic!("a long job starves"),
         };
         (took, slowest)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenants_job_does_not_wait_for_anothers_backlog() {
+        let lane = Lane::new(1, 10 * SECOND);
+        let of = |nth| cpu_usage::charged_to(Some(AccountId(1, u64::from(nth == 50))), job(&lane, RECHECK_INTERVAL));
+        assert_eq!(join_all((0..100).map(of)).await[50], 2 * RECHECK_INTERVAL);
     }
 
     #[tokio::test(start_paused = true)]
