@@ -529,6 +529,9 @@ fn add_to_groups(
     for (column, key) in keys.iter_mut().enumerate() {
         let ids = if column == 0 { &mut scratch.groups } else { &mut scratch.ids };
         let numbering = numberings.get_mut(column).and_then(Option::as_mut);
+        if let Key::Lookup(key) = key {
+            key.expect_rows(batch.len(), hashes);
+        }
         key.ids(batch, (&mut partial.keys.columns[column], numbering), &mut scratch.key, ids)?;
         if column > 0 {
             partial.keys.combine(column, &mut scratch.groups, &scratch.ids);

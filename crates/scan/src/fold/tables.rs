@@ -2,6 +2,7 @@
 //! as its column is open.
 
 use baton_segment::Column;
+use baton_types::scan::LookupId;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -15,12 +16,14 @@ use std::{
 const FORGET_EVERY: usize = 16;
 
 /// A table for each open column. The key is [`Column::serial`] and not the file, so that what was read from a damaged
-/// copy is never applied to the next copy.
+/// copy is never applied to the next copy. A table of classes is of one look-up table too.
 #[derive(Default)]
 pub(crate) struct CodeTables<T> {
-    tables: Mutex<BTreeMap<u64, Table<T>>>,
+    tables: Mutex<BTreeMap<TableKey, Table<T>>>,
     bytes: AtomicUsize,
 }
+
+type TableKey = (u64, Option<LookupId>);
 
 struct Table<T> {
     column: Weak<u64>,
@@ -33,11 +36,19 @@ impl<T> CodeTables<T> {
     }
 
     pub fn get(&self, column: &Column) -> Option<Arc<[T]>> {
-        self.tables.lock().get(&column.serial()).map(|table| table.entries.clone())
+        self.get_of(None, column)
+    }
+
+    fn get_of(&self, lookup: Option<LookupId>, column: &Column) -> Option<Arc<[T]>> {
+        self.tables.lock().get(&(column.serial(), lookup)).map(|table| table.entries.clone())
     }
 
     pub fn get_or_make(&self, column: &Column, make: impl FnOnce() -> Arc<[T]>) -> Arc<[T]> {
-        if let Some(known) = self.get(column) {
+        self.get_or_make_of(None, column, make)
+    }
+
+    fn get_or_make_of(&self, lookup: Option<LookupId>, column: &Column, make: impl FnOnce() -> Arc<[T]>) -> Arc<[T]> {
+        if let Some(known) = self.get_of(lookup, column) {
             return known;
         }
         let entries = make();
@@ -48,7 +59,7 @@ impl<T> CodeTables<T> {
                 self.bytes.fetch_sub(size_of_val(&*gone.entries), Relaxed);
             }
         }
-        let table = tables.entry(column.serial()).or_insert_with(|| {
+        let table = tables.entry((column.serial(), lookup)).or_insert_with(|| {
             self.bytes.fetch_add(size_of_val(&*entries), Relaxed);
             Table { column: column.watch(), entries }
         });
@@ -61,7 +72,7 @@ impl<T> CodeTables<T> {
 pub(crate) struct CodeHashes {
     /// The hashes that sieves use. Each table starts at its column's least code.
     pub for_sieves: CodeTables<u32>,
-    /// The entries that sketches of distinct values use. They are 0 until a scan meets their code.
+    /// The entries that sketches of distinct values use, and classes plus 1. They are 0 until a scan meets their code.
     pub entries: CodeTables<AtomicU32>,
     /// Once the tables take this many bytes, no further table of `entries` is cached.
     budget: usize,
@@ -74,6 +85,15 @@ impl CodeHashes {
 
     pub fn bytes(&self) -> usize {
         self.for_sieves.bytes() + self.entries.bytes()
+    }
+
+    /// The table of the codes' classes that scans share, if there is one or room for one.
+    pub fn classes_for(&self, lookup: LookupId, column: &Column) -> Option<Arc<[AtomicU32]>> {
+        let make = || (0..=column.max()).map(|_| AtomicU32::new(0)).collect();
+        match self.bytes() < self.budget {
+            true => Some(self.entries.get_or_make_of(Some(lookup), column, make)),
+            false => self.entries.get_of(Some(lookup), column),
+        }
     }
 
     /// The table that scans share, or else one for the caller alone.

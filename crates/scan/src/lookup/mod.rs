@@ -218,6 +218,10 @@ impl Places {
                     prefetch(&keys.words, likely);
                     prefetch(entries, likely);
                 }
+                for &home in to.iter().filter(|_| keys.is_text) {
+                    let end = keys.words.get(slots[home as usize] as usize).copied().unwrap_or(0);
+                    prefetch(&keys.bytes, (end as usize).wrapping_sub(1));
+                }
                 for (row, found) in to.iter_mut().enumerate() {
                     let key = wanted.get(row);
                     let ends = |place: u32| place as usize == absent || keys.get(place as usize) == key;

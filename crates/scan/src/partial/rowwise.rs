@@ -64,23 +64,36 @@ pub(super) fn finish_moments<const N: usize>(
 }
 
 /// `weights` is the sum of all the sets' [weights](WordSet::weight).
+#[inline(never)]
 pub(super) fn add_to_sets(each: &mut Sketches<WordSet>, weights: &mut usize, targets: Targets, members: &[i64]) {
-    /// Sets of up to this weight are likely to be in the processor's cache.
-    const CACHED_WEIGHT: usize = 2_048;
-    if *weights > CACHED_WEIGHT {
+    /// With at most so many groups, each one's bitmap is found once for the batch.
+    const FEW_GROUPS: usize = BLOCK / 4;
+    let (mut missed, mut misses) = ([(0_u16, 0_u32); BLOCK], 0);
+    let mut miss = |row: usize, group: u32| {
+        missed[misses] = (row as u16, group);
+        misses += 1;
+    };
+    let sets = each.as_mut_slice();
+    if sets.len() <= FEW_GROUPS.min(members.len()) {
+        // The loop is so short that the cache misses of many rows overlap.
+        let mut bitmaps: Vec<_> = sets.iter_mut().map(WordSet::largest_bitmap).collect();
         targets.for_each(
             #[inline(always)]
-            |row, group| each.get(group).prefetch(members[row]),
+            |row, group| {
+                if !bitmaps[group as usize].set(members[row]) {
+                    miss(row, group);
+                }
+            },
         );
+    } else {
+        targets.for_each(miss);
     }
-    targets.for_each(
-        #[inline(always)]
-        |row, group| {
-            if !each.get_mut(group).add_quickly(members[row]) {
-                change_set(each, weights, group, |set| set.add(members[row]));
-            }
-        },
-    );
+    for &(row, group) in &missed[..misses] {
+        let member = members[usize::from(row)];
+        if !each.as_mut_slice()[group as usize].add_quickly(member) {
+            change_set(each, weights, group, |set| set.add(member));
+        }
+    }
 }
 
 /// Changes one group's set, and the sum of all sets' weights with it.

@@ -45,10 +45,9 @@ impl<S: Sketch> Sketches<S> {
         &self.each[group as usize]
     }
 
-    /// For a change that allocates nothing.
-    #[inline(always)]
-    pub fn get_mut(&mut self, group: u32) -> &mut S {
-        &mut self.each[group as usize]
+    /// For changes that allocate nothing.
+    pub fn as_mut_slice(&mut self) -> &mut [S] {
+        &mut self.each
     }
 
     pub fn grow(&mut self, groups: usize) {
@@ -66,7 +65,7 @@ impl<S: Sketch> Sketches<S> {
     /// Like [`Self::change`], but first tries `quick`, which must not allocate and returns whether it was enough.
     #[inline(always)]
     pub fn change_quickly(&mut self, group: u32, quick: impl FnOnce(&mut S) -> bool, slow: impl FnOnce(&mut S)) {
-        if !quick(self.get_mut(group)) {
+        if !quick(&mut self.each[group as usize]) {
             self.change(group, slow);
         }
     }

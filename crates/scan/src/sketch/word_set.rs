@@ -2,7 +2,7 @@
 
 use super::Sketch;
 use crate::codec::{Malformed, Reader, Writer};
-use baton_segment::{prefetch, vectorized};
+use baton_segment::vectorized;
 use foldhash::HashSet;
 use smallvec::SmallVec;
 use std::ops::Range;
@@ -32,7 +32,27 @@ struct Bitmap {
     words: Box<[u64]>,
 }
 
+/// A [`Bitmap`] to which members are being added.
+#[derive(Default)]
+pub(crate) struct Bits<'a> {
+    first: i64,
+    words: &'a mut [u64],
+}
+
+impl Bits<'_> {
+    /// Returns whether there is room for the member.
+    #[inline(always)]
+    pub fn set(&mut self, member: i64) -> bool {
+        self.words.get_mut(((member >> 6) - self.first) as usize).map(|word| *word |= 1 << (member & 63)).is_some()
+    }
+}
+
 impl Bitmap {
+    #[inline(always)]
+    fn bits(&mut self) -> Bits<'_> {
+        Bits { first: self.first, words: &mut self.words }
+    }
+
     fn end(&self) -> i64 {
         self.first + self.words.len() as i64
     }
@@ -61,8 +81,7 @@ fn set_bit(bitmaps: &mut [Bitmap], member: i64) -> bool {
         [only] => only,
         several => &mut several[several.partition_point(|it| it.first <= member >> 6).saturating_sub(1)],
     };
-    let word = bitmap.words.get_mut(((member >> 6) - bitmap.first) as usize);
-    word.map(|word| *word |= 1 << (member & 63)).is_some()
+    bitmap.bits().set(member)
 }
 
 impl WordSet {
@@ -75,12 +94,8 @@ impl WordSet {
         self.others.len() + self.words.div_ceil(WORDS_PER_MEMBER)
     }
 
-    /// Starts loading what adding the member will most likely change.
-    #[inline(always)]
-    pub fn prefetch(&self, member: i64) {
-        if let [only] = &self.bitmaps[..] {
-            prefetch(&only.words, ((member >> 6) - only.first) as usize);
-        }
+    pub fn largest_bitmap(&mut self) -> Bits<'_> {
+        self.bitmaps.iter_mut().max_by_key(|bitmap| bitmap.words.len()).map(Bitmap::bits).unwrap_or_default()
     }
 
     /// Adds the member and returns true, unless that might allocate.
