@@ -17,11 +17,16 @@ use std::{
     sync::{Arc, Weak},
     time::Duration,
 };
-use tokio::{sync::Mutex, time::Instant};
+use tokio::{
+    sync::{Mutex, RwLock},
+    time::Instant,
+};
 
 /// [`Demand::IfRepeated`] is met by so many requests. Reading a large dimension whole costs about as much as picking some keys
 /// from it so many times.
 const REPEATS: u32 = 4;
+/// If that read does not end, as when its query has too short a timeout, the next one waits for so many times as many.
+const BACKOFF: u32 = 16;
 /// A dimension is not stable while its classes have changed twice within this time.
 const STABLE_AFTER: Duration = Duration::from_secs(600);
 /// As for cached partials, no classes are used for longer than this.
@@ -37,6 +42,8 @@ type Key = (TableId, Dimension);
 #[derive(Clone)]
 struct Entry {
     history: Arc<Mutex<History>>,
+    /// Whoever is finding the classes writes this, so that others can tell without waiting.
+    finding: Arc<RwLock<()>>,
     bytes: u64,
 }
 
@@ -54,6 +61,8 @@ struct Known {
     table: Weak<Table>,
     since: Instant,
     requests: u32,
+    /// How many meet [`Demand::IfRepeated`].
+    enough_requests: u32,
     classified: Classified<Classes>,
 }
 
@@ -101,8 +110,12 @@ impl ClassCache {
     ) -> Result<Classified<Classes>, QueryError> {
         let key = (reader.table.id, dimension.clone());
         let key_bytes = || (ENTRY_BYTES + format::memory_bytes(dimension)) as u64;
-        let new = || Ok::<_, Infallible>(Entry { history: Arc::default(), bytes: key_bytes() });
+        let new =
+            || Ok::<_, Infallible>(Entry { history: Arc::default(), finding: Arc::default(), bytes: key_bytes() });
         let Ok(entry) = self.0.get_or_insert_with(&key, new);
+        if demand == Demand::IfRepeated && entry.finding.try_read().is_err() {
+            return Ok(Classified::NotNow);
+        }
         let mut history = entry.history.lock().await;
         let History { newest, table, changes } = &mut *history;
 
@@ -112,6 +125,7 @@ impl ClassCache {
             table: Arc::downgrade(reader.table),
             since: Instant::now(),
             requests: 0,
+            enough_requests: REPEATS,
             classified: Classified::NotNow,
         };
         let (known, is_kept) = match newest {
@@ -127,11 +141,13 @@ impl ClassCache {
         if demand != Demand::Always && changes[1].is_some_and(|at| at.elapsed() < STABLE_AFTER) {
             return Ok(Classified::NotNow);
         }
-        let is_too_soon = demand == Demand::IfRepeated && known.requests < REPEATS;
+        let is_too_soon = demand == Demand::IfRepeated && known.requests < known.enough_requests;
         if is_too_soon || !matches!(known.classified, Classified::NotNow) {
             return Ok(known.classified.clone());
         }
 
+        let _until_found = entry.finding.write().await;
+        known.enough_requests = known.requests.saturating_mul(BACKOFF);
         let largest = (self.0.capacity() as usize / 10 * 9).min(reader.broker.node_bytes);
         let classified = match Box::pin(find_classes(reader, dimension, read())).await {
             Ok(Classified::Found(classes)) if bytes(&classes) > largest => Classified::Unavailable,
@@ -143,7 +159,7 @@ impl ClassCache {
             if table.replace(classes.about.table).is_some_and(|before| before != classes.about.table) {
                 *changes = [Some(Instant::now()), changes[0]];
             }
-            let weighed = Entry { history: entry.history.clone(), bytes: key_bytes() + bytes(classes) as u64 };
+            let weighed = Entry { bytes: key_bytes() + bytes(classes) as u64, ..entry.clone() };
             _ = self.0.replace(key, weighed, true);
         }
         Ok(classified)

@@ -60,6 +60,7 @@ pub(crate) enum PanelKey {
     Shared(usize),
     /// The bucket that holds the cell's second.
     Bucket(Grain),
+    Constant(Value),
 }
 
 #[derive(Debug)]
@@ -209,6 +210,7 @@ impl Panel {
         for key in own_keys {
             panel.keys.push(match key {
                 Expr::TimeFloor(grain) if is_made_of_seconds(grain) => PanelKey::Bucket(grain.clone()),
+                Expr::Literal(value, _) => PanelKey::Constant(value.clone()),
                 other => PanelKey::Shared(position_in(&mut keys, other)),
             });
         }

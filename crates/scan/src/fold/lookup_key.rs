@@ -18,7 +18,10 @@ use crate::{
 };
 use baton_segment::Column;
 use baton_types::{ColumnType, scan::Lookup};
-use std::sync::{Arc, atomic::{AtomicU32, Ordering::Relaxed}};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 /// The worst-case time to look one key up, apart from its text: a few cache misses, which overlap.
 const LOOKUP_NANOS: usize = 30;
@@ -85,7 +88,8 @@ impl<'a> LookupKey<'a> {
     /// Counts the rows of the next batch, and turns to the table that scans share once they are enough.
     pub fn expect_rows(&mut self, rows: usize, tables: &CodeHashes) {
         self.rows_seen += rows;
-        if let Some(column) = self.large_dictionary.take_if(|it| it.dictionary().len() <= self.rows_seen * SLOTS_PER_ROW)
+        if let Some(column) =
+            self.large_dictionary.take_if(|it| it.dictionary().len() <= self.rows_seen * SLOTS_PER_ROW)
             && let Some(classes) = tables.classes_for(self.table.id(), column)
         {
             (self.shared, self.memo) = (Some((column, classes)), None);

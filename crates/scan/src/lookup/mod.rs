@@ -250,3 +250,58 @@ fn probe(slots: &[u32], mut slot: usize, ends: impl Fn(u32) -> bool) -> usize {
     }
     slot
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn vector(kind: ColumnType, keys: impl Iterator<Item = i64>) -> Vector {
+        let mut vector = Vector::new(kind);
+        for key in keys {
+            let text = key.to_string();
+            vector.push(if vector.is_text { Cell::Text(text.as_bytes()) } else { Cell::Word(key) });
+        }
+        vector
+    }
+
+    const LAYOUTS: [(ColumnType, i64); 3] =
+        [(ColumnType::Long, 2), (ColumnType::Long, 1 << 40), (ColumnType::String, 2)];
+
+    /// Its keys go in steps from below zero, and take turns at the classes.
+    fn encoded((kind, step): (ColumnType, i64), keys: u32, classes: u32) -> Bytes {
+        let first = |count: u32| vector(kind, (0..count).map(|nth| (i64::from(nth) - 5) * step));
+        let each: Vec<_> = (0..keys).map(|nth| nth % classes + 1).collect();
+        LookupTable::encode(b"", &first(keys), &each, &first(classes))
+    }
+
+    #[test]
+    fn each_key_has_its_class_and_all_others_have_none() {
+        for (layout @ (kind, step), classes) in
+            LAYOUTS.into_iter().flat_map(|it| [255, 256, 65_535, 65_536].map(|n| (it, n)))
+        {
+            let keys = classes + 9;
+            let table = LookupTable::decode(encoded(layout, keys, classes)).unwrap();
+            let pairs = (0..keys).flat_map(|nth| [0, 1].map(|by| (i64::from(nth) - 5) * step + by));
+            let mut wanted = vector(kind, pairs.chain([i64::MIN, i64::MAX]));
+            wanted.push(Cell::Null);
+            let mut found = Vec::new();
+            table.classes_of(&wanted, &mut found);
+            assert!(found.into_iter().eq((0..keys).flat_map(|nth| [nth % classes + 1, 0]).chain([0; 3])), "{layout:?}");
+            let id = table.id();
+            drop(table);
+            assert!(LookupTable::find(id).is_none());
+        }
+    }
+
+    #[test]
+    fn a_damaged_table_is_refused_or_has_another_id() {
+        for intact in LAYOUTS.map(|layout| encoded(layout, 20, 3)) {
+            let id = LookupTable::decode(intact.clone()).unwrap().id();
+            for (place, bit) in (0..intact.len()).flat_map(|place| [1, 0x80].map(|bit| (place, bit))) {
+                let mut damaged = intact.to_vec();
+                damaged[place] ^= bit;
+                assert!(!LookupTable::decode(damaged.into()).is_ok_and(|table| table.id() == id));
+            }
+        }
+    }
+}

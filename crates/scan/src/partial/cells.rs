@@ -109,6 +109,7 @@ impl Cells {
         for (column, key) in panel.keys.iter().enumerate() {
             let value = |nth: usize| match key {
                 PanelKey::Shared(position) => self.key(*position, selected[nth]),
+                PanelKey::Constant(value) => value.into(),
                 PanelKey::Bucket(grain) => Cell::Word(grain.floor(self.second(selected[nth]))),
             };
             let into = if column == 0 { &mut targets } else { &mut ids };

@@ -114,3 +114,25 @@ impl KeySet {
         found
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_listed_keys_pass_however_far_apart_they_lie() {
+        for (first, step) in [(-40, 3), (i64::MAX - 297, 3), (i64::MIN, 1_000), (i64::MIN, i64::MAX / 50), (0, 1 << 32)]
+        {
+            let listed: Vec<_> = (0..100_i64).map(|nth| first.wrapping_add(nth.wrapping_mul(step))).collect();
+            let near = listed.iter().flat_map(|key| [-1, 0, 1, 64, 1 << 18].map(|by| key.wrapping_add(by)));
+            let keys: Vec<_> = near.chain([i64::MIN, 0, i64::MAX]).collect();
+            let among = Mask::first(keys.len()).without(&Mask::first(7));
+            let mut expected = Mask::of(&keys, |key| listed.contains(&key));
+            expected &= &among;
+            for is_off in [false, true] {
+                let passing = KeySet { words: Vec::new(), is_off }.passing(&listed, &keys, &among);
+                assert_eq!(passing.0, expected.0, "from {first} in steps of {step}");
+            }
+        }
+    }
+}

@@ -11,6 +11,8 @@ use std::ops::Range;
 const WORDS_PER_MEMBER: usize = 32;
 /// The same for a set that is sent or merged, which a cache may then keep.
 const KEPT_WORDS_PER_MEMBER: usize = 4;
+/// Clearing, merging and sending so many words costs about as much as one member does in a partitioned scan.
+const WORDS_PER_WEIGHT: usize = 128;
 /// Bitmaps are made anew only once the hash table has a member for so many of their words. That bounds the cost of copying.
 const COPIED_WORDS_PER_MEMBER: usize = 256;
 /// A new bitmap has room for its length divided by this, at each end.
@@ -89,9 +91,9 @@ impl WordSet {
         self.others.len() + self.bitmaps.iter().map(Bitmap::len).sum::<usize>()
     }
 
-    /// The members of a hash table that would cost as much to merge and to send.
+    /// How many members it counts for, in the limit at which a scan is partitioned.
     pub fn weight(&self) -> usize {
-        self.others.len() + self.words.div_ceil(WORDS_PER_MEMBER)
+        self.others.len() + self.words.div_ceil(WORDS_PER_WEIGHT)
     }
 
     pub fn largest_bitmap(&mut self) -> Bits<'_> {
