@@ -42,6 +42,7 @@ CALLS = ["SUM(#)"] * 6 + ["AVG(#)", "COUNT(#)", "MIN(#)", "MAX(#)", "COUNT(DISTI
 CALLS += ["MEDIAN(CAST(# AS DOUBLE))", "VAR_POP(#) + 1"]
 # A fact's key and a dimension's. Ids are unique, and references are scattered, repeated or null.
 STAR_KEYS = [("ref", "id")] * 3 + [("ref_text", "id_text")] * 2 + [("id", "id"), ("ref", "ref"), ("ref_text", "ref_text")]
+STAR_GROUPS = [*GROUPS[:9], "COALESCE(@.s, 'none')", "COALESCE(@.s, 'a')", "COALESCE(@.k, -1)", "COALESCE(@.k, 1)"]
 COUNTED = ["@.ref", "@.ref", "@.id", "@.k", "@.ref_text", "@.s", "@.x", "@.d", "@.id % 50", "COALESCE(@.n, 5)"]
 JOINS = ["JOIN"] * 4 + ["LEFT JOIN"] * 2 + ["RIGHT JOIN", "FULL JOIN"]
 
@@ -205,14 +206,20 @@ class StarGenerator(Generator):
     def relation(self, table: str) -> str:
         return super().relation(table) if self.one_in(3) else table
 
-    def aggregate(self, scope: list[str]) -> str:
+    def source(self) -> tuple[str, list[str]]:
         if self.one_in(2):
+            return super().source()
+        join, dimension = self.draw.choice(["JOIN", "LEFT JOIN"]), self.relation(self.draw.choice(self.dimensions))
+        return f"FROM {self.facts} a0 {join} {dimension} a1 ON {self.tie(['a0'], 'a1')}", ["a0", "a1"]
+
+    def aggregate(self, scope: list[str]) -> str:
+        if self.one_in(3):
             return super().aggregate(scope)
         only = f" FILTER (WHERE {self.condition(scope)})" * self.one_in(5)
         return f"COUNT(DISTINCT {self.term(COUNTED, scope[:1])}){only}"
 
     def statement(self) -> str:
-        return super().statement() if self.one_in(4) else self.groups(self.draw.choice([0, 1, 1, 2, 2]), GROUPS[:9])
+        return super().statement() if self.one_in(4) else self.groups(self.draw.choice([0, 1, 1, 2, 2]), STAR_GROUPS)
 
 
 def replaced(**values: str) -> str:

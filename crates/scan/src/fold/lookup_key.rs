@@ -16,7 +16,7 @@ use crate::{
     },
     vector::Vector,
 };
-use baton_segment::Column;
+use baton_segment::{Column, prefetch};
 use baton_types::{ColumnType, scan::Lookup};
 use std::sync::{
     Arc,
@@ -33,7 +33,7 @@ pub(super) struct LookupKey<'a> {
     key: BoundExpr<'a>,
     /// The id for each value of the key's input, if that has few and the table would have to hash them.
     memo: Option<Box<Memo<'a>>>,
-    /// The key's column, until scans' table of its codes' classes has been asked for, and then with that table.
+    /// The key's column, if scans may share a table of its codes' classes, and the same with that table.
     large_dictionary: Option<&'a Column>,
     shared: Option<(&'a Column, Arc<[AtomicU32]>)>,
     rows_seen: usize,
@@ -85,12 +85,12 @@ impl<'a> LookupKey<'a> {
         }
     }
 
-    /// Counts the rows of the next batch, and turns to the table that scans share once they are enough.
+    /// Counts the rows of the next batch, and turns to the table that scans share once there is one.
     pub fn expect_rows(&mut self, rows: usize, tables: &CodeHashes) {
         self.rows_seen += rows;
-        if let Some(column) =
-            self.large_dictionary.take_if(|it| it.dictionary().len() <= self.rows_seen * SLOTS_PER_ROW)
-            && let Some(classes) = tables.classes_for(self.table.id(), column)
+        if let (Some(column), None) = (self.large_dictionary, &self.shared)
+            && let is_worthwhile = column.dictionary().len() <= self.rows_seen * SLOTS_PER_ROW
+            && let Some(classes) = tables.classes_for(self.table.id(), column, is_worthwhile)
         {
             (self.shared, self.memo) = (Some((column, classes)), None);
         }
@@ -128,6 +128,7 @@ impl<'a> LookupKey<'a> {
 
 /// Replaces each of a column's `codes` with its class. `known` has each code's class plus 1, or 0 until a scan has met it.
 fn replace_codes(codes: &mut [u32], column: &Column, known: &[AtomicU32], table: &LookupTable, strings: &mut Vector) {
+    codes.iter().for_each(|&code| prefetch(known, code as usize));
     let mut new: Vec<_> = codes.iter().copied().filter(|&code| known[code as usize].load(Relaxed) == 0).collect();
     if !new.is_empty() {
         new.dedup();

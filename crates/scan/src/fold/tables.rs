@@ -87,10 +87,10 @@ impl CodeHashes {
         self.for_sieves.bytes() + self.entries.bytes()
     }
 
-    /// The table of the codes' classes that scans share, if there is one or room for one.
-    pub fn classes_for(&self, lookup: LookupId, column: &Column) -> Option<Arc<[AtomicU32]>> {
+    /// The table of the codes' classes that scans share. If there is none, it is made if that `is_worthwhile` and there is room.
+    pub fn classes_for(&self, lookup: LookupId, column: &Column, is_worthwhile: bool) -> Option<Arc<[AtomicU32]>> {
         let make = || (0..=column.max()).map(|_| AtomicU32::new(0)).collect();
-        match self.bytes() < self.budget {
+        match is_worthwhile && self.bytes() < self.budget {
             true => Some(self.entries.get_or_make_of(Some(lookup), column, make)),
             false => self.entries.get_of(Some(lookup), column),
         }

@@ -3,7 +3,7 @@
 
 use super::class::WorkKind;
 use crate::{
-    Input, Stats,
+    Input, LookupTable, Stats,
     error::Result,
     fold::BoundScan,
     select::{STEP_ROWS, Selector, batch::Batch, cost::StepBudget},
@@ -30,6 +30,8 @@ const PER_CALL: f64 = 5.0;
 const PER_PATTERN: f64 = 100.0;
 /// To find a group in one segment, and to merge it with the same group of other lanes.
 const PER_GROUP: f64 = 50.0;
+/// To clear one bit of a distinct count's bitmaps, and to merge it likewise.
+const PER_BIT: f64 = 0.1;
 const PER_BUCKET: f64 = 4.0;
 /// Where the keys could make more groups than there are rows, this many rows are assumed to share a group.
 const ROWS_PER_GROUP: f64 = 8.0;
@@ -227,12 +229,20 @@ impl<'a> CostModel<'a> {
     }
 
     /// A rough bound on the number of groups, from the ranges of the key columns that are already open.
+    /// A group with bitmaps counts for as many as cost the same.
     fn most_groups(&self, section: &Section) -> f64 {
-        let values = |key: &Expr| match open_column(key, section) {
-            Some(column) => column.map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0),
-            None => 100.0,
+        let values = |key: &Expr| match (key, open_column(key, section)) {
+            (_, Some(column)) => column.map_or(1.0, |it| it.max().abs_diff(it.min()) as f64 + 1.0),
+            (Expr::Lookup(it), _) if let Some(table) = LookupTable::find(it.table) => {
+                table.representatives().len() as f64
+            }
+            (Expr::Literal(..), _) => 1.0,
+            _ => 100.0,
         };
-        self.grouped_by().map(values).product()
+        let Output::Groups { aggregates, .. } = &self.scan.output else { return 1.0 };
+        let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_, SetForm::Bitmaps)));
+        let bits: f64 = sets.flat_map(|it| it.function.arguments()).map(values).sum();
+        self.grouped_by().map(values).product::<f64>() * (1.0 + bits * PER_BIT / PER_GROUP)
     }
 
     /// The size of the largest dictionary among the open columns that the scan groups by.

@@ -8,9 +8,10 @@ use baton_types::{
     scan::{Output, Partners},
 };
 use datafusion::{
-    common::{NullEquality, tree_node::TreeNodeRecursion},
+    arrow::{array::RecordBatch, compute::kernels::cmp},
+    common::{NullEquality, ScalarValue, tree_node::TreeNodeRecursion},
     error::Result,
-    logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan},
+    logical_expr::{Aggregate, Case, Expr, Join, JoinType, LogicalPlan},
 };
 use std::sync::Arc;
 
@@ -30,6 +31,21 @@ pub struct LookupJoin {
     pub is_costly: bool,
     /// Whether facts of different classes end in different groups of the result, if the dimension's keys are unique.
     keeps_classes_apart: bool,
+    /// For that, these columns must also lack the values that the result shows for their nulls.
+    stand_ins: Vec<StandIn>,
+}
+
+/// The arguments of a `COALESCE` of a column and a constant.
+type StandIn = (Origin, ScalarValue);
+
+impl LookupJoin {
+    /// Whether some of the dimension's `rows` would be shown as its nulls are.
+    pub fn has_value_like_null(&self, rows: &RecordBatch) -> bool {
+        self.stand_ins.iter().any(|(origin, value)| {
+            let equal = value.to_scalar().ok().and_then(|value| cmp::eq(rows.column(origin.column), &value).ok());
+            equal.is_none_or(|equal| equal.true_count() > 0)
+        })
+    }
 }
 
 /// What may be done to the scans below a plan's joins.
@@ -74,8 +90,10 @@ impl Lookups {
         }
         let final_keys: Vec<_> =
             aggregate.group_expr.iter().filter_map(|key| copied(key, &aggregate.input, &columns)?).collect();
+        let stand_ins: Vec<_> =
+            aggregate.group_expr.iter().filter_map(|key| stand_in(key, &aggregate.input, &columns)).collect();
         let mut joins = Vec::<LookupJoin>::new();
-        for join in uses.compared.iter().filter_map(|it| uses.lookup_join(it, &final_keys, sizes)) {
+        for join in uses.compared.iter().filter_map(|it| uses.lookup_join(it, &final_keys, &stand_ins, sizes)) {
             // A further key of the same dimension is one of the columns that tell its classes apart.
             if joins.iter().all(|it| it.dimension.source != join.dimension.source) {
                 joins.push(join);
@@ -110,6 +128,17 @@ type Copies = Vec<Option<Origin>>;
 /// `None` unless `expr` is one of the columns of `input`.
 fn copied(expr: &Expr, input: &LogicalPlan, columns: &Copies) -> Option<Option<Origin>> {
     Some(columns[input.schema().maybe_index_of_column(expr.clone().unalias().try_as_col()?)?])
+}
+
+/// Regrouping computes the keys in a projection, which passes on its input's columns too. `COALESCE` is a `CASE` by now.
+fn stand_in(key: &Expr, input: &LogicalPlan, columns: &Copies) -> Option<StandIn> {
+    let LogicalPlan::Projection(keys) = input else { return None };
+    let key = keys.expr[keys.schema.maybe_index_of_column(key.try_as_col()?)?].clone().unalias();
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(constant) }) = key else { return None };
+    let [(when, column)] = &when_then_expr[..] else { return None };
+    let value =
+        constant.as_literal().filter(|it| !it.data_type().is_floating() && **when == column.clone().is_not_null())?;
+    Some((copied(column, input, columns)??, value.clone()))
 }
 
 /// What the operators below one aggregate do with the scans' columns.
@@ -188,6 +217,7 @@ impl<'a> Uses<'a> {
         &self,
         &(join, keys): &(&Join, [Origin; 2]),
         final_keys: &[Origin],
+        stand_ins: &[StandIn],
         sizes: &Sizes,
     ) -> Option<LookupJoin> {
         use JoinType::*;
@@ -217,7 +247,8 @@ impl<'a> Uses<'a> {
             // These show which of a class's keys have facts.
             Right | Full | RightSemi | RightAnti | RightMark => return None,
         };
-        let is_shown = |column| column == dimension.column || final_keys.contains(&Origin { column, ..dimension });
+        let shown = || final_keys.iter().chain(stand_ins.iter().map(|it| &it.0));
+        let is_shown = |column| column == dimension.column || shown().any(|it| *it == Origin { column, ..dimension });
         let width = self.sources[dimension.source].schema.fields().len();
         is_possible.then(|| LookupJoin {
             facts,
@@ -225,6 +256,7 @@ impl<'a> Uses<'a> {
             partners,
             is_costly: sizes.is_large(template.table()) || template.has_window(),
             keeps_classes_apart: may_keep_apart && (0..width).all(is_shown),
+            stand_ins: stand_ins.iter().filter(|it| it.0.source == dimension.source).cloned().collect(),
         })
     }
 }

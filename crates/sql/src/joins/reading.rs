@@ -187,7 +187,10 @@ impl<'a> Reading<'a> {
         let joins = planned.joins.iter().filter(|it| it.facts.source == facts);
         let found = try_join_all(joins.map(|join| self.classes(join)).collect::<Vec<_>>()).await?;
         let finishes_counts = planned.counting_scans.contains(&facts)
-            && found.iter().all(|made| made.as_ref().is_some_and(|it| it.classes.are_keys_unique));
+            && found.iter().all(|made| {
+                made.as_ref()
+                    .is_some_and(|it| it.classes.are_keys_unique && !it.join.has_value_like_null(&it.representatives))
+            });
         let is_only_key =
             |scan: &TableScan| matches!(&scan.scan.output, Output::Groups { keys, .. } if keys.len() == 1);
         let many =
