@@ -14,7 +14,7 @@ be known about uniqueness.
 | The facts are on the side that an outer join makes null | Only expressions that are null for a row of nulls go into the scan, and a group counts as one row where it is absent | `COUNT(*)` and `COALESCE(x, 0)` must see the added row |
 | An argument can fail, as `a - b` can overflow | It goes into the scan, and a failure plans the query again without shortcuts | Otherwise `a` and `b` become keys, and nothing shrinks |
 | `SUM(e.cost * r.rate)` | The scan sums the costs | So does a sum of a `CASE` on the other side. With an infinite factor the two ways differ, so that case is planned again |
-| Which side is large | One with `keep.raw`; then that with more rows, in steps of a factor of four; then the one with a window of time; then the first | A cached plan lasts until a step is passed. A user with a row filter must not learn a table's size, so such plans leave the rows out |
+| Which side is large | One with `keep.raw`; then that with more rows, in steps of a factor of four; then the one with a window of time; then the first | A cached plan lasts until a step is passed. A user with a row filter must not learn a table's size, so a filtered table is taken to be large, unless another has a window |
 
 ## Keys as a filter
 
@@ -46,7 +46,7 @@ These showed there, or on tables of 5 million, 3 million and 60,000 rows with un
 | Users with and without a row filter evicted each other's plans of one panel (found by reading) | Their sizes differ, and the plans had one key | Each has an entry |
 
 **Still slower:** grouping by a unique key takes 1.3 to 2.3 times as long as sending the rows, in single runs of a lightly optimised build. With 24 filtered aggregates over
-5 million ids it took 15 s against 0.8. The catalog has no count of distinct values, so the planner cannot tell beforehand.
+5 million ids it took 15 s against 0.8. The catalog has no count of distinct values, so the planner cannot tell beforehand. [A first count](lookups.md) now does.
 
 A `too_large` used to advise an estimate, an asynchronous query and an export, whatever the query. Now it is planned once more after the refusal, to see which
 operator gets single rows, whether a sample would be read, and whether an export would stream. An asynchronous query has the same memory, so it is never advised.
