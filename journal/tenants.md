@@ -60,6 +60,19 @@ and no cache. This is one run on a busy machine, where equal work differed by up
 The aims were 1.2 for tenants and 2.5 for other filters. A second run gave 1.20, 1.33 and 1.19 for the large tenant's three misses. Their likely causes were not profiled: an admin's
 scan uses the vocabularies that all scans share, and searches a whole dictionary for a pattern at once.
 
+Queries that the design was not tried on did worse. These are for a tenant with a fifth of two million rows, whose column was a string that tuning had found:
+
+| Query | Ratio | What the tenant lacks |
+|---|---|---|
+| Two that tuned summaries answer | 0.99 and 1.03 | |
+| A join to 50,000 users | 1.09 | |
+| The five costliest rows; a look-up by a tuned index | 1.23; 1.29 | |
+| `MIN` and `MAX` alone; filtered aggregates | 1.28; 1.31 | Blocks' bounds, and comparisons of packed blocks |
+| The top of 400,000 ids; their exact count | 1.55; 1.64 | Partitioned tables of codes, and the dictionary's forecast of the groups. Both would let its size decide how sums are divided |
+
+For 10,000 look-ups of hidden and of absent values, Mann and Whitney's z was -0.41. A first try gave 2.06. It repeated 20 values of each kind, so its requests were not independent:
+each value has its own false positives among the tenant's blocks.
+
 ## What is left
 
 - The time of a scan shows whether a column of a file has a value of over 128 or 1,024 bytes, as it shows how the column is compressed.

@@ -186,7 +186,8 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
         let since = row.since.unwrap_or(Millis::MIN);
         let uses = entries()
             .filter(|it| covered_rows > 0 && it.at >= since)
-            .filter(|it| it.scan.filter.values_of(column).is_some() && it.cost.is_some_and(|it| it.raw_rows > 0));
+            .filter(|it| it.scan.filter.conjuncts().iter().any(|condition| condition.values_of(column).is_some()))
+            .filter(|it| it.cost.is_some_and(|it| it.raw_rows > 0));
         rows.push(Row { covered_rows: Some(covered_rows), ..row.used_by(uses) });
     };
     if let Some(tenant) = table.tenant() {
