@@ -350,6 +350,7 @@ impl Engine {
         let purpose = if options.plan_cache { Purpose::PlanShape } else { Purpose::PlanText };
         let key = self.rehearsed.key(purpose, sql, parameters, *options);
         let mut scans = None;
+        let _first_of_its_kind = self.rehearsed.wait_for_equal(key).await;
         if !self.rehearsed.contains(key) {
             let (found, took) = processes.rehearse(statement, snapshot).await?;
             if !self.rehearsed.record(key, took) {

@@ -17,6 +17,8 @@ use std::{
 
 /// The most CPU time of a quick rehearsal. A dashboard's query takes under a millisecond.
 const MAX_REHEARSAL_CPU_TIME: Duration = Duration::from_millis(25);
+/// How long a statement waits for the verdict of an equal one, before it has a rehearsal of its own.
+const SHARED_REHEARSAL_TIMEOUT: Duration = Duration::from_millis(500);
 const KEPT_VERDICTS: usize = 65_536;
 /// DataFusion evaluates these on constants without a budget, and in more than linear time. The verdict on a statement
 /// that has one of them holds for its own values only.
@@ -34,9 +36,9 @@ pub enum Purpose {
 /// a worker process.
 pub type Key = Option<u64>;
 
-/// A cache of the statements whose rehearsal was quick.
+/// A cache of whether each statement's rehearsal was quick.
 pub struct Rehearsed {
-    quick: Cache<u64, ()>,
+    quick: Cache<u64, bool>,
     /// The hasher has a random key, so that a client cannot craft two statements with the same hash.
     hasher: RandomState,
 }
@@ -58,13 +60,21 @@ impl Rehearsed {
     }
 
     pub fn contains(&self, key: Key) -> bool {
-        key.is_some_and(|key| self.quick.get(&key).is_some())
+        key.is_some_and(|key| self.quick.get(&key) == Some(true))
+    }
+
+    /// Waits while an equal statement has its first rehearsal. A broker that has just started gets each panel hundreds of
+    /// times a second. The result must be kept until the caller's own rehearsal, if any, is recorded.
+    pub async fn wait_for_equal(&self, key: Key) -> Option<impl Sized> {
+        let key = key?;
+        tokio::time::timeout(SHARED_REHEARSAL_TIMEOUT, self.quick.get_value_or_guard_async(&key)).await.ok()?.err()
     }
 
     /// Notes how much CPU time a rehearsal took, and returns whether the broker may now plan the statement.
     pub fn record(&self, key: Key, took: Duration) -> bool {
-        let Some(key) = key.filter(|_| took <= MAX_REHEARSAL_CPU_TIME) else { return false };
-        self.quick.insert(key, ());
-        true
+        let Some(hash) = key else { return false };
+        let is_quick = took <= MAX_REHEARSAL_CPU_TIME;
+        self.quick.insert(hash, is_quick || self.contains(key));
+        is_quick
     }
 }
