@@ -20,6 +20,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 /// How long one request waits, in all, for offsets that have not arrived. A broker can hear of a commit a moment before
 /// an ingester does.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(100);
+/// Rows that are still missing this long after their commit, as after a restart without deep storage, are not waited for.
+const OVERDUE_AFTER: baton_types::Millis = 1_000;
 
 /// How long a mirror's request for the next checkpoint is kept. A partition with fewer checkpoints is cheap to copy later.
 const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -134,7 +136,9 @@ impl Responder {
         let state = self.context.partitions.read().get(&(table, partition)).cloned();
         let state = state.ok_or_else(|| format!("{name} does not have partition {partition}"))?;
         let mut found = look(&state.held.borrow());
-        if let Err(MissingRows::NotYet(_)) = found {
+        if let Err(MissingRows::NotYet(from)) = found
+            && state.held.borrow().age_at(from, self.context.clock()).is_none_or(|age| age < OVERDUE_AFTER)
+        {
             let settled = state.until(|held| {
                 found = look(held);
                 (!matches!(found, Err(MissingRows::NotYet(_)))).then_some(())

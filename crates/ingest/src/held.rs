@@ -358,6 +358,11 @@ impl HeldTail {
         Ok(run)
     }
 
+    /// How long ago this offset was saved, as far as this node has heard that it was.
+    pub fn age_at(&self, offset: Offset, now: Clock) -> Option<Millis> {
+        self.tail.entries.iter().find(|entry| entry.offsets.contains(&offset)).map(|entry| now.age_of(entry))
+    }
+
     /// Drops the rows that had been handed off by `time`. Returns whether there were any.
     pub fn drop_handed_off(&mut self, time: Millis) -> bool {
         let cut = self.cut_at(time);
