@@ -347,6 +347,7 @@ impl Broker {
         });
         broker.env.start(pin::keep_running(broker.clone()));
         broker.env.start(busy::keep_reviewing(broker.clone()));
+        broker.env.start(freshness::catch_up_at_start(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
         broker.env.start(door::keep_time(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
@@ -383,10 +384,11 @@ impl Broker {
         &*self.deep
     }
 
-    /// Whether this broker has read the catalog at least once, and may answer from it.
+    /// Whether this broker has read the catalog, may answer from it, and knows how fresh its tables are.
     pub fn is_ready(&self) -> bool {
         let catalog = self.replica.newest();
-        catalog.version > Version::default() && self.replica.has_read_head() && self.may_answer_from(&catalog)
+        let has_caught_up = self.freshness.has_caught_up.load(std::sync::atomic::Ordering::Relaxed);
+        catalog.version > Version::default() && has_caught_up && self.may_answer_from(&catalog)
     }
 
     /// The newest version seen so far: at least as new as any that [`Self::head`] has given, but no query's pin.

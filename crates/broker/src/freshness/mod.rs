@@ -13,17 +13,22 @@ pub(crate) use watch::keep_watching;
 use crate::Broker;
 use baton_catalog::{Catalog, Table};
 use baton_types::{Millis, Partition, QueryError, TableId, time};
+use futures::future::select;
 use parking_lot::{Mutex, RwLock};
 use progress::{Doubt, Progress};
 use std::{
     collections::BTreeMap,
     fmt,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 /// A table is stale if it may lack records that were logged longer than this before the query arrived.
@@ -84,6 +89,8 @@ pub(crate) struct Freshness {
     wanted: Notify,
     /// Changes after each attempt at a reading.
     has_read: tokio::sync::watch::Sender<()>,
+    /// See [`catch_up_at_start`].
+    pub has_caught_up: AtomicBool,
     pub appends: Mutex<appends::Appends>,
 }
 
@@ -115,6 +122,23 @@ impl Freshness {
         }
         self.wanted.notify_one();
     }
+}
+
+/// Waits for as long as a new broker's queries would, so that a load balancer sends it none until they need not.
+pub(crate) async fn catch_up_at_start(broker: Arc<Broker>) {
+    let freshness = &broker.freshness;
+    let (mut readings, mut versions) = (freshness.has_read.subscribe(), broker.replica.watch());
+    while broker.current().await.is_err() {}
+    let would_wait = || {
+        let (catalog, needed) = (broker.newest(), Instant::now() - STALE_AFTER);
+        let mut doubts = catalog.tables.values().filter_map(|table| freshness.reaches(&catalog, table, needed).err());
+        doubts.any(|doubt| !matches!(doubt, Doubt::Fault(_)))
+    };
+    let give_up = Instant::now() + CATCH_UP_TIME;
+    while would_wait() && Instant::now() < give_up {
+        _ = timeout_at(give_up, select(pin!(readings.changed()), pin!(versions.changed()))).await;
+    }
+    freshness.has_caught_up.store(true, Relaxed);
 }
 
 /// One query's check of each table that it reads.
