@@ -48,6 +48,8 @@ pub(crate) struct Trace {
     pub is_prefetched: bool,
     /// Whether new rows came from the cells of the scan's family.
     pub is_shared: bool,
+    /// Whether the cached partials came from another broker.
+    pub is_borrowed: bool,
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
@@ -152,6 +154,9 @@ impl Trace {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         if self.is_prefetched {
             lines.push("prefetched: the window's edge was read before it slid".into());
+        }
+        if self.is_borrowed {
+            lines.push("borrowed: the cached window was copied from another broker".into());
         }
         if self.is_shared {
             lines.push("family: the newest rows were read once, for all scans like this one".into());

@@ -6,9 +6,9 @@
 //! The family's scan meets every row, so it must not be able to fail. Under a row filter it also holds nothing that the
 //! user wrote but the names of columns and aggregates. The user's constants meet only the cells of the user's own rows.
 
-use crate::vector::Cell;
+use crate::{partial::cells::can_hold, vector::Cell};
 use baton_types::{
-    ColumnType, Grain, Value,
+    ColumnType, Grain, Millis, Value,
     scan::{Expr, Filter, Output, Scan},
     time::{Period, SECOND},
 };
@@ -174,6 +174,21 @@ impl Panel {
         self.selected.iter().enumerate().flat_map(|(selector, values)| values.iter().map(move |it| (selector, it)))
     }
 
+    /// A family of this scan alone, whose cells have the time in buckets of `step` in the place of the second.
+    pub fn in_steps(scan: &Scan, step: Millis) -> Option<(FamilyScan, Self)> {
+        let Output::Groups { keys: own_keys, aggregates } = &scan.output else { return None };
+        let mut keys = vec![Expr::TimeFloor(Grain::every(step))];
+        let panel = Self {
+            selected: Vec::new(),
+            conditions: Vec::new(),
+            keys: own_keys.iter().map(|key| PanelKey::Shared(position_in(&mut keys, key))).collect(),
+            aggregates: (0..aggregates.len()).map(|source| PanelAggregate { source, condition: None }).collect(),
+        };
+        let output = Output::Groups { keys, aggregates: aggregates.clone() };
+        let scan = Arc::new(Scan { filter: scan.filter.clone(), output, top: None, sieve: None });
+        aggregates.iter().all(can_hold).then_some((FamilyScan { scan, selectors: 0 }, panel))
+    }
+
     /// Divides a scan into what its family shares and what is its own. `None` if it can be in no family.
     pub fn of(scan: &Scan) -> Option<(FamilyScan, Self)> {
         let Output::Groups { keys: own_keys, aggregates: own_aggregates } = &scan.output else { return None };
@@ -223,7 +238,7 @@ impl Panel {
             }
             panel.aggregates.push(PanelAggregate { source: position_in(&mut aggregates, &shared), condition });
         }
-        if !aggregates.iter().all(crate::partial::cells::can_hold) {
+        if !aggregates.iter().all(can_hold) {
             return None;
         }
 

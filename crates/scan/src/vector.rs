@@ -190,6 +190,9 @@ impl Vector {
 
     pub fn take(&self, rows: impl ExactSizeIterator<Item = u32>) -> Self {
         let mut taken = Self { is_text: self.is_text, ..Self::default() };
+        if !self.is_text && self.nulls.is_empty() {
+            return Self { words: rows.map(|row| self.words[row as usize]).collect(), ..taken };
+        }
         taken.reserve(rows.len());
         rows.for_each(|row| taken.push(self.get(row as usize)));
         taken

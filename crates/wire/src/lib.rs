@@ -8,6 +8,7 @@ mod call;
 mod copy_messages;
 mod exchange_messages;
 mod leader;
+mod lend_messages;
 mod log_messages;
 mod messages;
 mod origin;
@@ -22,6 +23,7 @@ pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, an
 pub use copy_messages::*;
 pub use exchange_messages::*;
 pub use leader::{HEARTBEAT, Leader};
+pub use lend_messages::*;
 pub use log_messages::*;
 pub use messages::*;
 pub use origin::{Origin, Span, TraceContext, set_traced_share};

@@ -4,8 +4,8 @@ use crate::{AlikeTails, AssignmentChanges, WatchTailChanges};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
-    ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce, ReleaseLog, ReleaseLogLater,
-    RoutedReply, SharedFilters, Striping, Usage,
+    LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce,
+    ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -111,6 +111,8 @@ requests! {
     KeepLookup -> ();
     // To the coordinator
     WatchTailChanges -> AssignmentChanges;
+    // To brokers
+    LendWindow -> Option<LentWindow>;
 }
 
 impl Request {

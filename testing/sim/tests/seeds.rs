@@ -128,6 +128,7 @@ fn the_promises_hold_while_the_catalog_cannot_be_read() {
 fn the_promises_hold_when_panels_share_their_refreshes() {
     let must_happen = [
         "answers that used a family's cells",
+        "answers from another broker's cache",
         "answers that repaired a cached window",
         "answers that took both cells and a deletion",
     ];

@@ -39,6 +39,12 @@ impl Default for BackgroundRefresh {
     }
 }
 
+impl BackgroundRefresh {
+    pub(super) fn watched_for(&self) -> Duration {
+        self.every * WATCHED_PERIODS
+    }
+}
+
 /// How much background work may still be spent on a window. Each query for the window renews it.
 #[derive(Default)]
 pub(super) struct RefreshBudget {
@@ -57,7 +63,7 @@ impl WindowCache {
         let now = Instant::now();
         window.motion.as_ref().is_some_and(|motion| {
             motion.is_watched()
-                && now - motion.asked_at < self.background.every * WATCHED_PERIODS
+                && now - motion.asked_at < self.background.watched_for()
                 && motion.start_at(now, self.least_step).is_none_or(|it| it.from - it.step <= window.key.anchor)
         })
     }

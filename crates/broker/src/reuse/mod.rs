@@ -12,11 +12,14 @@
 //! handoffs and compaction do not touch it.
 //!
 //! Between queries, [`background`] keeps windows usable, and [`prefetch`] reads what one will need when it next slides.
+//! A broker that has just started gets its windows by [`lending`].
 
 mod background;
+mod edge;
 mod family;
 mod feed;
 mod history;
+mod lending;
 mod motion;
 mod prefetch;
 mod schedule;
@@ -117,6 +120,7 @@ pub(crate) struct WindowCache {
     /// Windows that slide by a multiple of this are prefetched.
     least_step: Millis,
     prefetches: Schedule,
+    borrowing: lending::Borrowing,
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
@@ -222,12 +226,16 @@ impl WindowCache {
             refreshes: Schedule::new(bytes),
             least_step,
             prefetches: Schedule::new(bytes),
+            borrowing: lending::Borrowing::new(),
         }
     }
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
         let ((key, former_anchor), feed) = (WindowKey::of(reader, wanted, now), self.feeds.of(reader));
+        let former = || self.cache.peek(&WindowKey { anchor: former_anchor?, ..key.clone() });
+        let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
+        let borrowed = if may_borrow { Box::pin(self.borrow(reader, &key)).await.map(Box::new) } else { None };
         let mut window = self.lock(&key).await;
         let result = window.result(wanted, reader, &feed.history.read());
         let moved = |window: &Window| Motion::after(window.motion.as_ref(), wanted, now, reader.options, reader.shape);
@@ -238,10 +246,15 @@ impl WindowCache {
             return Ok(rows);
         }
         if window.motion.is_none()
-            && let Some(former) = former_anchor.and_then(|anchor| self.cache.peek(&WindowKey { anchor, ..key }))
+            && let Some(former) = former()
             && let Ok(former) = former.window.try_lock()
         {
             window.succeed(&former);
+        }
+        if borrowed.and_then(|lent| lending::adopt(&mut window, *lent)).is_some() {
+            reader.trace.lock().is_borrowed = true;
+            // It has been asked for before, of the other broker.
+            window.motion = Some(moved(&window));
         }
         let motion = moved(&window);
         if window.membership.is_none() && motion.is_watched() {
@@ -291,6 +304,9 @@ impl WindowCache {
             }
             let is_miss = trace_reuse(reader, &updates);
             if is_repeat && is_awaited {
+                if is_miss {
+                    metrics::counter!("baton_broker_repaired_windows_total").increment(1);
+                }
                 // A report that is computed all over again is expected, but must not take the dashboards' place.
                 let is_costly_again = is_miss && reader.shape == ShapeKind::Costly;
                 *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };

@@ -9,9 +9,10 @@
 
 use super::{
     Locked, WindowCache, WindowKey,
+    edge::{PrefetchedEdge, SteppedEdge},
     motion::{Motion, Start},
     schedule::SharedWindow,
-    window::{PrefetchedEdge, RECENT},
+    window::{EDGE, LaterEdges, RECENT},
 };
 use crate::{Broker, QueryOptions, gather::Reader, route::stable_hash};
 use baton_types::{Interval, Millis, QueryError, QueryId, cpu_usage};
@@ -26,6 +27,8 @@ const TICKS_PER_STEP: u32 = 3_000;
 /// A read starts between so many ticks before its slide. For a minute that is 2 to 20 s, which is less than the ingesters'
 /// seal lag, so the events that are saved meanwhile are still in the tail and can be added.
 const LEAD_TICKS: std::ops::Range<u32> = 100..1_000;
+/// A window keeps the edges of several slides only if they take no more than this.
+const MAX_STEPPED_BYTES: usize = 32 << 10;
 
 fn duration(length: Millis) -> Duration {
     Duration::from_millis(length as u64)
@@ -73,6 +76,48 @@ pub(super) async fn keep_prefetching(broker: Arc<Broker>) {
     due.for_each_concurrent(CONCURRENT_PREFETCHES, run).await;
 }
 
+/// Makes `edge` the window's next one.
+async fn prefetch_edge(
+    reader: &Reader<'_>,
+    mut window: Locked,
+    edge: Interval,
+    step: Millis,
+) -> Result<Locked, QueryError> {
+    let windows = &reader.broker.windows;
+    if window.next_edge.as_ref().is_some_and(|next| next.interval() == edge) {
+        return Ok(window);
+    }
+    if let LaterEdges::Read(edges) = &window.later_edges {
+        if !edges.is_current(&window.sources(reader, &windows.feeds.of(reader).history.read())) {
+            window.later_edges = LaterEdges::Unfit;
+        } else if edges.reaches(edge.from) {
+            window.next_edge = Some(Box::new(edges.edge_from(edge.from)));
+            return Ok(window);
+        }
+    }
+    let is_stepped = step == windows.least_step
+        && !matches!(window.later_edges, LaterEdges::Unfit)
+        && window.part(EDGE).is_some_and(|edge| edge.value.decoded_bytes() <= MAX_STEPPED_BYTES / 2)
+        && SteppedEdge::is_worthwhile(edge, step);
+    let (shared, strategy) = (Locked::mutex(&window).clone(), window.strategy.clone());
+    // The lock is not held during the read, since the window's refreshes go on.
+    drop(window);
+
+    let stepped =
+        if is_stepped { SteppedEdge::read(reader, edge, step, strategy.clone()).await.ok().flatten() } else { None };
+    let next = match &stepped {
+        Some(stepped) => Some(stepped.edge_from(edge.from)),
+        None => PrefetchedEdge::read(reader, edge, strategy).await?,
+    };
+    let mut window = shared.lock_owned().await;
+    window.next_edge = next.filter(|edge| edge.bytes() <= windows.largest).map(Box::new);
+    if is_stepped {
+        let fitting = stepped.filter(|edges| edges.bytes() <= MAX_STEPPED_BYTES);
+        window.later_edges = fitting.map_or(LaterEdges::Unfit, |edges| LaterEdges::Read(Box::new(edges)));
+    }
+    Ok(window)
+}
+
 /// Reads the next edge or, if the slide will pass the anchor, the window with its next anchor.
 async fn prefetch(
     broker: &Broker,
@@ -89,21 +134,13 @@ async fn prefetch(
     window.use_prefetched_edge(start.from);
     let (from, now) = (start.from + start.step, broker.env.now() + start.slides_in);
     let (next_key, _) = WindowKey::of(&reader, motion.slid_to(from), now);
-    let (shared, strategy, edge) =
-        (Locked::mutex(&window).clone(), window.strategy.clone(), Interval::new(from, key.anchor));
-    let has_edge = window.next_edge.as_ref().is_some_and(|next| next.interval() == edge);
-    // The lock is not held during the read, since the window's refreshes go on.
-    drop(window);
     if next_key == key {
-        if !has_edge {
-            let edge = PrefetchedEdge::read(&reader, edge, strategy).await?;
-            let mut window = shared.lock_owned().await;
-            window.next_edge = edge.filter(|edge| edge.bytes() <= windows.largest).map(Box::new);
-            windows.store(window);
-        }
+        windows.store(prefetch_edge(&reader, window, Interval::new(from, key.anchor), start.step).await?);
         return Ok(());
     }
 
+    let shared = Locked::mutex(&window).clone();
+    drop(window);
     let so_far = Interval::new(from, motion.end_at(Instant::now()));
     let mut window = windows.lock(&next_key).await;
     if window.motion.is_some() || so_far.to <= next_key.anchor {

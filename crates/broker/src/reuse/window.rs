@@ -3,10 +3,11 @@
 use super::{
     MAX_AGE, WindowKey,
     background::RefreshBudget,
+    edge::{PrefetchedEdge, SteppedEdge},
     family::Member,
     history::History,
     motion::Motion,
-    update::{Cached, Derived, Sources, Step, Update},
+    update::{Cached, Derived, Sources, Step},
 };
 use crate::{gather::Reader, memory::Reservation, strategy::Strategy};
 use arrow_array::RecordBatch;
@@ -32,39 +33,6 @@ pub(super) const EDGE: usize = 0;
 pub(super) const SETTLED: usize = 1;
 pub(super) const RECENT: usize = 2;
 
-/// The edge that a window will have after its next slide.
-pub(super) struct PrefetchedEdge {
-    /// It can be merged only with parts that were read in the same way.
-    strategy: Strategy,
-    partial: Cached<Partial>,
-}
-
-impl PrefetchedEdge {
-    /// `None` if it cannot be read in this way.
-    pub async fn read(reader: &Reader<'_>, interval: Interval, strategy: Strategy) -> Result<Option<Self>, QueryError> {
-        let update = Update::anew(interval, reader);
-        if update.needs_correction() && !strategy.is_whole() {
-            return Ok(None);
-        }
-        let steps = Update::read_all([update], reader, &strategy).await?;
-        let step = steps.into_iter().flatten().next().expect("it needs no cells");
-        let (effort, reserved) = (step.effort(), reader.reservation());
-        let merge = move || {
-            let partial = step.apply(None, &mut Derived::default(), &strategy.scan, &reserved)?;
-            Ok(partial.map(|it| Self { strategy, partial: it.lean() }))
-        };
-        reader.work(effort, merge).await
-    }
-
-    pub fn interval(&self) -> Interval {
-        self.partial.interval
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.partial.value.heap_bytes()
-    }
-}
-
 /// What decides how much of a window stays cached after a query.
 #[derive(Clone, Copy)]
 pub(super) struct Keeping {
@@ -72,6 +40,16 @@ pub(super) struct Keeping {
     pub largest: usize,
     pub is_repeat: bool,
     pub is_dashboard: bool,
+}
+
+/// The edges of a window's further slides.
+#[derive(Default)]
+pub(super) enum LaterEdges {
+    #[default]
+    Unread,
+    Read(Box<SteppedEdge>),
+    /// They were too large, or late events changed them, so each edge is read by itself.
+    Unfit,
 }
 
 /// All that is cached for one scan and anchor.
@@ -88,6 +66,7 @@ pub(super) struct Window {
     derived: Derived,
     results: Vec<Cached<RecordBatch>>,
     pub next_edge: Option<Box<PrefetchedEdge>>,
+    pub later_edges: LaterEdges,
     /// `None` until a query has been answered.
     pub motion: Option<Motion>,
     /// `None` until it has tried to join a family, and again once nobody watches it.
@@ -111,6 +90,7 @@ impl Window {
             derived,
             results,
             next_edge,
+            later_edges: LaterEdges::default(),
             motion,
             membership,
             credit,
@@ -129,7 +109,7 @@ impl Window {
         let lifetime = Duration::from_millis(self.key.anchor.abs_diff(former.key.anchor));
         let may_keep_rows = former.created.elapsed() + 2 * lifetime < MAX_AGE;
         (self.motion, self.membership) = (former.motion, former.membership.clone());
-        let recent = former.parts[RECENT].as_ref().filter(|it| may_keep_rows && it.interval.from >= self.key.anchor);
+        let recent = former.parts[RECENT].as_ref().filter(|it| may_keep_rows && it.interval.from > self.key.anchor);
         if let Some(recent) = recent {
             self.restart_with(former.strategy.clone());
             (self.split, self.parts[RECENT]) = (Some(recent.interval.from), Some(recent.lean()));
@@ -168,10 +148,17 @@ impl Window {
         (self.parts, self.derived) = Default::default();
     }
 
+    /// Replaces its parts with some that were read without a sieve.
+    pub fn restart_from(&mut self, parts: [Option<Cached<Partial>>; 3]) {
+        self.restart_with(Strategy::first(&self.key.scan));
+        self.split = parts[RECENT].as_ref().map(|recent| recent.interval.from).filter(|it| *it > self.key.anchor);
+        self.parts = parts;
+    }
+
     /// Drops all that it has read.
     pub fn clear(&mut self) {
         self.restart_with(Strategy::first(&self.key.scan));
-        (self.results, self.next_edge, self.split) = Default::default();
+        (self.results, self.next_edge, self.later_edges, self.split) = Default::default();
         self.created = Instant::now();
     }
 
@@ -179,7 +166,7 @@ impl Window {
         !self.results.is_empty()
     }
 
-    fn partial_bytes(&self) -> usize {
+    pub fn partial_bytes(&self) -> usize {
         self.parts.iter().flatten().map(|part| part.value.heap_bytes()).sum()
     }
 
@@ -196,10 +183,11 @@ impl Window {
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
         let next_edge = self.next_edge.as_deref().map_or(0, PrefetchedEdge::bytes);
+        let edges = next_edge + if let LaterEdges::Read(edges) = &self.later_edges { edges.bytes() } else { 0 };
         let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
         let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
         let panel = if matches!(self.membership, Some(Some(_))) { 2 * self.scan_bytes } else { 0 };
-        size_of::<Self>() + self.partial_bytes() + whole + next_edge + results + self.scan_bytes + sieve + panel
+        size_of::<Self>() + self.partial_bytes() + whole + edges + results + self.scan_bytes + sieve + panel
     }
 
     /// A cached result for `wanted` that is still right at the pinned version.

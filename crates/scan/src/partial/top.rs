@@ -7,6 +7,9 @@ use crate::{
 use baton_types::scan::{Order, Top};
 use std::{cmp::Ordering, collections::BinaryHeap};
 
+/// Up to so many rows, the memory that a stable sort takes does not matter.
+const SHORT_RESULT: usize = 4_096;
+
 pub(crate) fn limit(top: &Top) -> usize {
     top.limit.map_or(usize::MAX, |limit| usize::try_from(limit).unwrap_or(usize::MAX))
 }
@@ -97,7 +100,8 @@ pub(crate) fn apply(top: &Top, columns: &mut [Vector]) {
     }
     rows.truncate(limit(top));
     if !top.order.is_empty() {
-        rows.sort_unstable_by(compare);
+        // A time series is a few runs that are in order already, which the stable sort only merges.
+        if rows.len() <= SHORT_RESULT { rows.sort_by(compare) } else { rows.sort_unstable_by(compare) }
     }
     columns.iter_mut().for_each(|column| *column = column.take(rows.iter().map(|it| it.1)));
 }

@@ -93,8 +93,13 @@ struct Window {
 
 impl Window {
     fn draw(dice: &Dice) -> Self {
-        let (length, start_step) =
-            dice.one_of([(8 * SECOND, SECOND), (5 * MINUTE, SECOND), (5 * HOUR, 10 * SECOND), (60 * DAY, HOUR)]);
+        let (length, start_step) = dice.one_of([
+            (8 * SECOND, SECOND),
+            (5 * MINUTE, SECOND),
+            (40 * MINUTE, SECOND),
+            (5 * HOUR, 10 * SECOND),
+            (60 * DAY, HOUR),
+        ]);
         let (end_step, behind) =
             (dice.one_of([1, SECOND, SECOND, 5 * SECOND]), dice.one_of([0, 0, 0, 3 * SECOND, -9 * DAY]));
         Self { length, start_step, end_step, behind }

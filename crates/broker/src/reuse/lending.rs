@@ -1,0 +1,128 @@
+//! Lets a broker that has just started copy windows from the other brokers' caches, instead of computing them again.
+//!
+//! While it was away, its clients went to those brokers. A copied partial stands for the same rows as its original, and is
+//! brought up to date like any other.
+
+use super::{
+    WindowCache, WindowKey,
+    update::Cached,
+    window::{RECENT, Window},
+};
+use crate::{Broker, gather::Reader, route::stable_hash};
+use baton_catalog::Role;
+use baton_scan::Partial;
+use baton_types::Format;
+use baton_wire::{LendWindow, LentPart, LentWindow, TransportExt};
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, time::Duration};
+use tokio::time::{Instant, timeout};
+
+/// A larger window is not lent.
+const MAX_LENT_BYTES: usize = 4 << 20;
+/// So many brokers are asked for a window, at most.
+const MAX_LENDERS: usize = 16;
+/// A broker that takes longer to reply is not asked again for the second of these times.
+const LENDING_TIMEOUT: Duration = Duration::from_millis(400);
+const SILENT_LENDER_REST: Duration = Duration::from_secs(10);
+
+/// What a broker remembers of borrowing.
+pub(super) struct Borrowing {
+    started: Instant,
+    /// By name, when each other broker last replied and when it was last found silent.
+    lenders: Mutex<BTreeMap<String, Lender>>,
+}
+
+#[derive(Default)]
+struct Lender {
+    replied_at: Option<Instant>,
+    silent_at: Option<Instant>,
+}
+
+impl Borrowing {
+    pub fn new() -> Self {
+        Self { started: Instant::now(), lenders: Mutex::default() }
+    }
+
+    fn is_resting(&self, name: &str) -> bool {
+        self.lenders.lock().get(name).and_then(|it| it.silent_at).is_some_and(|at| at.elapsed() < SILENT_LENDER_REST)
+    }
+
+    /// One slow reply among others does not make a broker silent.
+    fn note(&self, name: &str, has_replied: bool) {
+        let mut lenders = self.lenders.lock();
+        let lender = lenders.entry(name.to_owned()).or_default();
+        if has_replied {
+            *lender = Lender { replied_at: Some(Instant::now()), silent_at: None };
+        } else if lender.replied_at.is_none_or(|at| at.elapsed() >= LENDING_TIMEOUT) {
+            lender.silent_at = Some(Instant::now());
+        }
+    }
+}
+
+/// Fills a window that has no rows with those of a borrowed one. `None` if it does not.
+pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentWindow) -> Option<()> {
+    window.created = Instant::now().checked_sub(age).filter(|_| window.partial_bytes() == 0)?;
+    window.credit.worth = worth;
+    let decode = |LentPart { interval, version, partial }| {
+        Some(Cached { interval, versions: version..=version, value: Partial::decode(&window.key.scan, partial).ok()? })
+    };
+    window.restart_from(parts.map(|part| part.and_then(decode)));
+    metrics::counter!("baton_broker_borrowed_windows_total").increment(1);
+    Some(())
+}
+
+impl WindowCache {
+    pub(super) fn is_warming_up(&self) -> bool {
+        self.borrowing.started.elapsed() < self.background.watched_for()
+    }
+
+    /// A copy of the window, from the first broker that has it.
+    pub(super) async fn borrow(&self, reader: &Reader<'_>, key: &WindowKey) -> Option<LentWindow> {
+        let (broker, WindowKey { table, anchor, summaries, scan, .. }) = (reader.broker, key.clone());
+        if reader.catalog.format < Format::V0_4 {
+            return None;
+        }
+        let request = &LendWindow { owner: broker.replica.owner(), table, scan, anchor, summaries };
+        let mut replies = FuturesUnordered::new();
+        for node in reader.catalog.nodes.values() {
+            let is_lender = node.role == Role::Broker && node.name != broker.name;
+            if is_lender && replies.len() < MAX_LENDERS && !self.borrowing.is_resting(&node.name) {
+                replies.push(async move {
+                    let reply = broker.transport.call(&node.address, request.clone(), LENDING_TIMEOUT).await;
+                    self.borrowing.note(&node.name, reply.is_ok());
+                    reply
+                });
+            }
+        }
+        while let Some(reply) = replies.next().await {
+            if let Ok(Some(lent)) = reply {
+                return Some(lent);
+            }
+        }
+        None
+    }
+
+    /// A copy of a window, for another broker.
+    pub async fn lend(&self, broker: &Broker, request: LendWindow) -> Option<LentWindow> {
+        let LendWindow { owner, table, scan, anchor, summaries } = request;
+        let entry = self.cache.peek(&WindowKey { table, affinity: stable_hash(&scan), anchor, summaries, scan })?;
+        if owner != broker.replica.owner() {
+            return None;
+        }
+        let window = timeout(LENDING_TIMEOUT / 4, entry.window.lock_owned()).await.ok()?;
+        let bytes = window.partial_bytes();
+        if bytes == 0 || bytes > MAX_LENT_BYTES || !window.strategy.can_be_whole() {
+            return None;
+        }
+        let encode = move || {
+            let part = |position| {
+                let Cached { interval, versions, value } = window.part(position)?;
+                Some(LentPart { interval: *interval, version: *versions.end(), partial: value.encode() })
+            };
+            let parts = std::array::from_fn::<_, { RECENT + 1 }, _>(part);
+            LentWindow { age: window.created.elapsed(), worth: window.credit.worth, parts }
+        };
+        Some(broker.work(bytes, encode).await)
+    }
+}
