@@ -121,7 +121,7 @@ pub(super) async fn keep_refreshing(broker: Arc<Broker>) {
         windows.queue_refresh(&mut window, last.unwrap_or_else(Instant::now));
         windows.store(window);
     };
-    let due = stream::repeat(()).then(|()| windows.refreshes.next(windows.background.every / 400));
+    let due = stream::repeat(()).then(|()| windows.refreshes.next(windows.background.every / 100));
     due.for_each_concurrent(CONCURRENT_REFRESHES, refresh_if_due).await;
 }
 

@@ -42,14 +42,17 @@ impl Schedule {
         has_room
     }
 
-    /// Waits until a window that is still cached is due, and takes it out. It looks once in each `tick`.
+    /// Waits until a window that is still cached is due, and takes it out. It looks one to four times in each `tick`.
     pub async fn next(&self, tick: Duration) -> SharedWindow {
         let take_due =
             || Some(self.queue.lock().windows.first_entry().filter(|it| it.key().0 <= Instant::now())?.remove());
         loop {
             match std::iter::from_fn(take_due).find_map(|window| window.upgrade()) {
                 Some(window) => return window,
-                None => sleep(tick).await,
+                None => {
+                    let first = self.queue.lock().windows.keys().next().map(|(due, _)| *due);
+                    sleep(first.map_or(tick, |due| (due - Instant::now()).clamp(tick / 4, tick))).await;
+                }
             }
         }
     }
