@@ -50,6 +50,8 @@ pub(crate) struct Trace {
     pub is_shared: bool,
     /// Whether the cached partials came from another broker.
     pub is_borrowed: bool,
+    /// Whether a later query had been answered first, so that the cache went back to an earlier state.
+    pub is_overtaken: bool,
     pub second_tries: u64,
     /// Whether erased rows were subtracted from its summaries.
     pub is_corrected: bool,
@@ -157,6 +159,9 @@ impl Trace {
         }
         if self.is_borrowed {
             lines.push("borrowed: the cached window was copied from another broker".into());
+        }
+        if self.is_overtaken {
+            lines.push("overtaken: the cached window was taken back to an earlier state".into());
         }
         if self.is_shared {
             lines.push("family: the newest rows were read once, for all scans like this one".into());

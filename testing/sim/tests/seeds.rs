@@ -129,6 +129,7 @@ fn the_promises_hold_when_panels_share_their_refreshes() {
     let must_happen = [
         "answers that used a family's cells",
         "answers from another broker's cache",
+        "answers that were overtaken",
         "answers that repaired a cached window",
         "answers that took both cells and a deletion",
     ];

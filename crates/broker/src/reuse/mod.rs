@@ -294,6 +294,7 @@ impl WindowCache {
         let (is_repeat, is_dashboard) = (window.motion.is_some(), reader.shape == ShapeKind::Dashboard);
         let keeping = Keeping { largest: self.largest, is_repeat, is_dashboard };
         let has_slid = is_awaited && is_repeat && !window.was_answered();
+        reader.trace.lock().is_overtaken = window.go_back_to(wanted.to, reader.catalog.version);
         loop {
             reader.trace.lock().is_prefetched |= window.use_prefetched_edge(wanted.from);
             let updates = plan(reader, feed, &mut window, wanted, now);

@@ -21,6 +21,8 @@ use tokio::time::Instant;
 
 /// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
 const RESULTS_KEPT: usize = 2;
+/// A query that is this late still finds a state of the recent part that it can add to.
+const EARLIER_STATE_EVERY: Duration = Duration::from_secs(10);
 /// Partials up to this size are kept as they are. Larger ones are mostly analysts', which may never be asked for again.
 const SMALL_BYTES: usize = 64 << 10;
 /// Large partials are kept from their first query only if each of their bytes saves reading so many rows.
@@ -52,6 +54,11 @@ pub(super) enum LaterEdges {
     Unfit,
 }
 
+struct EarlierState {
+    at: Instant,
+    part: Cached<Partial>,
+}
+
 /// All that is cached for one scan and anchor.
 pub(super) struct Window {
     pub key: WindowKey,
@@ -64,6 +71,8 @@ pub(super) struct Window {
     parts: [Option<Cached<Partial>>; 3],
     /// Invariant: what it has is of exactly the rows of all three parts.
     derived: Derived,
+    /// For a family's member: the recent part as it was at two earlier moments, the later one first.
+    earlier: [Option<Box<EarlierState>>; 2],
     results: Vec<Cached<RecordBatch>>,
     pub next_edge: Option<Box<PrefetchedEdge>>,
     pub later_edges: LaterEdges,
@@ -88,6 +97,7 @@ impl Window {
             split,
             parts,
             derived,
+            earlier: Default::default(),
             results,
             next_edge,
             later_edges: LaterEdges::default(),
@@ -142,10 +152,30 @@ impl Window {
         true
     }
 
+    /// Takes the recent part back to an earlier state, if it has overtaken a query that ends at `end` and has pinned `version`.
+    /// Under overload many requests pass each other, and computing their windows again would add to it.
+    pub fn go_back_to(&mut self, end: Millis, version: Version) -> bool {
+        let is_ahead = |part: &Cached<Partial>| part.interval.to > end || *part.versions.start() > version;
+        if !self.parts[RECENT].as_ref().is_some_and(is_ahead) {
+            return false;
+        }
+        let Some(earlier) = self.earlier.iter().flatten().find(|it| !is_ahead(&it.part)) else { return false };
+        (self.parts[RECENT], self.derived) = (Some(earlier.part.clone()), Derived::default());
+        true
+    }
+
+    fn keep_earlier_state(&mut self) {
+        let is_due = self.earlier[0].as_ref().is_none_or(|it| it.at.elapsed() >= EARLIER_STATE_EVERY);
+        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && self.member().is_some()) {
+            self.earlier =
+                [Some(Box::new(EarlierState { at: Instant::now(), part: recent.lean() })), self.earlier[0].take()];
+        }
+    }
+
     /// Changes the strategy and drops the parts, since partials that were read in different ways cannot be merged.
     pub fn restart_with(&mut self, strategy: Strategy) {
         self.strategy = strategy;
-        (self.parts, self.derived) = Default::default();
+        (self.parts, self.derived, self.earlier) = Default::default();
     }
 
     /// Replaces its parts with some that were read without a sieve.
@@ -187,7 +217,8 @@ impl Window {
         let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
         let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
         let panel = if matches!(self.membership, Some(Some(_))) { 2 * self.scan_bytes } else { 0 };
-        size_of::<Self>() + self.partial_bytes() + whole + edges + results + self.scan_bytes + sieve + panel
+        let earlier: usize = self.earlier.iter().flatten().map(|it| it.part.value.heap_bytes()).sum();
+        size_of::<Self>() + self.partial_bytes() + earlier + whole + edges + results + self.scan_bytes + sieve + panel
     }
 
     /// A cached result for `wanted` that is still right at the pinned version.
@@ -204,6 +235,7 @@ impl Window {
         steps: impl IntoIterator<Item = (usize, Step)>,
         reserved: &Reservation,
     ) -> Result<(), QueryError> {
+        self.keep_earlier_state();
         let mut derived = std::mem::take(&mut self.derived);
         for (position, step) in steps {
             let part = &mut self.parts[position];

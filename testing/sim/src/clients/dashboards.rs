@@ -129,6 +129,7 @@ pub async fn keep_watching(cluster: &Arc<Cluster>) {
         }
         let (timeout, allow_partial) = (ms(dice.one_of([2_000, 10_000])), dice.chance(0.5));
         let options = QueryOptions { timeout, allow_partial, ..QueryOptions::new(QueryId(dice.word())) };
-        world.start(ask(cluster.clone(), Shape::Panel(seat.0), None, seat.1.at(world.now()), options));
+        let delay = if dice.chance(0.05) { dice.spread(100, 8_000) as Millis } else { 0 };
+        world.start(ask(cluster.clone(), Shape::Panel(seat.0), None, seat.1.at(world.now() - delay), options));
     }
 }

@@ -342,6 +342,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("cache:", "answers that used a cache"),
             ("cache: a part", "answers that repaired a cached window"),
             ("borrowed:", "answers from another broker's cache"),
+            ("overtaken:", "answers that were overtaken"),
             ("family:", "answers that used a family's cells"),
             ("prefetched:", "answers that used a prefetched edge"),
             ("summary by", "answers that used a summary"),
