@@ -75,6 +75,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
+| [families](families.md) | Reading new rows once for all the panels that differ in constants, and keeping results through quiet spells and restarts |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
 | [dashboard-tails](dashboard-tails.md) | What made dashboards' p99 on a large cluster, and 60,000 queries/s within the limits |
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |

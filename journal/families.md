@@ -1,0 +1,47 @@
+# Sharing the work of refreshes
+
+**A refresh now reads no row, but the aim of 100 µs in all roles was missed.** [docs/concepts/caching.md](../docs/concepts/caching.md) describes what was built.
+
+## The problem
+
+At 4,000 refreshes/s beside 100,000 events/s, one cost 445 µs of CPU, of which its sockets took 25. Each panel read every partition's new rows by itself,
+so the work grew as panels times partitions. The catalog remembered 16 s of changes at 1,000 partitions. After two quiet minutes every panel
+was computed again, and 31% of the queries were refused.
+
+The roofline for that load is about 50 µs: the sockets, and 15 families that each group 100,000 rows a second at some 60 ns a row.
+
+## Choices
+
+Only what is marked was built. The rest was weighed on paper.
+
+| For sharing | |
+|---|---|
+| A small summary file for each commit, which panels scan | Opening an input costs about 10 µs, and a refresh after 30 s has 30 of them |
+| A partial for each tenant and commit | About ten allocations for each of 100,000 a second |
+| **One group-by for each family and commit, sorted by tenant** (built) | A panel finds its cells by one look-up. The second is a key, so windows with different ends share them |
+
+- **Panels pull, and idle ones are pushed.** Keeping cells through a quiet spell would only put the merging off, into a wave of its own. And they are large: 40 s of them
+  took 190 MB at that load. So every member takes its cells at least every 20 s.
+- **The family's scan lists the tenants that the broker has panels for,** so a broker receives less as clients are spread over more brokers. Matching that list is about a
+  sixth of the ingesters' scanning, by the profile. What it saves was not measured apart.
+- **Under a row filter, conditions become keys.** With `COUNT(*) FILTER (WHERE email = 'guess')` in the shared scan, its time would depend on whether a hidden row has that value.
+- **The record of changes moved to the broker.** The catalog's own decides whether deletions commit, so changing it needs a new format, and every replica would pay for it.
+- **Three parts, and not a bucket for each ten minutes.** Each part repeats the groups, and the newest part is the dear one however it is cut.
+- **A new broker borrows from the others.** A snapshot of the cache in deep storage would also serve a broker that is alone, or that takes over from a lost one. But it
+  would keep erased values there, and would have to be written every 20 s to stay within the tail.
+
+## Wrong guesses
+
+- **"Cells and pieces can simply be mixed."** `add_appended` stretches a partition's new offsets over the gained time, and so over commits that the cells had already given.
+  Ten of the first 81 seeds counted rows twice. It is now the planted bug `cells-and-pieces-overlap`.
+- **"Reading the tail is most of the cost."** With families, the broker's profile is flat. Of 146 µs, adding cells took 14, finishing 10, encoding 12, binding the plan 9,
+  prefetching 9, the clients' sockets 15, and HTTP's layers about 19.
+- **"A busy machine only adds noise."** The broker took 265 µs a refresh when it had the cores to run each as it came, and 125 to 172 when it was short of them and ran
+  them in batches. So a crowd of queries now waits up to 5 ms for a shared read of the catalog (`pin/crowd.rs`). That saves CPU below the peak, and cannot raise the peak.
+- **"Requests rarely pass each other."** In a run that was starved of CPU, 1,871 refreshes found their window ahead of them and read its recent part again, against 37 in a calm one.
+  That adds load exactly under overload. A member now keeps two earlier states of that part.
+
+## Left as it is
+
+- A window whose start is not rounded asks a server for its edge at every refresh. Keeping the rows that are about to leave would take about 400 KB for a middling tenant.
+- A top-N that goes through a sieve, and an exact distinct count, read new rows by themselves.
