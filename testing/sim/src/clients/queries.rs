@@ -313,7 +313,11 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     let (at, answers_before) = (world.elapsed(), cluster.history.lock().queries.len());
     let mut scan = shape.scan();
     // Under a row filter there are no estimates, and rolled-up time is gone whether it had rows or not.
-    if cluster.scenario.has_tenants && !cluster.scenario.rolls_up && sample.is_none() {
+    if cluster.scenario.has_tenants
+        && !cluster.scenario.rolls_up
+        && sample.is_none()
+        && scan.filter.as_restricted().is_none()
+    {
         world.count("queries under a row filter");
         scan.filter = match options.summaries {
             true => Filter::restricted(scan.filter, Filter::TRUE),
