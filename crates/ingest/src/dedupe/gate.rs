@@ -94,7 +94,7 @@ impl Deduplicator {
 
 impl RowGate for Deduplicator {
     fn prefetch(&self, ids: &[Option<EventId>]) {
-        self.held.queue.prefetch(ids.iter().flatten().copied());
+        self.held.queue.prefetch(ids);
     }
 
     fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool {

@@ -260,8 +260,9 @@ impl IdQueue {
 
     /// Brings all that [`Self::has`] will read for these ids into the cache. It takes each step for all of them before the
     /// next, so that their misses overlap.
-    pub fn prefetch(&self, ids: impl Iterator<Item = EventId>) {
-        let mut waiting: Vec<_> = ids.inspect(|id| self.index.prefetch(*id, 0)).collect();
+    pub fn prefetch(&self, ids: &[Option<EventId>]) {
+        let mut waiting = Vec::with_capacity(ids.len());
+        waiting.extend(ids.iter().flatten().copied().inspect(|id| self.index.prefetch(*id, 0)));
         let mut attempt = 0;
         while !waiting.is_empty() && !self.index.buckets.is_empty() {
             waiting.retain(|id| {
