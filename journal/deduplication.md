@@ -10,3 +10,67 @@ The aims, at 600,000 events/s and a window of ten minutes, were at most 15% more
 [The guide](../docs/guides/deduplication.md) has the meaning. [testing/models/dedupe.py](../testing/models/dedupe.py) has the nine rules that keep it, and visits all 67,639 states of
 four events, three moments, takeovers, checkpoints that are thrown away, erasures and a partition that is added. Without any one rule it finds a wrong result within 13 steps.
 The rules were worked out before the code, but the model was written after the first draft, and found nothing in them.
+
+## What is saved
+
+Each checkpoint commits a file with the ids of its stored rows, and the partition's time. Sixteen such files are merged into one. The options that lost were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Recover ids from stored rows | An erasure or a roll-up would change what is dropped, and the id would have to be a stored column |
+| Ids in the pack of the rows | Ids outlive checkpoints, so erased rows would stay in deep storage for longer. Their own pack costs one write a second for each ingester |
+| Decide again when a tail is rebuilt | That needs the window as it was then. The catalog lists the dropped rows instead, at two bytes for a lone repeat and at most two bits a row |
+| A copy of the window on the follower | It doubles the memory, and a takeover is quick enough without |
+| Stop reading when the window outgrows memory | Ids expire by the log's time, which moves only by reading, so the partition would never go on. It reads the oldest files for each checkpoint instead |
+| Keep routing over the first partitions for ever | It is safe, but more partitions would then gain nothing |
+| Jump hashing | A new partition would inherit from all others. With linear hashing it has one parent, at the price of up to twice the load until the next doubling |
+| The wall clock as the built-in log's time | One leap forward would empty every window, and then stop it from ever ending. The log measures time from its start |
+
+## Twenty bytes an id
+
+A hash table with 128 bits and a time needs 20 bytes before any free slot. So ids lie in a queue in their order, where times cost two bytes for each millisecond, and an index has
+three bytes for each: a tag, and one of 65,536 blocks of the queue. The index is 83% to 95% full, and is rebuilt when it is full.
+
+The roofline is one cache miss an id, which is about 15 ns if ten overlap, and 25 ns for SipHash. The queue alone, with a full window and 1% repeats, on a machine with more busy threads than cores:
+
+| Ids in the partition | No prefetch | First two buckets prefetched (5fbc5ddb) | Each step prefetched (cbcc72e2) | Bytes allocated for an id |
+|---|---|---|---|---|
+| 9 million | 310, 442 ns | 294, 357 ns | 276, 318 ns | 19.9 |
+| 45 million | | 556, 437 ns | 493, 379 ns | 19.7 |
+
+The second figure of each pair is from a run with huge pages. **That is far from the roofline,** and the guess had been 80 ns. Rebuilding enters each id seven times, which is 38% of the time, and
+one look-up in six meets another id's tag. Both are the price of so full an index. The next thing to try is a choice of two buckets with a sweep for expired entries, which needs no rebuilding.
+
+## CPU
+
+`scripts/time-dedupe BATON cpu` feeds two clusters side by side, with events of 19 columns on 40 partitions. It counts all nodes, so it includes the broker's routing, which Kafka does not need.
+All of these runs were on that busy machine, at 60,000 to 400,000 events/s.
+
+| Step | Events in an append | What `dedupe` adds |
+|---|---|---|
+| 5fbc5ddb | 10,000 | 14%, 16% |
+| The broker cuts the id's members out of a record, and does not parse the others (99d2e4be) | 10,000 | 7% |
+| The same | 200 | 57% |
+| A reader pauses between small fetches (422d6772) | 200 | 20% |
+| The same | 2,000 | 18%, 19%, 19% |
+| The same, with seals and handoffs within the run, as the script has now | 2,000 | 13%, 17%, 15% |
+
+The 7% flatters: appends of 10,000 events exceed one fetch, which costs the log more when they are not split. In the last row the ingesters take 9% to 14% more, and routing takes 0.8 µs an event.
+Those windows had only 6 million ids. By the table above, a full one adds about two points more. So the aim of 15% is about met with Kafka's path, which was not timed apart, and narrowly missed with the built-in log.
+
+## A takeover
+
+With 356 million ids on two ingesters (`scripts/time-dedupe BATON takeover --events 360000000`), one was killed, and new events counted after 10.9 s, with every repeat dropped. With 89 million it took 2.8 s.
+Each is one run, with deep storage in memory. The survivor read 2.9 GB, so on an object store such a window needs more than two ingesters. Their whole resident memory was 23.9 bytes an id.
+
+## What the checks found
+
+- Seed 50090 of the simulation: a leader that was cut off from deep storage while it fetched ids reported that as no fault of its own, and so kept the partition.
+- Seed 3050004 was the checker's mistake. It told Kafka's records apart by bytes and timestamp, which these seeds repeat. It now compares the offset too.
+- `scripts/plant-bugs` has seven bugs for these seeds.
+
+## Not done
+
+- The simulation damages no file of ids. `input_repeated_events_count_twice.py` removes them all, before and after their handoff.
+- After a restore of a catalog from before partitions were added, a parent that reads more than `within` of backlog before the coordinator has added them again forgets ids that they need.
+- Ids do not follow a table from the built-in log to Kafka, or to a topic's new partitions.
