@@ -9,7 +9,7 @@ use tokio::{sync::Mutex, time::sleep};
 
 /// How many times in each checkpoint interval new batches are looked for, so that they are bundled soon after they come.
 const POLLS_PER_CHECKPOINT: u32 = 10;
-/// At every so many polls, bundles are also merged or given up. That takes a look at every batch.
+/// At every so many polls, bundles are also merged, given up and indexed. That takes a look at every batch.
 const POLLS_PER_REVIEW: u32 = 5;
 /// A merged checkpoint is bundled anew once it is so many times `seal_lag` old. Until then cached results may want only
 /// its last few seconds, and without its parts' bundles they would open a file of each partition for those.
@@ -35,7 +35,6 @@ pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
         }
     };
     let saved = async {
-        let mut indexed_version = context.version();
         for poll in (0..POLLS_PER_REVIEW).cycle() {
             sleep(context.config.checkpoint_interval / POLLS_PER_CHECKPOINT).await;
             // A round that is committed before its bundle is ready would otherwise be bundled twice.
@@ -44,8 +43,7 @@ pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
             groups
                 .retain(|group| is_review || group.iter().any(|state| state.held.borrow().has_unbundled_checkpoint()));
             stream::iter(groups).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_saved(context, it)).await;
-            if is_review || indexed_version < context.version() {
-                indexed_version = context.version();
+            if is_review {
                 index_bundles(context);
             }
         }

@@ -52,13 +52,26 @@ impl Bundle {
         with_room_to_grow(FileLimits { rows: batches.iter().map(|batch| batch.rows).sum(), bytes })
     }
 
+    /// The bundle that the first of these batches make up, if they are all of its batches in the order of their labels.
+    fn whole_at_start(batches: &[Arc<TailBatch>]) -> Option<&Self> {
+        let bundle = &batches.first()?.place.as_ref()?.bundle;
+        let is_in_place = |(label, batch): (usize, &Arc<TailBatch>)| {
+            batch.place.as_ref().is_some_and(|place| Arc::ptr_eq(&place.bundle, bundle) && place.label == label)
+        };
+        batches.get(..bundle.batches)?.iter().enumerate().all(is_in_place).then_some(bundle)
+    }
+
     /// Encodes the batches as one bundle. Each must have one segment, and its label is its position.
     fn write(spec: &TableSpec, batches: &[Arc<TailBatch>]) -> Result<Self, Error> {
         let mut rows = Rows::with_labels(spec);
-        for batch in batches {
-            let [segment] = &batch.segments[..] else { unreachable!("the policy bundles no other") };
+        let mut rest = batches;
+        while let [first, ..] = rest {
+            let [own] = &first.segments[..] else { unreachable!("the policy bundles no other") };
+            // One bundle is far quicker to read than its hundreds of thin checkpoints.
+            let (segment, count) = Self::whole_at_start(rest).map_or((own, 1), |it| (&it.segment, it.batches));
             known_section(spec, segment)?;
             rows.push_section(segment, 0, None)?;
+            rest = &rest[count..];
         }
         if batches.len() > 1 {
             rows.limit_output(Self::output_limit(batches).bytes);
@@ -206,7 +219,11 @@ impl BundlePolicy {
                 && run.iter().map(|(_, members)| bytes_of(members)).sum::<u64>() <= most_bytes
         });
         let merged = bundles.drain(first.map_or(0..0, |first| first..first + MERGE_WIDTH));
-        Bundling { dissolve, gather: merged.flat_map(|(_, members)| members).collect() }
+        let by_label = |(_, mut members): (_, Vec<BundleMember<T>>)| {
+            members.sort_by_key(|member| member.batch.place.as_ref().map(|place| place.label));
+            members
+        };
+        Bundling { dissolve, gather: merged.flat_map(by_label).collect() }
     }
 }
 

@@ -72,12 +72,10 @@ impl Rows {
     fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
         let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
         let mut buffer = [0; BLOCK];
-        for (label, source) in (0..).zip(&self.source_sections) {
+        let (is_label, mut next_label) = (self.fields[field].name == LABEL, 0);
+        for source in &self.source_sections {
             let (start, end) = (keys.len(), keys.len() + source.rows());
-            if self.fields[field].name == LABEL {
-                keys.resize(end, label);
-                valid.resize(end, true);
-            } else if let Some(column) = self.source_column(source, field)? {
+            if let Some(column) = self.source_column(source, field)? {
                 source.for_each_block(&column, |block, rows| {
                     block.unpack(&mut buffer);
                     extend(&mut keys, &buffer[..block.rows()], rows);
@@ -92,7 +90,11 @@ impl Rows {
                 }
             }
             keys.resize(end, 0);
-            valid.resize(end, false);
+            valid.resize(end, is_label);
+            if is_label {
+                keys[start..].iter_mut().for_each(|label| *label += next_label);
+                next_label = keys[start..].iter().max().unwrap_or(&next_label) + 1;
+            }
         }
         self.gaps[field].spread(own_keys, &mut keys);
         self.gaps[field].spread(own_valid, &mut valid);

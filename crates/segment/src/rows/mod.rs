@@ -117,6 +117,7 @@ impl Rows {
 
     /// An empty buffer for a table's raw rows from other segments. The column [`LABEL`] has the number of the push that
     /// brought each row.
+    /// A segment that has labels itself counts as one push for each of them.
     pub fn with_labels(spec: &TableSpec) -> Self {
         Self::of_table(spec, Some(Field { name: LABEL.to_owned(), kind: Kind::Long }))
     }
