@@ -316,7 +316,6 @@ impl Handler for Service {
         match request {
             Request::ListQueries(request) => answer::<ListQueries>(self.registry.list_here(&request)),
             Request::CancelQueries(request) => answer::<CancelQueries>(self.registry.cancel_here(&request)),
-            Request::PassScan(scan) => answer::<baton_wire::PassScan>(self.broker.answer_passed(scan).await?),
             other => self.broker.handle(other).await,
         }
     }

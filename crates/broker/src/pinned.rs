@@ -86,7 +86,7 @@ impl Pinned {
     }
 
     /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
-    pub fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
+    fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let (reader, intervals) = self.reader_of_all(scan)?;
         let intervals = intervals.subtract(&self.without);
         reader.refuse_possibly_gone(&intervals)?;
@@ -229,9 +229,6 @@ impl Snapshot for Pinned {
             return Box::pin(self.scan_in_rounds(scan, lease)).await;
         }
         let (mut reader, intervals) = self.reader(scan)?;
-        if let Some(rows) = Box::pin(self.pass_on(reader.table, scan)).await {
-            return Ok(rows);
-        }
         let mut span = Span::step(self.options.trace, "scan");
         span.set("db.collection.name", || scan.table.clone());
         reader.options.trace = span.context();

@@ -11,9 +11,8 @@ use baton_holder::{
     tail::{TailBatch, TailInputs},
 };
 use baton_scan::{Input, Pool};
-use baton_segment::{Rows, Segment, Split};
-use baton_types::{EnvExt, Partition, TableId};
-use baton_wire::{CallError, CopiedBatch, CopyShare, CopyTail, CopyUnsaved, Piece, RunScan};
+use baton_types::{Partition, TableId};
+use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
 use bytes::Bytes;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -110,32 +109,6 @@ impl Responder {
             Ok(batches[too_large.map_or(0, |position| position + 1)..].iter().map(copy).collect())
         };
         self.look_up(table, partition, &mut None, last_that_fit).await.map_err(CallError::Failed)
-    }
-
-    /// As [`Self::copy_tail`], with each batch encoded again without the other shares' rows.
-    pub async fn copy_share(&self, CopyShare(request, share): CopyShare) -> Result<Vec<CopiedBatch>, CallError> {
-        let spec = self.look_up(request.table, request.partition, &mut None, |held| Ok(held.spec.clone())).await;
-        let (spec, mut batches) = (spec.map_err(CallError::Failed)?, self.copy_tail(request).await?);
-        let cut = move || {
-            for batch in &mut batches {
-                let mut rows = Rows::with_offsets(&spec);
-                for file in std::mem::take(&mut batch.segments) {
-                    let segment = Segment::from_bytes(file)?;
-                    let section = baton_holder::tail::known_section(&spec, &segment)?;
-                    let (tenants, mut verdicts) = (section.column(&share.column)?, std::collections::BTreeMap::new());
-                    let is_in_share = |row: &u32| {
-                        let key = tenants.and_then(|column| column.get(*row as usize));
-                        let tenant =
-                            || tenants.zip(key).map_or(baton_types::Value::Null, |(column, key)| column.value(key));
-                        *verdicts.entry(key).or_insert_with(|| share.index_of(&tenant()) == share.index)
-                    };
-                    rows.push_section(&segment, 0, Some((0..section.rows() as u32).filter(is_in_share).collect()))?;
-                }
-                batch.segments = rows.write(&Split::default())?.iter().map(|it| it.bytes().clone()).collect();
-            }
-            Ok(batches)
-        };
-        self.context.env.compute(cut).await.map_err(|error: baton_segment::Error| CallError::Failed(error.to_string()))
     }
 
     /// The next checkpoint's file, so that a mirror can have it by the time of its commit.

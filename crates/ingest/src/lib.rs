@@ -247,7 +247,6 @@ impl Handler for Ingester {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.responder.run_scan(scan).await,
             Request::CopyTail(copy) => answer::<CopyTail>(self.responder.copy_tail(copy).await?),
-            Request::CopyShare(copy) => answer::<baton_wire::CopyShare>(self.responder.copy_share(copy).await?),
             Request::CopyUnsaved(copy) => answer::<CopyUnsaved>(self.responder.copy_unsaved(copy).await),
             other => self.exchange.handle(other).await,
         }

@@ -1,6 +1,6 @@
 //! Every request that one node can send to another.
 
-use crate::{AlikeTails, AssignmentChanges, CopyShare, PassScan, WatchTailChanges};
+use crate::{AlikeTails, AssignmentChanges, WatchTailChanges};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
@@ -113,8 +113,6 @@ requests! {
     WatchTailChanges -> AssignmentChanges;
     // To brokers
     LendWindow -> Option<LentWindow>;
-    CopyShare -> Vec<CopiedBatch>;
-    PassScan -> bytes::Bytes;
 }
 
 impl Request {

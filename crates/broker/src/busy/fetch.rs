@@ -8,7 +8,7 @@ use baton_catalog::{Catalog, Tail};
 use baton_holder::tail::TailBatch;
 use baton_segment::{Error, Segment};
 use baton_types::Millis;
-use baton_wire::{CopiedBatch, CopyShare, CopyTail, CopyUnsaved, Share};
+use baton_wire::{CopiedBatch, CopyTail, CopyUnsaved};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{sync::Arc, time::Duration};
@@ -36,7 +36,7 @@ pub(super) async fn saved(
     broker: &Broker,
     catalog: &Catalog,
     tail: &Tail,
-    request: (CopyTail, Option<Share>),
+    request: CopyTail,
     now: Millis,
 ) -> Option<Vec<Arc<TailBatch>>> {
     let peers = &broker.peers;
@@ -49,7 +49,7 @@ pub(super) async fn saved(
         tokio::select! {
             biased;
             Some(copied) = attempts.next() => if copied.is_some() { return copied },
-            () = until_hedge_is_due(broker, peer, request.0.most_bytes / 2) => {}
+            () = until_hedge_is_due(broker, peer, request.most_bytes / 2) => {}
         }
     }
     attempts.filter_map(std::future::ready).next().await
@@ -61,21 +61,10 @@ pub(super) async fn until_hedge_is_due(broker: &Broker, peer: &Arc<Peer>, bytes:
     _ = timeout(slow_after, broker.peers.until_silent(peer, SILENCE_TIMEOUT)).await;
 }
 
-async fn saved_from(
-    broker: &Broker,
-    peer: &Arc<Peer>,
-    (request, share): (CopyTail, Option<Share>),
-    now: Millis,
-) -> Option<Vec<Arc<TailBatch>>> {
-    let call = async {
-        match share {
-            Some(share) => broker.peers.call(peer, CopyShare(request, share)).await,
-            None => broker.peers.call(peer, request).await,
-        }
-    };
+async fn saved_from(broker: &Broker, peer: &Arc<Peer>, request: CopyTail, now: Millis) -> Option<Vec<Arc<TailBatch>>> {
     let copied = tokio::select! {
         biased;
-        copied = timeout(COPY_TIMEOUT, call) => copied.ok()?.ok()?,
+        copied = timeout(COPY_TIMEOUT, broker.peers.call(peer, request)) => copied.ok()?.ok()?,
         () = broker.peers.until_silent(peer, LONG_SILENCE_TIMEOUT) => return None,
     };
     let bytes: usize = copied.iter().flat_map(|batch| &batch.segments).map(|segment| segment.len()).sum();

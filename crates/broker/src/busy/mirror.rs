@@ -14,7 +14,7 @@ use baton_holder::tail::{BundleIndex, BundleMember, BundlePolicy, TailBatch, Tai
 use baton_scan::Input;
 use baton_segment::Segment;
 use baton_types::{Budget, EnvExt, FileRef, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
-use baton_wire::{CopyTail, CopyUnsaved, Share};
+use baton_wire::{CopyTail, CopyUnsaved};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use std::{
@@ -93,8 +93,6 @@ impl MirrorMemory {
 
 pub(crate) struct Mirror {
     table: TableId,
-    /// It has the rows of only these tenants.
-    pub share: Option<Share>,
     /// By partition.
     runs: RwLock<Vec<MirroredTail>>,
     bundles: RwLock<BundleIndex>,
@@ -139,25 +137,12 @@ impl Mirror {
     fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
         let (runs, bundles, changed, committed, is_stopped) = Default::default();
         let bypassing = Arc::new(Semaphore::new(MAX_BYPASSING));
-        Self {
-            table,
-            share: None,
-            runs,
-            bundles,
-            all_bytes,
-            changed,
-            committed,
-            bypassing,
-            is_stopped,
-            started: Instant::now(),
-        }
+        Self { table, runs, bundles, all_bytes, changed, committed, bypassing, is_stopped, started: Instant::now() }
     }
 
     /// Starts a mirror, which follows the table until it is stopped or the table is dropped.
-    pub fn start(broker: &Arc<Broker>, table: TableId, share: Option<Share>) -> Arc<Self> {
-        let mut mirror = Self::new(table, broker.busy.memory.bytes.clone());
-        mirror.share = share;
-        let mirror = Arc::new(mirror);
+    pub fn start(broker: &Arc<Broker>, table: TableId) -> Arc<Self> {
+        let mirror = Arc::new(Self::new(table, broker.busy.memory.bytes.clone()));
         let (this, owner) = (mirror.clone(), broker.clone());
         broker.env.start(async move {
             tokio::select! {
@@ -167,10 +152,6 @@ impl Mirror {
             }
         });
         mirror
-    }
-
-    pub fn has_rows_for(&self, scan: &baton_types::scan::Scan) -> bool {
-        self.share.as_ref().is_none_or(|share| super::shares::share_of_scan(share, scan) == Some(share.index))
     }
 
     pub fn stop(&self) {
@@ -310,7 +291,7 @@ impl Mirror {
     async fn copy_next(&self, broker: &Broker, partition: Partition, mut tail: Arc<Tail>) {
         let (from, mut growth) = (tail.saved, USUAL_GROWTH);
         loop {
-            let (former, leader) = (tail.leader, unsaved_source(broker, &tail).filter(|_| self.share.is_none()));
+            let (former, leader) = (tail.leader, unsaved_source(broker, &tail));
             let has_moved = move |now: &Tail| now.saved > from || now.leader != former;
             let moved = self.until(broker, partition, has_moved).shared();
             let most_bytes = (growth * entry_bytes(tail.entries.last())).clamp(MIN_AHEAD_BYTES, NEWEST_COPY_BYTES);
@@ -400,7 +381,7 @@ impl Mirror {
         let request = CopyTail { table: self.table, partition, offsets, most_bytes };
         let mut copy = pin!(async {
             let _until_added = memory.copying.reserve(most_bytes).await;
-            let batches = fetch::saved(broker, catalog, tail, (request, self.share.clone()), self.age()).await;
+            let batches = fetch::saved(broker, catalog, tail, request, self.age()).await;
             batches.is_some_and(|batches| self.change(partition, |run| run.add(batches)))
         });
         let note_late = |is_late| {

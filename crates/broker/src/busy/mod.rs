@@ -8,7 +8,6 @@
 mod fetch;
 mod mirror;
 mod run;
-mod shares;
 mod stripes;
 
 pub(crate) use mirror::{Mirror, Mirrored};
@@ -157,29 +156,16 @@ pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
         for (id, traffic) in tables {
             let Some(table) = catalog.tables.get(&id) else { continue };
             let history = histories.entry(id).or_default();
-            // A share is always mirrored, since that is how its tenants' panels are refreshed.
-            let (least_mirror_gain, least_tail_requests_per_s) = match broker.own_share(&catalog, table) {
-                Some(_) => (0.0, 0.1),
-                None => (busy.config.least_mirror_gain, busy.config.least_tail_requests_per_s),
-            };
-            history.update(
-                &BusyConfig { least_mirror_gain, least_tail_requests_per_s, ..busy.config },
-                table,
-                &traffic,
-                seconds,
-            );
+            history.update(&busy.config, table, &traffic, seconds);
             let former = traffic.shortcuts.read().mirror.clone();
-            let share = broker.own_share(&catalog, table);
-            let is_of_share = former.as_ref().is_none_or(|mirror| mirror.share == share);
-            let mirror =
-                match (former, is_of_share && is_recent(history.mirror_worthwhile_at) && busy.memory.is_usable()) {
-                    (None, true) => Some(Mirror::start(&broker, id, share)),
-                    (Some(mirror), false) => {
-                        mirror.stop();
-                        None
-                    }
-                    (unchanged, _) => unchanged,
-                };
+            let mirror = match (former, is_recent(history.mirror_worthwhile_at) && busy.memory.is_usable()) {
+                (None, true) => Some(Mirror::start(&broker, id)),
+                (Some(mirror), false) => {
+                    mirror.stop();
+                    None
+                }
+                (unchanged, _) => unchanged,
+            };
             let mut stripes = None;
             if is_recent(history.striping_worthwhile_at) {
                 let room = broker.leader.welcome().map_or(0, |welcome| welcome.extra_copy_bytes);

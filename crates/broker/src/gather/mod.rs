@@ -296,7 +296,7 @@ impl<'a> Reader<'a> {
             self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
             strategy.partitioned.is_none() && !calls_a_function
         };
-        Shortcuts { mirror: mirror.filter(|mirror| is_plain() && mirror.has_rows_for(self.scan)), stripes }
+        Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
     }
 
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
