@@ -6,7 +6,10 @@
 //! The family's scan meets every row, so it must not be able to fail. Under a row filter it also holds nothing that the
 //! user wrote but the names of columns and aggregates. The user's constants meet only the cells of the user's own rows.
 
-use crate::{partial::cells::can_hold, vector::Cell};
+use crate::{
+    partial::cells::can_hold,
+    vector::{Cell, to_double, to_word},
+};
 use baton_types::{
     ColumnType, Grain, Millis, Value,
     scan::{Expr, Filter, Output, Scan},
@@ -130,17 +133,14 @@ fn bound_value(bound: &Bound<Value>) -> Option<&Value> {
     }
 }
 
-/// Whether it is a column, and all the values are of its type.
+/// Whether it is a column, and all the values are such as it can hold.
 fn is_comparable<'a>(column: &Expr, values: impl IntoIterator<Item = &'a Value>) -> bool {
     use ColumnType::*;
-    let fits = |value: &Value| {
-        matches!(
-            (value, column.kind()),
-            (Value::Long(_), Long | Timestamp)
-                | (Value::Double(_), Double)
-                | (Value::Boolean(_), Boolean)
-                | (Value::String(_), String)
-        )
+    let fits = |value: &Value| match (value, column.kind()) {
+        (Value::Long(_), Long | Timestamp) | (Value::Boolean(_), Boolean) | (Value::String(_), String) => true,
+        // A cell makes 0.0 of -0.0, and one NaN of all, while a scan's filter tells them apart.
+        (Value::Double(double), Double) => to_double(to_word(*double)).to_bits() == double.to_bits(),
+        _ => false,
     };
     column.as_column().is_some() && values.into_iter().all(fits)
 }

@@ -1,7 +1,7 @@
 //! A panel that adds up its family's cells gets what its own scan gives.
 
 use crate::{check, draw::Draw, files, for_each_seed, reference::long, run_apart};
-use baton_scan::{Cells, Panel};
+use baton_scan::{Cells, Panel, Partial};
 use baton_types::{
     Column, ColumnType, Interval, TIME, Value,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
@@ -77,4 +77,28 @@ fn under_a_row_filter_no_constant_of_the_user_meets_all_rows() {
     for condition in [like, computed] {
         assert!(panel(condition.clone(), Filter::TRUE).is_none() && panel(Filter::TRUE, condition).is_none());
     }
+}
+
+#[test]
+fn a_panel_finds_the_same_zeros_and_nans_as_its_own_scan() {
+    for_each_seed(|seed| {
+        let mut draw = Draw::new(seed);
+        let spec = draw.table();
+        let inputs = [draw.file(&spec, 2_000).0];
+        let ratio = || Expr::Column(Column { name: "ratio".into(), kind: ColumnType::Double });
+        for values in [&[0.0][..], &[-0.0], &[-0.0, 0.0], &[f64::NAN], &[-f64::NAN, f64::NAN]] {
+            let scan = Scan::count(Filter::In(ratio(), values.iter().copied().map(Value::Double).collect()));
+            let (family, panel) = Panel::of(&scan).unwrap();
+            let listed: Vec<_> = panel.selected_values().map(|(_, value)| value.clone()).collect();
+            let shared = family.limited_to(family.has_selectors().then_some((0, listed)));
+            let (cells, mut partial) =
+                (Cells::new(&family, &run_apart(&mut draw, &shared, &inputs).unwrap()), Partial::empty(&scan));
+            cells.add_to(&mut partial, &panel, &cells.select(&panel, Interval::ALL));
+            assert_eq!(
+                partial.finish(&scan).unwrap(),
+                run_apart(&mut draw, &scan, &inputs).unwrap().finish(&scan).unwrap(),
+                "{values:?}"
+            );
+        }
+    });
 }
