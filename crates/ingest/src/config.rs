@@ -40,6 +40,8 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// The memory for all tails, and for the events on their way into them.
     pub memory_bytes: usize,
+    /// The most of that for the ids of tables with `dedupe`. They never get more than two thirds of it.
+    pub most_id_bytes: u64,
     /// The memory for the work on the tails: fetching, encoding and checking. It also bounds the size of a seal.
     pub work_bytes: u64,
 }
@@ -63,6 +65,7 @@ impl Config {
             release_after: Duration::from_secs(120),
             scrub_interval: Duration::from_secs(5),
             memory_bytes: 8 << 30,
+            most_id_bytes: u64::MAX,
             work_bytes: 4 << 30,
         }
     }

@@ -30,7 +30,10 @@ impl Memory {
             inheriting_bytes: AtomicUsize::default(),
             following_bytes: AtomicUsize::default(),
             held_bytes: Arc::default(),
-            ids: Arc::new(IdMemory { limit: config.memory_bytes as u64 / 3 * 2, ..IdMemory::default() }),
+            ids: Arc::new(IdMemory {
+                limit: config.most_id_bytes.min(config.memory_bytes as u64 / 3 * 2),
+                ..IdMemory::default()
+            }),
             budgets: Budgets::new(config.work_bytes),
         }
     }

@@ -229,6 +229,11 @@ impl Scenario {
             release_after: dice.duration(4_000, 20_000),
             scrub_interval: ms(2_000),
             memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
+            most_id_bytes: if self.dedupes && !self.gentle && dice.chance(0.5) {
+                dice.spread(200, 20_000)
+            } else {
+                u64::MAX
+            },
             ..baton_ingest::Config::new(node, coordinators)
         }
     }
