@@ -157,15 +157,19 @@ paths:
           content:
             application/json:
               schema:
-                oneOf:
-                  - &appended
-                    type: object
-                    required: [partition, from, to]
-                    properties: {partition: *integer, from: *integer, to: *integer}
-                  - type: object
-                    description: For a table with dedupe, if no partition was named
-                    required: [partitions, logged_at]
-                    properties: {partitions: {type: array, items: *appended}, logged_at: *string}
+                type: object
+                description: One range or, for a table with dedupe if no partition was named, partitions and logged_at
+                properties:
+                  partition: *integer
+                  from: *integer
+                  to: *integer
+                  logged_at: *string
+                  partitions:
+                    type: array
+                    items:
+                      type: object
+                      required: [partition, from, to]
+                      properties: {partition: *integer, from: *integer, to: *integer}
         default: *error
   /v1/tables/{table}/timeline:
     parameters: [*table]

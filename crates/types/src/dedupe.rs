@@ -140,6 +140,12 @@ impl TableSpec {
             identities(self.id_columns()) == identities(next.id_columns()),
             "dedupe.by: other columns, other types or another tenant give other ids, {REMEDY}"
         );
+        let lacks_a_topic_of = |one: &Self, other: &Self| other.topics().iter().any(|it| !one.topics().contains(it));
+        let replaces_a_topic = lacks_a_topic_of(self, next) && lacks_a_topic_of(next, self);
+        require!(
+            self.source.kafka.is_some() == next.source.kafka.is_some() && !replaces_a_topic,
+            "source: the partitions of another log begin without ids, {REMEDY}"
+        );
         let Some(partitions) = next.source.builtin_partitions() else { return Ok(()) };
         require!(
             partitions == 1 || identities(self.routing_columns()) == identities(next.routing_columns()),

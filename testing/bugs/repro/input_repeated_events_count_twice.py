@@ -68,6 +68,10 @@ def meaning():
             promised(update(c, table, **change)[0] == 400, f"{change} was accepted")
         said = c.load("t", of("a", events(0, 1)))
         promised("not deduplicated" in said.stdout + said.stderr, f"a load said only {said.stdout} {said.stderr}")
+        promised(update(c, table, source={"kafka": "127.0.0.1:9"})[0] == 400, "a move to Kafka was accepted")
+        need(update(c, table, dedupe=None)[0] == 200, "no update")
+        again, new = (c.call(f"/v1/tables/t/events?producer=p&sequence={it}", b"{}") for it in (0, 1))
+        promised(again == (200, first) and new[0] == 400, f"without dedupe, a repeat got {again} and a new append {new}")
 
         c.create("brief", {"n": {"type": "long", "stored": False}}, dedupe={**DEDUPE, "within": "1s"}, source={"partitions": 2})
         for _ in range(2):

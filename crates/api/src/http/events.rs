@@ -46,37 +46,34 @@ pub async fn append(
     body: Body,
 ) -> Reply {
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
-    let refusal = (table.spec.source.kafka.is_some())
+    let mut refusal = (table.spec.source.kafka.is_some())
         .then(|| format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));
     let count = table.builtin_partitions().unwrap_or(0);
-    let is_routed = target.partition.is_none() && table.spec.dedupe.is_some() && count > 0;
-    let has_place = is_routed || target.partition.is_some();
+    let is_named = target.producer.is_some() || bare_key(&headers)?.is_some();
+    let is_routed = target.partition.is_none() && (is_named || table.spec.dedupe.is_some());
+    let with_producer =
+        if is_routed && table.spec.dedupe.is_some() { " and sequence" } else { ", sequence and partition" };
+    let incomplete = || format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes){with_producer} together");
+    if is_routed && table.spec.dedupe.is_none() {
+        refusal.get_or_insert_with(|| match target.producer {
+            Some(_) => incomplete(),
+            None => "give a partition with an Idempotency-Key, since each has its own keys".into(),
+        });
+    }
     if let Some(why) = refusal.clone() {
-        // An append may have been made before the table moved to Kafka. Only the log can tell.
-        let is_named = target.producer.is_some() || bare_key(&headers)?.is_some();
-        if !is_named || !has_place || target.partition.is_some_and(|partition| partition >= count) {
+        // An append may have been made before the table moved to Kafka, or lost its `dedupe`. Only the log can tell.
+        let may_have_been_routed = count > 0 && by.caller.catalog.format >= Format::V0_4;
+        if !is_named || !target.partition.map_or(may_have_been_routed, |partition| partition < count) {
             return refuse(why);
         }
     }
     let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
     let own_producer = if target.producer.is_none() { bare_key(&headers)?.map(producer_of) } else { None };
     let once = match (target.producer, target.sequence) {
-        (None, None) => match (request_key(&headers, &by)?, has_place) {
-            (None, _) => None,
-            // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends
-            // once.
-            (Some(key), true) => Some((producer_of(key), 0)),
-            (Some(_), false) => {
-                return refuse("give a partition with an Idempotency-Key, since each has its own keys".into());
-            }
-        },
-        (Some(id), Some(sequence)) if has_place && (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
-        _ if is_routed => {
-            return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes) and sequence together"));
-        }
-        _ => {
-            return refuse(format!("give producer (1 to {MAX_PRODUCER_BYTES} bytes), sequence and partition together"));
-        }
+        // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends once.
+        (None, None) => request_key(&headers, &by)?.map(|key| (producer_of(key), 0)),
+        (Some(id), Some(sequence)) if (1..=MAX_PRODUCER_BYTES).contains(&id.len()) => Some((id, sequence)),
+        _ => return refuse(incomplete()),
     };
     let partition = target.partition.unwrap_or_else(|| any_partition(&table, count));
     if partition >= count {
@@ -152,12 +149,14 @@ async fn send_routed(
         table = identify(service, &table).await?;
     }
     for _ in 0..MAX_ATTEMPTS {
-        let (Some(window), Some(partitions)) = (&table.tails[0].ids, table.builtin_partitions()) else { break };
-        let (spec, by, events) = (table.spec.clone(), (window.key, window.routing), events.clone());
-        let routed = SystemEnv.compute(move || baton_decode::route(&spec, by, partitions, &events)).await;
-        let mut parts = Vec::new();
-        for (partition, records) in routed.map_err(|error| Code::BadRequest.because(error.0))? {
-            parts.push(RoutedRecords { partition, saved: saved_in_log(&table, partition)?, records });
+        let (partitions, mut parts) = (table.builtin_partitions().unwrap_or(0), Vec::new());
+        if options.refusal.is_none() {
+            let Some(window) = &table.tails[0].ids else { break };
+            let (spec, by, events) = (table.spec.clone(), (window.key, window.routing), events.clone());
+            let routed = SystemEnv.compute(move || baton_decode::route(&spec, by, partitions, &events)).await;
+            for (partition, records) in routed.map_err(|error| Code::BadRequest.because(error.0))? {
+                parts.push(RoutedRecords { partition, saved: saved_in_log(&table, partition)?, records });
+            }
         }
         let _under_way = service.broker.note_append(table.id);
         match service.log.append_routed(table.id, partitions, options.clone(), parts).await? {
