@@ -49,6 +49,6 @@ STEPS = [
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
-    Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka"),
+    Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka && scripts/soak target/release/baton 10 small-portal"),
     Step("tutorial", 2, ["build"], "scripts/check-tutorial"),
 ]

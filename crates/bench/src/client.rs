@@ -1,13 +1,15 @@
 //! The cluster's HTTP interface.
 
 use crate::ledger::Offsets;
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use baton_types::TableSpec;
 use bytes::Bytes;
 use reqwest::{RequestBuilder, StatusCode, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 use std::{
     collections::BTreeMap,
+    ffi::OsStr,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -23,6 +25,8 @@ pub struct Client {
     http: reqwest::Client,
     urls: Arc<[String]>,
     turn: Arc<AtomicUsize>,
+    /// An admin's, if the cluster has users.
+    token: Option<Arc<str>>,
 }
 
 #[derive(Default, Serialize)]
@@ -37,6 +41,9 @@ pub struct Request {
     /// Picks the broker. Without it they take turns.
     #[serde(skip)]
     pub session: Option<u32>,
+    /// Is sent in place of the admin's token.
+    #[serde(skip)]
+    pub token: Option<Arc<str>>,
 }
 
 /// The low and the high end around an estimated cell.
@@ -52,10 +59,15 @@ pub struct Answer {
 
 #[derive(Deserialize)]
 struct AsOf {
+    version: u64,
     offsets: BTreeMap<String, Offsets>,
 }
 
 impl Answer {
+    pub fn version(&self) -> u64 {
+        self.as_of.version
+    }
+
     pub fn offsets(&self, table: &str) -> Offsets {
         self.as_of.offsets.get(table).cloned().unwrap_or_default()
     }
@@ -75,14 +87,29 @@ pub enum Failure {
 }
 
 impl Client {
-    pub fn new(urls: Vec<String>) -> anyhow::Result<Self> {
+    pub fn new(urls: Vec<String>, token: Option<&str>) -> anyhow::Result<Self> {
         let http = reqwest::Client::builder().no_proxy().tcp_nodelay(true).timeout(TIMEOUT).build()?;
         let urls = urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        Ok(Self { http, urls, turn: Arc::default() })
+        Ok(Self { http, urls, turn: Arc::default(), token: token.map(Arc::from) })
+    }
+
+    /// Runs one of this program's own commands, as any user would, and returns what it printed.
+    pub async fn baton(&self, words: impl IntoIterator<Item: AsRef<OsStr>>) -> anyhow::Result<String> {
+        let mut command = tokio::process::Command::new(std::env::current_exe()?);
+        command.args(words).env("BATON_URL", self.url()).envs(self.token.as_deref().map(|it| ("BATON_TOKEN", it)));
+        let output = command.kill_on_drop(true).output().await?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+    }
+
+    pub async fn create_table(&self, spec: &TableSpec) -> anyhow::Result<()> {
+        let file = tempfile::NamedTempFile::new()?;
+        std::fs::write(&file, serde_json::to_vec(spec)?)?;
+        self.baton(["table".as_ref(), "create".as_ref(), file.path()]).await.map(drop)
     }
 
     /// The broker whose turn it is.
-    pub fn url(&self) -> &str {
+    fn url(&self) -> &str {
         &self.urls[self.turn.fetch_add(1, Ordering::Relaxed) % self.urls.len()]
     }
 
@@ -92,7 +119,8 @@ impl Client {
         struct Outline {
             complete: bool,
         }
-        let body = self.send(request.session, |url| self.http.post(format!("{url}/v1/sql")).json(request)).await?;
+        let post = |url: &str| self.http.post(format!("{url}/v1/sql")).json(request);
+        let body = self.send(request.session, request.token.as_deref(), post).await?;
         if parse::<Outline>(&body)?.complete { Ok(body) } else { Err(Failure::Partial) }
     }
 
@@ -105,11 +133,11 @@ impl Client {
         let post = |url: &str| {
             self.http.post(format!("{url}{path}")).header(CONTENT_TYPE, "application/x-ndjson").body(events.clone())
         };
-        Ok(parse::<Appended>(&self.send(None, post).await?)?.from)
+        Ok(parse::<Appended>(&self.send(None, None, post).await?)?.from)
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Failure> {
-        parse(&self.send(None, |url| self.http.get(format!("{url}{path}"))).await?)
+        parse(&self.send(None, None, |url| self.http.get(format!("{url}{path}"))).await?)
     }
 
     /// The plain numbers in the table's part of the cluster's status.
@@ -140,12 +168,18 @@ impl Client {
     }
 
     /// Passes over brokers that refuse the connection, as a load balancer would. Nothing is ever sent twice.
-    async fn send(&self, session: Option<u32>, request: impl Fn(&str) -> RequestBuilder) -> Result<Bytes, Failure> {
+    async fn send(
+        &self,
+        session: Option<u32>,
+        token: Option<&str>,
+        request: impl Fn(&str) -> RequestBuilder,
+    ) -> Result<Bytes, Failure> {
         let lost = |error: reqwest::Error| Failure::Other(format!("{:#}", anyhow::Error::new(error)));
         let first = session.map_or_else(|| self.turn.fetch_add(1, Ordering::Relaxed), |session| session as usize);
         let mut passed = 0;
         let response = loop {
-            match request(&self.urls[(first + passed) % self.urls.len()]).send().await {
+            let request = request(&self.urls[(first + passed) % self.urls.len()]);
+            match token.or(self.token.as_deref()).into_iter().fold(request, RequestBuilder::bearer_auth).send().await {
                 Err(error) if error.is_connect() && passed + 1 < self.urls.len() => passed += 1,
                 sent => break sent.map_err(lost)?,
             }

@@ -3,6 +3,7 @@
 use crate::{
     Shard,
     client::{Client, Failure},
+    dimension,
     generate::Stream,
     kafka,
     ledger::Ledger,
@@ -19,6 +20,7 @@ use std::{
     time::{Duration, Instant},
 };
 use tokio::{task::JoinSet, time::MissedTickBehavior};
+use tokio_util::sync::CancellationToken;
 
 const TICK: Duration = Duration::from_millis(100);
 /// About 1.5 MB.
@@ -46,6 +48,9 @@ pub struct StreamArgs {
     /// The first second of each minute carries this many times the rate
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..1_000))]
     burst: u64,
+    /// The share of records that repeat an event of the last 30 s, if the table was made with --dedupe
+    #[arg(long, default_value_t = 0.01, value_parser = share)]
+    repeats: f64,
 }
 
 impl StreamArgs {
@@ -58,7 +63,15 @@ impl StreamArgs {
         }
         let seed = ledger.history.seed.wrapping_add((ledger.streams.len() as u64 + 1) << 32);
         let steady = Stream::steady(seed, now(), self.events_per_s, ledger.partitions);
-        Ok(Stream { burst: self.burst, late_share: self.late, late_by: self.late_by.0, first_offsets, ..steady })
+        Ok(Stream {
+            burst: self.burst,
+            late_share: self.late,
+            late_by: self.late_by.0,
+            first_offsets,
+            advertisers: ledger.history.advertisers,
+            repeat_share: ledger.table.dedupe.as_ref().map(|_| self.repeats),
+            ..steady
+        })
     }
 }
 
@@ -69,11 +82,17 @@ pub struct FeedArgs {
     /// Send one event as rubbish, unknown to the ledger, to see the check fail
     #[arg(long)]
     spoil: bool,
+    /// How often the labels change, if the table was made with --joins; 0s is never
+    #[arg(long, default_value = "1m")]
+    change_every: Span,
 }
 
 pub struct Feed {
     feeder: Arc<Feeder>,
     partitions: JoinSet<anyhow::Result<()>>,
+    /// Has the task that changes the labels, if this feeder does.
+    changes: JoinSet<()>,
+    ended: CancellationToken,
 }
 
 struct Feeder {
@@ -108,7 +127,11 @@ impl Feed {
             .zip(0..)
             .map(|(partition, i)| feeder.clone().feed(partition, i % producers))
             .collect();
-        Ok(Self { feeder, partitions })
+        let (mut changes, ended) = (JoinSet::new(), CancellationToken::new());
+        if ledger.has_labels && shard.index == 0 && args.change_every.0 > 0 {
+            changes.spawn(dimension::keep_changing(client.clone(), ledger.clone(), args.change_every, ended.clone()));
+        }
+        Ok(Self { feeder, partitions, changes, ended })
     }
 
     /// Ends the stream a moment from now, so beyond all that has been sent, and says when.
@@ -126,6 +149,8 @@ impl Feed {
         for kafka in &self.feeder.kafka {
             kafka.flush().await?;
         }
+        self.ended.cancel();
+        self.changes.join_next().await.transpose()?;
         println!("the feed has ended; it was at most {} ms behind", self.feeder.behind.load(SeqCst));
         Ok(())
     }

@@ -3,6 +3,7 @@
 use crate::{
     Shard,
     generate::{Event, History, Stream},
+    portal,
 };
 use anyhow::Context;
 use baton_types::{Interval, Level, Millis, TableSpec};
@@ -19,6 +20,10 @@ pub struct Ledger {
     pub history: History,
     /// Oldest first. Each holds a partition's offsets from its own first up to the next one's first.
     pub streams: Vec<Stream>,
+    /// Whether there is a table of labels, which a third of the panels then join.
+    pub has_labels: bool,
+    /// What signs the advertisers' tokens, if they are under a row filter.
+    pub portal_key: Option<portal::Key>,
 }
 
 impl Ledger {
@@ -58,7 +63,7 @@ impl Ledger {
         let history = &self.history;
         let replayed = window.intersect(Interval::new(self.complete_from(), history.to));
         for number in shard.stretch_of(history.count_before(replayed.from)..history.count_before(replayed.to)) {
-            let event = Event::new(history.seed, number);
+            let event = history.event(number);
             if wanted(event) {
                 visit(history.time(number), event);
             }
@@ -71,8 +76,9 @@ impl Ledger {
                 end = end.min(first);
                 for index in shard.stretch_of(stream.due_before(partition, window.from)..count) {
                     let number = stream.number(partition, index);
-                    let event = Event::new(stream.seed, number);
+                    let event = stream.event(number);
                     if let Some(time) = wanted(event).then(|| stream.time(number)).filter(|time| window.contains(*time))
+                        && stream.repeated(number).is_none()
                     {
                         visit(time, event);
                     }

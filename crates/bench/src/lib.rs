@@ -5,11 +5,13 @@
 
 mod ask;
 mod client;
+mod dimension;
 mod feed;
 pub mod generate;
 mod kafka;
 mod ledger;
 mod load;
+mod portal;
 mod report;
 
 use anyhow::Context;
@@ -27,6 +29,9 @@ pub struct Args {
     /// The brokers, separated by commas. Requests go to each in turn
     #[arg(long, global = true, env = "BATON_URL", value_delimiter = ',', default_value = "http://127.0.0.1:8888")]
     url: Vec<String>,
+    /// Holds an admin's token, if the cluster has users; the variable BATON_TOKEN may hold it instead
+    #[arg(long, global = true, env = "BATON_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// The small file that records which events the table has been given
     #[arg(long, global = true, default_value = "baton-bench.json")]
     ledger: PathBuf,
@@ -79,8 +84,9 @@ enum Command {
 }
 
 /// Fails if an answer was wrong. Slow and failed queries are results, not failures.
-pub async fn run(Args { url, ledger: path, command }: Args) -> anyhow::Result<()> {
-    let client = Client::new(url)?;
+pub async fn run(Args { url, token_file, ledger: path, command }: Args) -> anyhow::Result<()> {
+    let token = token_file.map(std::fs::read_to_string).transpose().context("cannot read --token-file")?;
+    let client = Client::new(url, token.or_else(|| std::env::var("BATON_TOKEN").ok()).as_deref().map(str::trim))?;
     match command {
         Command::Table(table) => println!("{}", serde_json::to_string_pretty(&table.spec()?)?),
         Command::Load(load) => load.run(&client, &path).await?,

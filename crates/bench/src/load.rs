@@ -3,16 +3,19 @@
 use crate::{
     Shard,
     client::Client,
-    generate::{self, History},
+    dimension,
+    generate::{self, ADVERTISERS, History},
     in_parallel, kafka,
     ledger::Ledger,
-    now,
+    now, portal,
 };
 use anyhow::{Context, ensure};
 use baton_types::{
     Keep, Millis, Source, Span, TableSpec,
-    time::{self, DAY, SECOND},
+    dedupe::Dedupe,
+    time::{self, DAY, MINUTE, SECOND},
 };
+use serde_json::json;
 use std::{
     ffi::OsStr,
     ops::Range,
@@ -56,6 +59,14 @@ pub struct TableArgs {
     /// Roll up older days' raw rows, and keep none of them on servers meanwhile. Tuning's summaries outlive them too
     #[arg(long)]
     keep_raw: Option<Span>,
+    // This and the next, with `joins` and `row_filter` below, make the load that of a portal for customers. They are off so that
+    // figures stay comparable with earlier ones. Turn them on to size a real cluster. See journal/benchmark-of-a-portal.md.
+    /// Have this many advertisers rather than 4,095, and declare them the table's tenants
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..=1_000_000))]
+    tenants: Option<u32>,
+    /// Give streamed events an id, send some twice, and have the table drop repeats within this time, such as 10m
+    #[arg(long, value_name = "WITHIN")]
+    dedupe: Option<Span>,
 }
 
 impl TableArgs {
@@ -68,11 +79,20 @@ impl TableArgs {
             replicas: self.replicas,
             retention: self.retention,
             keep: Keep { local: self.keep_raw, raw: self.keep_raw, sample: None, tuned: self.keep_raw.is_some() },
+            tenant: self.tenants.map(|_| "advertiser".into()),
+            dedupe: self.dedupe.map(|within| Dedupe { by: vec!["event_id".into()], within }),
             ..generate::table()
         };
         spec.summaries.retain(|_| !self.no_summaries);
-        spec.validate()?;
-        Ok(spec)
+        ensure!(
+            self.dedupe.is_none_or(|it| it.0 >= MINUTE),
+            "--dedupe: give at least 1m, since repeats are 30 s apart"
+        );
+        let mut spec = json!(spec);
+        if let Some(columns) = spec["columns"].as_array_mut().filter(|_| self.dedupe.is_some()) {
+            columns.push(json!({"name": "event_id", "type": "long", "stored": false}));
+        }
+        Ok(TableSpec::from_json(&spec.to_string())?)
     }
 }
 
@@ -114,6 +134,13 @@ pub struct LoadArgs {
     /// Pause while the table has more raw rows than this, such as 2e9, so that roll-ups keep up with the load
     #[arg(long)]
     most_raw_rows: Option<f64>,
+    // These two switches are explained at `tenants` above.
+    /// Add a table of labels that change, and have a third of the dashboards' panels join it
+    #[arg(long, conflicts_with_all = ["out", "backfill"])]
+    joins: bool,
+    /// Have advertisers ask with signed tokens, under a row filter. The ledger gets the key that signs them
+    #[arg(long, conflicts_with_all = ["out", "backfill"])]
+    row_filter: bool,
 }
 
 impl LoadArgs {
@@ -122,24 +149,28 @@ impl LoadArgs {
         let spec = self.table.spec()?;
         let to = self.end.unwrap_or_else(|| now() / SECOND * SECOND);
         let from = to - (self.days * DAY as f64).ceil() as Millis;
-        let one_in = self.sampled_one_in;
-        let history = History { seed: self.seed, rows: self.rows as u64 / u64::from(one_in), one_in, from, to };
+        let (one_in, advertisers) = (self.sampled_one_in, self.table.tenants.unwrap_or(ADVERTISERS));
+        let history =
+            History { seed: self.seed, advertisers, rows: self.rows as u64 / u64::from(one_in), one_in, from, to };
 
         let scratch = tempfile::tempdir()?;
         let folder = self.out.as_deref().unwrap_or(scratch.path());
         std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-        let table_file = folder.join("table.json");
-        std::fs::write(&table_file, serde_json::to_vec_pretty(&spec)?)?;
-        if self.out.is_none() && self.shard.index == 0 && !self.backfill {
-            if let Some(servers) = &spec.source.kafka {
-                kafka::create_topic(servers, spec.topic(), self.table.partitions).await?;
-            }
-            baton(client, ["table", "create"], &[table_file]).await?;
-        }
+        std::fs::write(folder.join("table.json"), serde_json::to_vec_pretty(&spec)?)?;
         let ledger = match self.backfill {
             true => Ledger { history, ..Ledger::read(ledger_path)? },
-            false => Ledger { table: spec, partitions: self.table.partitions as usize, history, streams: Vec::new() },
+            false => Ledger {
+                table: spec,
+                partitions: self.table.partitions as usize,
+                history,
+                streams: Vec::new(),
+                has_labels: self.joins,
+                portal_key: self.row_filter.then(rand::random),
+            },
         };
+        if self.out.is_none() && self.shard.index == 0 && !self.backfill {
+            create(client, &ledger).await?;
+        }
         ledger.write(ledger_path)?;
 
         // Each part is one stretch of time, so that parts do not cut up each other's files.
@@ -158,14 +189,17 @@ impl LoadArgs {
                 let numbers = firsts[0]..end.min(firsts[firsts.len() - 1] + FILE_ROWS);
                 let sampled = format!("--sampled-one-in {one_in} --sampled-time {}", history.time_of(numbers));
                 let flags = sampled.split(' ').filter(|_| history.is_sampled()).map(OsStr::new);
-                let arguments: Vec<_> = flags.chain(files.iter().map(|file| file.as_os_str())).collect();
-                baton(client, ["load", &ledger.table.name], &arguments).await?;
+                let words = ["load", &ledger.table.name].map(OsStr::new).into_iter().chain(flags);
+                print!(
+                    "{}",
+                    client.baton(Vec::from_iter(words.chain(files.iter().map(|file| file.as_os_str())))).await?
+                );
                 loading += started.elapsed();
                 files.iter().try_for_each(std::fs::remove_file)?;
             }
         }
         let (loading, paused) = (loading.as_secs_f64(), paused.as_secs_f64());
-        println!("{}", serde_json::json!({"rows": end - start, "load_seconds": loading, "paused_seconds": paused}));
+        println!("{}", json!({"rows": end - start, "load_seconds": loading, "paused_seconds": paused}));
         Ok(())
     }
 
@@ -181,9 +215,16 @@ impl LoadArgs {
     }
 }
 
-async fn baton(client: &Client, words: [&str; 2], arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<()> {
-    let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    let status = command.args(words).args(arguments).env("BATON_URL", client.url()).status().await?;
-    ensure!(status.success(), "`baton {}` failed", words.join(" "));
+async fn create(client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
+    if let Some(servers) = &ledger.table.source.kafka {
+        kafka::create_topic(servers, ledger.table.topic(), ledger.partitions as u32).await?;
+    }
+    client.create_table(&ledger.table).await?;
+    if ledger.has_labels {
+        dimension::create(client, ledger).await?;
+    }
+    if let Some(key) = &ledger.portal_key {
+        portal::create(client, ledger, key).await.context("--row-filter needs a cluster with --admin-token-file")?;
+    }
     Ok(())
 }

@@ -7,6 +7,7 @@ use super::{
 use crate::{
     generate::{Event, Field},
     ledger::Ledger,
+    portal::Issuer,
     share,
 };
 use baton_types::{
@@ -14,11 +15,13 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use std::time::Duration;
+use std::{ops::Range, sync::Arc, time::Duration};
 
 const ANALYSTS_SHARE: f64 = 0.05;
 /// A day counts as rolled up this long before it closes, so that it does not close under a query.
 const ROLL_UP_MARGIN: Millis = MINUTE;
+/// The rank of the advertiser that floods. It is large, so that its queries are costly.
+const FLOODING_TENANT: u32 = 2;
 const SPANS: [Millis; 5] = [HOUR, DAY, 7 * DAY, 30 * DAY, 365 * DAY];
 const DASHBOARD_SPAN_WEIGHTS: [u32; 5] = [35, 25, 15, 15, 10];
 const ANALYST_SPAN_WEIGHTS: [u32; 5] = [15, 20, 20, 20, 25];
@@ -31,6 +34,16 @@ pub struct AudienceArgs {
     /// How many dashboards are open. Each keeps its tenant and its span, and has five panels
     #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
     viewers: u32,
+    // This and the next two are explained at `tenants` in load.rs.
+    /// Have each dashboard refresh all its panels this often, such as 30s, and have as many viewers as the rate then needs
+    #[arg(long, conflicts_with_all = ["viewers", "together"])]
+    refresh: Option<Span>,
+    /// Ask advertisers' panels as an admin, with the tenant in the SQL, although the table was made with --row-filter
+    #[arg(long)]
+    no_row_filter: bool,
+    /// One advertiser also sends this many new queries a second. Those may fail
+    #[arg(long, value_name = "QPS", default_value_t = 0)]
+    flood: u32,
     // This measures first openings under load: with a tenth of the viewers new each minute, in bursts, their p99 was
     // 262 ms at 1,100 queries/s. It is zero because the default load has steady viewers. Set it to measure viewers who
     // come and go. See journal/measurements/other-schemas.md.
@@ -76,6 +89,7 @@ pub struct Question {
     /// The viewer has not shown this panel before.
     pub first_opening: bool,
     pub largest_tenant: bool,
+    pub floods: bool,
 }
 
 struct Viewer {
@@ -83,6 +97,9 @@ struct Viewer {
     tenant: Option<Test>,
     span: Millis,
     opened: [bool; PANELS],
+    token: Option<Arc<str>>,
+    /// When in its second a regular refresh is due.
+    phase: Duration,
 }
 
 pub struct Audience {
@@ -92,18 +109,31 @@ pub struct Audience {
     allows_estimates: bool,
     random: StdRng,
     viewers: Vec<Viewer>,
+    issuer: Option<Issuer>,
+    flood_token: Option<Arc<str>>,
 }
 
 impl Audience {
     pub fn new(args: AudienceArgs, ledger: Ledger, allows_estimates: bool) -> Self {
         let random = StdRng::seed_from_u64(args.seed);
-        let mut audience = Self { random, args, ledger, allows_estimates, viewers: Vec::new() };
-        audience.viewers = (0..audience.args.viewers).filter_map(|_| audience.newcomer()).collect();
-        audience
+        let issuer = ledger.portal_key.as_ref().filter(|_| !args.no_row_filter).map(Issuer::new);
+        let flood_token = issuer.as_ref().map(|issuer| issuer.token(FLOODING_TENANT, 0));
+        Self { random, args, ledger, allows_estimates, viewers: Vec::new(), issuer, flood_token }
     }
 
-    pub fn viewers(&self) -> usize {
-        self.viewers.len()
+    /// Brings the viewers to the number that this rate calls for, and returns the seats of the new ones.
+    pub fn seat_for(&mut self, qps: f64) -> Range<usize> {
+        let share = if self.args.classes.contains(&Class::Analyst) { 1.0 - ANALYSTS_SHARE } else { 1.0 };
+        let needed = |seconds| (qps * share * seconds as f64 / PANELS as f64).ceil() as usize;
+        let (before, wanted) = (self.viewers.len(), self.refresh_seconds().map_or(self.args.viewers as usize, needed));
+        self.viewers.truncate(wanted);
+        let newcomers = Vec::from_iter((before..wanted).filter_map(|_| self.newcomer()));
+        self.viewers.extend(newcomers);
+        before..self.viewers.len()
+    }
+
+    fn refresh_seconds(&self) -> Option<usize> {
+        self.args.refresh.map(|span| (span.0 / SECOND).max(1) as usize)
     }
 
     /// All of one viewer's panels.
@@ -112,7 +142,7 @@ impl Audience {
     }
 
     /// What is asked during the wall-clock second that starts at `second`, in order of time since then. Arrivals are
-    /// Poisson. Newcomers and refreshes on the minute come on top of `qps`.
+    /// Poisson, but for regular refreshes. Newcomers, a flood and refreshes on the minute come on top of `qps`.
     pub fn second(&mut self, second: Millis, qps: f64) -> Vec<(Duration, Question)> {
         let analysts_qps = match (self.args.classes.contains(&Class::Analyst), self.viewers.is_empty()) {
             (false, _) => 0.0,
@@ -122,6 +152,9 @@ impl Audience {
         let mut asked: Vec<_> = self.arrivals(analysts_qps).into_iter().map(|at| (at, self.analyse(second))).collect();
         if !self.viewers.is_empty() {
             self.watch(second, qps - analysts_qps, &mut asked);
+        }
+        for at in self.arrivals(self.args.flood.into()) {
+            asked.push((at, self.flood(second)));
         }
         asked.sort_by_key(|(at, _)| *at);
         asked
@@ -145,6 +178,14 @@ impl Audience {
         }
         for viewer in (0..punctual.len()).filter(|viewer| punctual[*viewer]) {
             ask(Duration::ZERO, self.dashboard(viewer, second));
+        }
+        if let Some(seconds) = self.refresh_seconds() {
+            // Neighbouring seats share a second, since their dashboards differ.
+            let turn = (second / SECOND) as usize % seconds;
+            for seat in count * turn / seconds..count * (turn + 1) / seconds {
+                ask(self.viewers[seat].phase, self.dashboard(seat, second));
+            }
+            return;
         }
         for at in self.arrivals(if self.args.together { qps / PANELS as f64 } else { qps }) {
             let (viewer, panel) = (self.random.random_range(0..count), self.random.random_range(0..PANELS));
@@ -171,15 +212,22 @@ impl Audience {
             _ => None,
         };
         let tenant = field.map(|field| self.args.tenant.map_or_else(|| self.is(field), |rank| Test::Is(field, rank)));
-        Some(Viewer { class, tenant, span: self.span(DASHBOARD_SPAN_WEIGHTS), opened: [false; PANELS] })
+        let (person, phase) = (self.random.random(), Duration::from_secs_f64(self.random.random()));
+        let token = match (&self.issuer, tenant) {
+            (Some(issuer), Some(Test::Is(Field::Advertiser, rank))) => Some(issuer.token(rank, person)),
+            _ => None,
+        };
+        Some(Viewer { class, tenant, token, phase, span: self.span(DASHBOARD_SPAN_WEIGHTS), opened: [false; PANELS] })
     }
 
     fn refresh(&mut self, viewer: usize, panel: usize, now: Millis) -> Question {
         let mut window = self.window(now, self.viewers[viewer].span, MINUTE);
         // Time that has only a sample has no exact answers.
         window.from = window.from.max(self.ledger.complete_from());
-        let Viewer { class, tenant, opened, .. } = &mut self.viewers[viewer];
-        let mut query = Query { panel: &class.panels()[panel], tests: Vec::from_iter(*tenant), window };
+        let Viewer { class, tenant, opened, token, .. } = &mut self.viewers[viewer];
+        let joined = class.joined_panel(viewer, panel).filter(|_| self.ledger.has_labels);
+        let shown = joined.unwrap_or(&class.panels()[panel]);
+        let mut query = Query { panel: shown, tests: Vec::from_iter(*tenant), window, token: token.clone() };
         // Rolled-up days have summaries of whole hours only.
         let raw_from = self.ledger.raw_from(now + ROLL_UP_MARGIN);
         if window.from < raw_from {
@@ -191,7 +239,21 @@ impl Audience {
             query,
             first_opening: !std::mem::replace(&mut opened[panel], true),
             largest_tenant: matches!(tenant, Some(Test::Is(_, 1))),
+            floods: false,
         }
+    }
+
+    /// A panel with a filter and a window that neither a summary nor a cache can answer.
+    fn flood(&mut self, now: Millis) -> Question {
+        let (class, span) = (Class::Advertiser, self.span(ANALYST_SPAN_WEIGHTS));
+        let slow = Test::Above(Field::LatencyMs, self.random.random_range(5..120));
+        let mut window = self.window(now, span, SECOND);
+        window.from = window.from.max(self.ledger.complete_from()).max(self.ledger.raw_from(now + ROLL_UP_MARGIN));
+        let bid = Test::Above(Field::BidMicros, self.random.random_range(100..10_000));
+        let tests = vec![Test::Is(Field::Advertiser, FLOODING_TENANT), slow, bid];
+        let panel = &class.panels()[self.random.random_range(0..PANELS)];
+        let query = Query { panel, tests, window, token: self.flood_token.clone() };
+        Question { class, query, first_opening: false, largest_tenant: false, floods: true }
     }
 
     /// A question that has probably never been asked.
@@ -216,17 +278,17 @@ impl Audience {
         } else {
             &Class::Analyst.panels()[nth]
         };
-        let mut query = Query { panel, tests, window };
+        let mut query = Query::new(panel, tests, window);
         // Rolled-up days can answer a new question only with an estimate.
         if !(self.allows_estimates && panel.is_estimable()) {
             query.window.from = query.window.from.max(self.ledger.raw_from(now + ROLL_UP_MARGIN));
         }
-        Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false }
+        Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false, floods: false }
     }
 
     /// Values are asked about as often as they occur.
     fn value(&mut self, field: Field) -> u32 {
-        Event::new(0, self.random.random()).get(field)
+        Event::new(0, self.random.random(), self.ledger.history.advertisers).get(field)
     }
 
     fn is(&mut self, field: Field) -> Test {

@@ -15,10 +15,11 @@ pub fn totals(history: &History, query: &Query, key: [i64; 2]) -> (f64, Vec<f64>
             Key::Time => time = time.intersect(Interval::new(code, code + query.grain().1)),
             Key::Hour => time = time.intersect(Interval::new(code, code + baton_types::time::HOUR)),
             Key::Of(field) => tests.push(Test::Is(field, code as u32)),
+            Key::Label => unreachable!("only dashboards join, and they ask nothing of sampled time"),
         }
     }
     let events = history.events_per_ms() * time.length().max(0) as f64;
-    let count = |more: &[Test]| events * chance(&[&tests, more].concat());
+    let count = |more: &[Test]| events * chance(&[&tests, more].concat(), history.advertisers);
     let total = |aggregate: &Aggregate| match *aggregate {
         Aggregate::Count => count(&[]),
         Aggregate::CountWhere(test) => count(&[test]),
@@ -30,7 +31,7 @@ pub fn totals(history: &History, query: &Query, key: [i64; 2]) -> (f64, Vec<f64>
 }
 
 /// That an event passes all the tests. Fields are independent, but for a campaign and a domain, whose codes hold their owners'.
-fn chance(tests: &[Test]) -> f64 {
+fn chance(tests: &[Test], advertisers: u32) -> f64 {
     let mut tests = tests.to_vec();
     let owners = tests.iter().filter_map(|test| match *test {
         Test::Is(field, code) => field.owner_of(code).map(|(owner, code)| Test::Is(owner, code)),
@@ -44,7 +45,10 @@ fn chance(tests: &[Test]) -> f64 {
             [&Test::Is(_, code), ..] => code..=code,
             _ => 0..=field.greatest_code(),
         };
-        candidates.filter(|code| own.iter().all(|test| test.holds_for(*code))).map(|code| field.chance_of(code)).sum()
+        candidates
+            .filter(|code| own.iter().all(|test| test.holds_for(*code)))
+            .map(|code| field.chance_of(code, advertisers))
+            .sum()
     };
     Field::ALL.into_iter().map(of_field).product()
 }
@@ -60,7 +64,7 @@ mod tests {
     #[test]
     fn expectations_agree_with_generated_events() {
         const EVENTS: u64 = 2_000_000;
-        let history = History { seed: 1, rows: EVENTS / 8, one_in: 8, from: 0, to: 1_000 };
+        let history = History { seed: 1, advertisers: 20, rows: EVENTS / 8, one_in: 8, from: 0, to: 1_000 };
         let [domains, _, markets, ..] = Class::Analyst.panels();
         let (won, slow) = (Test::Is(EventType, 1), Test::Above(LatencyMs, 50));
         for (panel, key, tests) in [
@@ -69,14 +73,15 @@ mod tests {
             (domains, [130, 0], vec![Test::Is(Device, 1), slow]),
             (markets, [17, 1], vec![Test::Is(Advertiser, 1), Test::Either(Os, 1, 2)]),
             (markets, [17, 1], vec![Test::Is(Advertiser, 2)]),
+            (markets, [161, 1], vec![]),
         ] {
-            let query = Query { panel, tests, window: Interval::new(0, 2_000) };
+            let query = Query::new(panel, tests, Interval::new(0, 2_000));
             let (count, expected) = totals(&history, &query, key);
             let has_key = |event: &Event| {
                 let mut keys = panel.keys.iter().zip(key);
                 keys.all(|(key, code)| matches!(key, Key::Of(field) if i64::from(event.get(*field)) == code))
             };
-            let all = (0..EVENTS).map(|number| Event::new(1, number));
+            let all = (0..EVENTS).map(|number| history.event(number));
             let found: Vec<_> =
                 all.filter(has_key).filter(|it| query.tests.iter().all(|test| test.passes(*it))).collect();
             for (aggregate, expected) in panel.aggregates.iter().zip(expected) {

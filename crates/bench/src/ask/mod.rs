@@ -7,12 +7,14 @@ mod oracle;
 mod query;
 mod record;
 mod results;
+mod sightings;
 
 pub use record::Record;
 pub use results::Results;
 
 use crate::{
     client::{self, Answer, Client, Failure, Request, TIMEOUT},
+    dimension,
     ledger::{Ledger, Offsets},
     now,
     report::{Line, Monitor, MonitorArgs, Step, Tally},
@@ -24,7 +26,9 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use query::{Class, Query, Test};
 use results::Sampler;
+use sightings::Sightings;
 use std::{
+    ops::Range,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -33,6 +37,7 @@ use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const PROBE_EVERY: Duration = Duration::from_millis(50);
+const PROBE_LABELS_EVERY: Duration = Duration::from_millis(250);
 const PRIMING_AT_ONCE: usize = 8;
 const LONGEST_PRIMING: Duration = Duration::from_secs(120);
 
@@ -45,7 +50,7 @@ pub struct AskArgs {
     /// The length of each step
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
-    /// Seconds at the first rate that are not reported
+    /// Seconds that are not reported, at the first rate and at each that adds viewers
     #[arg(long, default_value_t = 10)]
     warmup: u32,
     // This measures a cluster that has just started: from an empty page cache at 1,500 queries/s, 2,899 queries failed
@@ -99,10 +104,13 @@ struct Asker {
     estimate_rows: Option<u64>,
     sticky: bool,
     connections: Semaphore,
+    /// A flood has its own, so that it holds nobody up in this process.
+    flood_connections: Semaphore,
     audience: Mutex<Audience>,
     tally: Arc<Mutex<Tally>>,
     sampler: Mutex<Sampler>,
     regressions: Mutex<Vec<String>>,
+    sightings: Mutex<Sightings>,
     record: Option<Record>,
 }
 
@@ -117,21 +125,26 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         estimate_rows: args.estimate_rows.map(|rows| rows as u64),
         sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
+        flood_connections: Semaphore::new(args.connections as usize),
         audience: Audience::new(args.audience.clone(), ledger.clone(), args.estimate).into(),
         tally: Arc::default(),
         sampler: Sampler::new(args.check).into(),
         regressions: Mutex::default(),
+        sightings: Mutex::default(),
         record: args.record.as_deref().map(Record::create).transpose()?,
     });
     let monitor = Arc::new(Monitor::new(&args.monitor, client, &ledger.table.name)?);
     let _series = AbortOnDropHandle::new(tokio::spawn(monitor.clone().follow(asker.tally.clone())));
     let _probe = AbortOnDropHandle::new(tokio::spawn(asker.clone().probe()));
-    if !args.cold {
-        asker.prime().await;
-        asker.step(args.qps[0], args.warmup).await?;
-    }
+    let _probe_of_labels = AbortOnDropHandle::new(tokio::spawn(asker.clone().probe_labels()));
     let mut results = Results::default();
+    asker.sight_both().await;
     for &qps in &args.qps {
+        let newcomers = asker.audience.lock().seat_for(qps.into());
+        if !args.cold && (results.steps.is_empty() || !newcomers.is_empty()) {
+            asker.prime(newcomers).await;
+            asker.step(qps, args.warmup).await?;
+        }
         asker.tally.lock().restart();
         let before = monitor.usage();
         asker.step(qps, args.seconds).await?;
@@ -140,6 +153,8 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
         results.steps.push(step);
         results.samples.extend(asker.sampler.lock().take());
     }
+    asker.sight_both().await;
+    results.sightings = std::mem::take(&mut asker.sightings.lock());
     results.wrong = std::mem::take(&mut asker.regressions.lock());
     Ok(results)
 }
@@ -150,8 +165,8 @@ fn reach(ledger: &Ledger) -> Option<Millis> {
 }
 
 impl Asker {
-    async fn send(&self, query: &Query, estimate: bool) -> Result<Bytes, Failure> {
-        let _connection = self.connections.acquire().await;
+    async fn send(&self, query: &Query, estimate: bool, floods: bool) -> Result<Bytes, Failure> {
+        let _connection = if floods { &self.flood_connections } else { &self.connections }.acquire().await;
         let session = match query.tests[..] {
             [Test::Is(_, tenant)] if self.sticky => Some(tenant),
             [] if self.sticky => Some(0),
@@ -165,26 +180,28 @@ impl Asker {
             // With a budget of its own, a query that cannot be estimated would be refused.
             estimate_rows: self.estimate_rows.filter(|_| estimate && query.panel.is_estimable()),
             session,
+            token: query.token.clone(),
         };
         self.client.sql(&request).await
     }
 
     async fn ask(&self, question: Question, due: Instant) {
         let estimate = self.estimate && question.class == Class::Analyst;
-        let answer = tokio::time::timeout_at((due + TIMEOUT).into(), self.send(&question.query, estimate)).await;
+        let least_version = self.sightings.lock().newest_version();
+        let answer = self.send(&question.query, estimate, question.floods);
+        let answer = tokio::time::timeout_at((due + TIMEOUT).into(), answer).await;
         let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
         let outcome = answer.as_ref().map(|_| due.elapsed());
         self.tally.lock().record(lines(&question), due, outcome);
         self.record.as_ref().inspect(|record| record.add(&question, due.elapsed(), &answer));
         if let Ok(body) = answer {
-            self.sampler.lock().offer(question, estimate, body);
+            self.sampler.lock().offer(question, estimate, least_version, body);
         }
     }
 
-    /// Opens every dashboard, a few at a time. Those that it does not get to will count as first openings.
-    async fn prime(&self) {
-        let viewers = self.audience.lock().viewers();
-        let questions = (0..viewers).flat_map(|viewer| self.audience.lock().dashboard(viewer, now()));
+    /// Opens these dashboards, a few at a time. Those that it does not get to will count as first openings.
+    async fn prime(&self, seats: Range<usize>) {
+        let questions = seats.flat_map(|viewer| self.audience.lock().dashboard(viewer, now()));
         let ask = |question| self.ask(question, Instant::now());
         let in_time = futures::stream::iter(questions).take_until(tokio::time::sleep(LONGEST_PRIMING));
         in_time.for_each_concurrent(PRIMING_AT_ONCE, ask).await;
@@ -220,16 +237,46 @@ impl Asker {
         Ok(())
     }
 
+    async fn sight_offsets(&self) -> Result<Offsets, Failure> {
+        let window = baton_types::Interval::new(now() - 5 * SECOND, now());
+        let query = Query::new(&Class::Advertiser.panels()[0], vec![query::RARE], window);
+        let answer: Answer = client::parse(&self.send(&query, false, false).await?)?;
+        let offsets = answer.offsets(&self.ledger.table.name);
+        self.sightings.lock().add_offsets(answer.version(), &offsets);
+        Ok(offsets)
+    }
+
+    async fn sight_labels(&self) -> Result<(), Failure> {
+        if self.ledger.has_labels {
+            let (version, revision) = dimension::revision(&self.client, &self.ledger.table.name).await?;
+            self.sightings.lock().add_revision(version, revision);
+        }
+        Ok(())
+    }
+
+    /// Gives every answer a sighting before it or after it, unless the cluster stays silent for a request's timeout.
+    async fn sight_both(&self) {
+        let started = Instant::now();
+        while self.sight_offsets().await.and(self.sight_labels().await).is_err() && started.elapsed() < TIMEOUT {
+            tokio::time::sleep(PROBE_EVERY).await;
+        }
+    }
+
+    async fn probe_labels(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(PROBE_LABELS_EVERY).await;
+            _ = self.sight_labels().await;
+        }
+    }
+
     /// Samples the age of the oldest event that answers do not count yet, and sees that they never go backwards.
     async fn probe(self: Arc<Self>) {
         let Some(stream) = self.ledger.streams.last() else { return };
         let mut seen = Offsets::new();
         while now() < stream.end {
             tokio::time::sleep(PROBE_EVERY).await;
-            let (sent, window) = (Instant::now(), baton_types::Interval::new(now() - 5 * SECOND, now()));
-            let query = Query { panel: &Class::Advertiser.panels()[0], tests: vec![query::RARE], window };
-            if let Ok(answer) = self.send(&query, false).await.and_then(|body| client::parse::<Answer>(&body)) {
-                let offsets = answer.offsets(&self.ledger.table.name);
+            let sent = Instant::now();
+            if let Ok(offsets) = self.sight_offsets().await {
                 if seen.iter().any(|(partition, offset)| offsets.get(partition).unwrap_or(&0) < offset) {
                     self.regressions
                         .lock()
@@ -246,14 +293,18 @@ impl Asker {
 /// The lines of the report that a question counts towards.
 fn lines(question: &Question) -> impl Iterator<Item = Line> {
     let own = match question.class {
+        _ if question.floods => Line::Flood,
         Class::Analyst => Line::Analyst,
         _ if question.first_opening => Line::FirstOpening,
         Class::Advertiser => Line::Advertiser,
         Class::Publisher => Line::Publisher,
         Class::Exchange => Line::Exchange,
     };
-    let refresh = !matches!(own, Line::Analyst | Line::FirstOpening);
-    let shared =
-        [(true, Line::All), (refresh, Line::Dashboards), (refresh && question.largest_tenant, Line::LargestTenant)];
+    let refresh = !matches!(own, Line::Analyst | Line::FirstOpening | Line::Flood);
+    let shared = [
+        (!question.floods, Line::All),
+        (refresh, Line::Dashboards),
+        (refresh && question.largest_tenant, Line::LargestTenant),
+    ];
     shared.into_iter().filter_map(|(counts, line)| counts.then_some(line)).chain([own])
 }

@@ -7,14 +7,14 @@ use super::{
 use crate::{
     Shard,
     client::Bounds,
-    generate::Event,
+    generate::{Event, labels},
     ledger::{Ledger, Offsets},
 };
 use baton_types::time;
 use foldhash::HashMap;
 use rayon::prelude::*;
 use serde_json::Value;
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 /// Over four standard errors of a sketch of 4,096 registers.
 const SKETCH_TOLERANCE: f64 = 0.07;
@@ -25,9 +25,17 @@ const FEW: f64 = 30.0;
 /// width, which is about ten standard errors from the estimate.
 const WIDTHS_BEYOND_CHANCE: f64 = 2.0;
 
-/// Says how `rows` differ from the right answer as of `offsets`, if they do.
-pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec<Value>]) -> Option<String> {
-    let expected = evaluate(ledger, query, offsets);
+/// What the tables held when an answer was made.
+#[derive(Debug, Default)]
+pub struct State {
+    pub offsets: Offsets,
+    /// That of the labels.
+    pub revision: u64,
+}
+
+/// Says how `rows` differ from the right answer, if they do.
+pub fn difference(ledger: &Ledger, query: &Query, state: &State, rows: &[Vec<Value>]) -> Option<String> {
+    let expected = evaluate(ledger, query, state);
     let same_row = |right: &[Value], given: &[Value]| {
         right.len() == given.len() && (0..right.len()).all(|i| is_same(query, i, &right[i], &given[i]))
     };
@@ -35,6 +43,39 @@ pub fn difference(ledger: &Ledger, query: &Query, offsets: &Offsets, rows: &[Vec
         .find(|&i| !expected.get(i).zip(rows.get(i)).is_some_and(|(right, given)| same_row(right, given)))?;
     let show = |row: Option<&Vec<Value>>| row.map_or("absent".to_owned(), |row| Value::from(row.clone()).to_string());
     Some(format!("row {i} is {}, but should be {}", show(rows.get(i)), show(expected.get(i))))
+}
+
+/// Says why `rows` can be the answer of no state from `early` to `late`, if that is so. The query's aggregates must only grow,
+/// as those of dashboards do.
+pub fn beyond(ledger: &Ledger, query: &Query, [early, late]: [&State; 2], rows: &[Vec<Value>]) -> Option<String> {
+    let Panel { keys, aggregates, top, .. } = query.panel;
+    let split = |row: &[Value]| {
+        let (keys, values) = row.split_at_checked(keys.len()).filter(|it| it.1.len() == aggregates.len())?;
+        let keys: Option<Vec<_>> = keys.iter().map(|it| it.as_str().map(String::from)).collect();
+        Some((keys?, Vec::from_iter(values.iter().map(Value::as_u64))))
+    };
+    let [mut least, most] = [early, late].map(|state| -> BTreeMap<_, _> {
+        first_rows(ledger, query, state, usize::MAX).iter().filter_map(|row| split(row)).collect()
+    });
+    let place = |keys: &[String], values: &[Option<u64>]| (Reverse(top.and(values[0])), keys.to_vec());
+    let mut last = None;
+    for (i, row) in rows.iter().enumerate() {
+        let wrong = |why: &str| Some(format!("row {i} is {}, {why}", Value::from(row.clone())));
+        let Some((keys, values)) = split(row).filter(|it| most.contains_key(&it.0)) else {
+            return wrong("but there is no such group");
+        };
+        let (low, high) = (least.remove(&keys).unwrap_or_else(|| vec![None; values.len()]), &most[&keys]);
+        if !(0..values.len()).all(|i| (low[i]..=high[i]).contains(&values[i])) {
+            return wrong(&format!("but should be from {low:?} to {high:?}"));
+        }
+        if last.replace(place(&keys, &values)) >= last {
+            return wrong("which is out of order");
+        }
+    }
+    let is_cut_off = |keys, values| *top == Some(rows.len()) && Some(place(keys, values)) > last;
+    let lacking = least.iter().find(|(keys, values)| !is_cut_off(keys, values));
+    let too_many = top.filter(|top| rows.len() > *top).map(|_| "it has too many rows".to_owned());
+    too_many.or(lacking.map(|(keys, _)| format!("it lacks the group {keys:?}")))
 }
 
 /// How many cells of estimates had bounds, and how many of those held the true value.
@@ -48,12 +89,12 @@ pub struct Coverage {
 pub fn misestimate(
     ledger: &Ledger,
     query: &Query,
-    offsets: &Offsets,
+    state: &State,
     rows: &[Vec<Value>],
     bounds: &[Vec<Option<Bounds>>],
     coverage: &mut Coverage,
 ) -> Option<String> {
-    let groups = replayed_groups(ledger, query, offsets);
+    let groups = replayed_groups(ledger, query, state);
     let is_plausible = |right: &Value, [low, high]: Bounds| {
         let slack = WIDTHS_BEYOND_CHANCE * (high - low);
         right.as_f64().is_none_or(|right| (low - slack..=high + slack).contains(&right))
@@ -124,17 +165,22 @@ struct Group {
 
 type Groups = HashMap<[i64; 2], Group>;
 
-fn replayed_groups(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Groups {
+fn replayed_groups(ledger: &Ledger, query: &Query, state: &State) -> Groups {
     let (panel, grain) = (query.panel, query.grain().1);
     let wanted = |event| query.tests.iter().all(|test| test.passes(event));
     let count = rayon::current_num_threads();
     let of_shard = |index| {
         let mut groups = Groups::default();
-        ledger.replay(Shard { index, count }, query.window, offsets, wanted, |time, event| {
+        ledger.replay(Shard { index, count }, query.window, &state.offsets, wanted, |time, event| {
+            let label = panel.joined.map(|field| labels::label(field, event.get(field), state.revision));
+            if label.is_some() && label == panel.excluded_label() {
+                return;
+            }
             let key = [0, 1].map(|i| match panel.keys.get(i) {
                 Some(Key::Time) => time - time.rem_euclid(grain),
                 Some(Key::Hour) => time - time.rem_euclid(time::HOUR),
                 Some(Key::Of(field)) => event.get(*field).into(),
+                Some(Key::Label) => label.unwrap_or(0).into(),
                 None => 0,
             });
             groups.entry(key).or_default().add(panel.aggregates, event);
@@ -152,11 +198,14 @@ fn replayed_groups(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Groups 
     groups
 }
 
-fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>> {
-    let (panel, groups) = (query.panel, replayed_groups(ledger, query, offsets));
+fn evaluate(ledger: &Ledger, query: &Query, state: &State) -> Vec<Vec<Value>> {
+    first_rows(ledger, query, state, query.panel.top.unwrap_or(usize::MAX))
+}
+
+fn first_rows(ledger: &Ledger, query: &Query, state: &State, limit: usize) -> Vec<Vec<Value>> {
+    let (panel, groups) = (query.panel, replayed_groups(ledger, query, state));
     let rank = |group: &Group| Reverse(panel.top.map_or(0, |_| group.values[0]));
     let mut groups: Vec<_> = groups.into_iter().collect();
-    let limit = panel.top.unwrap_or(usize::MAX);
     if groups.len() > limit {
         // Spell out only the keys that can make it.
         let last = rank(&groups.select_nth_unstable_by_key(limit, |(_, group)| rank(group)).1.1);
@@ -165,6 +214,7 @@ fn evaluate(ledger: &Ledger, query: &Query, offsets: &Offsets) -> Vec<Vec<Value>
     let spell = |(key, code): (&Key, i64)| match key {
         Key::Time | Key::Hour => time::format(code),
         Key::Of(field) => field.text(code as u32),
+        Key::Label => labels::text(code as u32),
     };
     let mut rows: Vec<(Vec<String>, Group)> =
         groups.into_iter().map(|(codes, group)| (panel.keys.iter().zip(codes).map(spell).collect(), group)).collect();
@@ -235,8 +285,39 @@ mod tests {
     fn ledger() -> Ledger {
         let first = Stream { late_share: 0.3, late_by: DAY, ..Stream::steady(2, 9 * DAY, 100, 2) };
         let second = Stream { first_offsets: vec![40, 39], ..Stream::steady(3, 10 * DAY, 100, 2) };
-        let history = History { seed: 1, rows: 5_000, one_in: 1, from: 0, to: 9 * DAY };
-        Ledger { table: generate::table(), partitions: 2, history, streams: vec![first, second] }
+        let history =
+            History { seed: 1, advertisers: generate::ADVERTISERS, rows: 5_000, one_in: 1, from: 0, to: 9 * DAY };
+        Ledger {
+            table: generate::table(),
+            partitions: 2,
+            history,
+            streams: vec![first, second],
+            has_labels: true,
+            portal_key: None,
+        }
+    }
+
+    fn at(offset: u64, revision: u64) -> State {
+        State { offsets: Offsets::from([(0, offset)]), revision }
+    }
+
+    #[test]
+    fn an_answer_without_offsets_is_wrong_outside_the_states_around_it() {
+        let ledger = ledger();
+        let joined = [1, 3].into_iter().filter_map(|place| Class::Exchange.joined_panel(1, place));
+        for panel in Class::Exchange.panels().iter().chain(joined) {
+            let query = Query::new(panel, Vec::new(), Interval::new(0, 11 * DAY));
+            let is_wrong =
+                |rows: &[Vec<Value>]| beyond(&ledger, &query, [&at(3_000, 0), &at(3_100, 0)], rows).is_some();
+            let of = |offset, revision| evaluate(&ledger, &query, &at(offset, revision));
+            assert_eq!(
+                [0, 3_000, 3_050, 3_100, 6_000].map(|it| is_wrong(&of(it, 0))),
+                [true, false, false, false, true]
+            );
+            let right = of(3_050, 0);
+            assert!(is_wrong(&right[1..]) && is_wrong(&[&right[..1], &right].concat()), "{}", panel.name);
+            assert_eq!(is_wrong(&of(3_050, 10)), panel.joined.is_some());
+        }
     }
 
     #[test]
@@ -255,9 +336,9 @@ mod tests {
     #[test]
     fn an_answer_that_is_one_event_off_is_wrong() {
         let ledger = ledger();
-        let (claimed, read) = (Offsets::from([(0, 70)]), Offsets::from([(0, 69)]));
+        let (claimed, read) = (at(70, 0), at(69, 0));
         for panel in [&CENSUS, &Class::Exchange.panels()[0], &Class::Analyst.panels()[4]] {
-            let query = Query { panel, tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
+            let query = Query::new(panel, Vec::new(), Interval::new(0, 11 * DAY));
             let rows = evaluate(&ledger, &query, &read);
             assert_eq!(difference(&ledger, &query, &read, &rows), None);
             assert!(difference(&ledger, &query, &claimed, &rows).is_some());
@@ -267,14 +348,14 @@ mod tests {
 
     #[test]
     fn an_estimate_is_wrong_if_it_is_far_outside_its_bounds_or_has_a_group_that_does_not_exist() {
-        let (ledger, offsets) = (ledger(), Offsets::new());
-        let query = Query { panel: &Class::Analyst.panels()[4], tests: Vec::new(), window: Interval::new(0, 11 * DAY) };
-        let right = evaluate(&ledger, &query, &offsets).swap_remove(0);
+        let (ledger, state) = (ledger(), State::default());
+        let query = Query::new(&Class::Analyst.panels()[4], Vec::new(), Interval::new(0, 11 * DAY));
+        let right = evaluate(&ledger, &query, &state).swap_remove(0);
         let count = right[1].as_f64().unwrap();
         let judge = |column: usize, value: Value, bounds: Option<Bounds>| {
             let (mut row, mut all_bounds) = (right.clone(), vec![None; right.len()]);
             (row[column], all_bounds[column]) = (value, bounds);
-            misestimate(&ledger, &query, &offsets, &[row], &[all_bounds], &mut Coverage::default())
+            misestimate(&ledger, &query, &state, &[row], &[all_bounds], &mut Coverage::default())
         };
         let off_by = |error: f64| judge(1, (count + error).into(), Some([-5.0, 5.0].map(|it| count + error + it)));
         assert_eq!(off_by(7.0), None);

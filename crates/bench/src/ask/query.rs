@@ -1,14 +1,19 @@
 //! The queries, as data that can be both written as SQL and evaluated.
 
-use crate::generate::{
-    Event,
-    Field::{self, *},
+use crate::{
+    dimension,
+    generate::{
+        Event,
+        Field::{self, *},
+        labels,
+    },
 };
 use Aggregate::*;
 use baton_types::{
     Interval, Millis,
     time::{self, DAY, HOUR, MINUTE},
 };
+use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Class {
@@ -31,6 +36,8 @@ pub enum Key {
     Time,
     Hour,
     Of(Field),
+    /// That of the [`Panel::joined`] field.
+    Label,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,20 +60,27 @@ pub struct Panel {
     pub aggregates: &'static [Aggregate],
     /// Keep this many rows, those with the largest first aggregate. Ties, and all rows otherwise, are ordered by key.
     pub top: Option<usize>,
+    /// The field by which it joins the labels.
+    pub joined: Option<Field>,
 }
 
 impl Panel {
+    /// The label whose events are left out. A panel that joins the labels either groups by them or does this.
+    pub fn excluded_label(&self) -> Option<u32> {
+        (self.joined.is_some() && !self.keys.iter().any(|key| matches!(key, Key::Label))).then_some(0)
+    }
+
     pub fn is_estimable(&self) -> bool {
         !self.aggregates.iter().any(|aggregate| matches!(aggregate, Min(_) | Max(_)))
     }
 }
 
 const fn panel(name: &'static str, keys: &'static [Key], aggregates: &'static [Aggregate]) -> Panel {
-    Panel { name, keys, aggregates, top: None }
+    Panel { name, keys, aggregates, top: None, joined: None }
 }
 
 const fn top(rows: usize, name: &'static str, keys: &'static [Key], aggregates: &'static [Aggregate]) -> Panel {
-    Panel { name, keys, aggregates, top: Some(rows) }
+    Panel { name, keys, aggregates, top: Some(rows), joined: None }
 }
 
 pub const PANELS: usize = 5;
@@ -102,6 +116,14 @@ static ANALYST: [Panel; PANELS] = [
     panel("delays", &[Key::Of(Os)], &[Count, Min(LatencyMs), Max(LatencyMs), CountWhere(Test::Above(LatencyMs, 100))]),
 ];
 
+const fn joined_by(field: Field) -> [Panel; 2] {
+    let joined = Some(field);
+    [Panel { name: "labelled series", joined, ..SERIES }, Panel { joined, ..top(5, "labels", &[Key::Label], BY_SPEND) }]
+}
+
+/// For each class of dashboards: the panels that take the places of its second and its fourth, if there are labels.
+static JOINED: [[Panel; 2]; 3] = [joined_by(Campaign), joined_by(Domain), joined_by(Advertiser)];
+
 /// A sample of rows bounds neither a count of users nor an extreme, so over sampled time analysts ask totals instead.
 pub static ANALYST_OF_SAMPLES: [&Panel; PANELS] = [
     &ANALYST[0],
@@ -120,6 +142,16 @@ pub static CENSUS_OF_SUMMARIES: Panel = panel("census", &[Key::Hour], BY_COUNT);
 pub const RARE: Test = Test::Is(Advertiser, 4_000);
 
 impl Class {
+    /// The panel that joins the labels in this place of the dashboard in this seat. Five of three seats' 15 panels do.
+    pub fn joined_panel(self, seat: usize, place: usize) -> Option<&'static Panel> {
+        let [series, labels] = JOINED.get(self as usize)?;
+        match place {
+            1 if !seat.is_multiple_of(3) => Some(series),
+            3 => Some(labels),
+            _ => None,
+        }
+    }
+
     pub fn panels(self) -> &'static [Panel; PANELS] {
         match self {
             Self::Advertiser => &ADVERTISER,
@@ -135,9 +167,15 @@ pub struct Query {
     pub panel: &'static Panel,
     pub tests: Vec<Test>,
     pub window: Interval,
+    /// A tenant's. Its row filter stands for the first of the `tests`, which the SQL then leaves out.
+    pub token: Option<Arc<str>>,
 }
 
 impl Query {
+    pub fn new(panel: &'static Panel, tests: Vec<Test>, window: Interval) -> Self {
+        Self { panel, tests, window, token: None }
+    }
+
     /// The unit of `Key::Time`, which gives a chart a few hundred points at most.
     pub fn grain(&self) -> (&'static str, Millis) {
         match self.window.length() {
@@ -148,22 +186,31 @@ impl Query {
     }
 
     pub fn sql(&self, table: &str) -> String {
-        let Panel { keys, aggregates, top, .. } = self.panel;
+        let Panel { keys, aggregates, top, joined, .. } = self.panel;
+        let time = if joined.is_some() { "e.__time" } else { "__time" };
         let key = |key: &Key| match key {
-            Key::Time => format!("DATE_TRUNC('{}', __time) AS t", self.grain().0),
-            Key::Hour => "DATE_TRUNC('hour', __time) AS t".to_owned(),
+            Key::Time => format!("DATE_TRUNC('{}', {time}) AS t", self.grain().0),
+            Key::Hour => format!("DATE_TRUNC('hour', {time}) AS t"),
             Key::Of(field) => field.name().to_owned(),
+            Key::Label => "label".to_owned(),
         };
         let values = aggregates.iter().enumerate().map(|(i, aggregate)| format!("{} AS v{i}", aggregate.sql()));
+        let join = joined.map(|field| format!(r#" e JOIN "{}" l ON {} = item"#, dimension::name(table), field.name()));
         let mut sql = format!(
-            r#"SELECT {} FROM "{table}" WHERE __time >= {} AND __time < {}"#,
+            r#"SELECT {} FROM "{table}"{} WHERE {time} >= {} AND {time} < {}"#,
             keys.iter().map(key).chain(values).collect::<Vec<_>>().join(", "),
+            join.unwrap_or_default(),
             timestamp(self.window.from),
             timestamp(self.window.to),
         );
-        for test in &self.tests {
+        for test in &self.tests[usize::from(self.token.is_some())..] {
             sql.extend([" AND ", &test.sql()]);
         }
+        if joined.is_some() && self.token.is_none() {
+            let owner = if let [Test::Is(field, code)] = self.tests[..] { &field.text(code) } else { labels::EXCHANGE };
+            sql.extend([" AND owner = '", owner, "'"]);
+        }
+        sql.extend(self.panel.excluded_label().map(|label| format!(" AND label <> '{}'", labels::text(label))));
         let positions = ["", "1", "1, 2"][keys.len()];
         match top {
             Some(rows) => sql + &format!(" GROUP BY {positions} ORDER BY v0 DESC, {positions} LIMIT {rows}"),

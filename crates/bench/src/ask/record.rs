@@ -38,7 +38,7 @@ impl Record {
             "due": now() - wait.as_millis() as i64, "ms": wait.as_micros() as f64 / 1e3,
             "class": format!("{:?}", question.class), "panel": question.query.panel.name,
             "window_ms": question.query.window.length(), "first_opening": question.first_opening, "stats": stats, "exact": exact,
-            "failure": answer.as_ref().err().map(Failure::to_string),
+            "floods": question.floods, "failure": answer.as_ref().err().map(Failure::to_string),
         });
         if let Err(error) = writeln!(self.0.lock(), "{line}") {
             eprintln!("cannot write the record: {error}");

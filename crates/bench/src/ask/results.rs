@@ -2,9 +2,10 @@
 
 use super::{
     audience::Question,
-    oracle::{self, Coverage},
+    oracle::{self, Coverage, State},
     query::{CENSUS, CENSUS_OF_SUMMARIES, Query},
     reach,
+    sightings::Sightings,
 };
 use crate::{
     Shard,
@@ -14,7 +15,7 @@ use crate::{
     now,
     report::Step,
 };
-use anyhow::{bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use baton_types::{
     Interval, Millis,
     time::{DAY, HOUR},
@@ -31,13 +32,54 @@ const WRONG_ANSWERS_SHOWN: usize = 10;
 pub(super) struct Sample {
     query: Query,
     allows_estimate: bool,
+    /// The newest version that any probe had seen when it was asked.
+    least_version: u64,
     body: Bytes,
+}
+
+/// How closely a right answer could be checked.
+#[derive(PartialEq)]
+enum Checked {
+    Fully,
+    /// No probe saw its offsets, so each value is only known to lie between those of two states.
+    BetweenProbes,
+}
+
+impl Sample {
+    fn judge(&self, ledger: &Ledger, seen: &Sightings, coverage: &mut Coverage) -> anyhow::Result<Checked> {
+        let Self { query, least_version, .. } = self;
+        let answer: Answer = client::parse(&self.body)?;
+        let (version, own_offsets, rows) = (answer.version(), answer.offsets(&ledger.table.name), &answer.rows);
+        ensure!(version >= *least_version, "it is of version {version}, but {least_version} had been seen");
+        if let Some(bounds) = answer.bounds.as_ref().filter(|_| self.allows_estimate) {
+            let state = State { offsets: own_offsets, revision: 0 };
+            let problem = oracle::misestimate(ledger, query, &state, rows, bounds, coverage);
+            return problem.map_or(Ok(Checked::Fully), |problem| Err(anyhow!("as of {state:?}, {problem}")));
+        }
+        let unseen = || format!("no probes were answered before and after its version {version}");
+        let offsets = match query.token {
+            Some(_) => seen.offsets_around(version).with_context(unseen)?,
+            None => [own_offsets.clone(), own_offsets],
+        };
+        let revisions = query.panel.joined.map_or(Some(0..=0), |_| seen.revisions_around(version));
+        let mut problems = Vec::new();
+        for revision in revisions.with_context(unseen)? {
+            let [early, late] = offsets.clone().map(|offsets| State { offsets, revision });
+            let (checked, problem) = match early.offsets == late.offsets {
+                true => (Checked::Fully, oracle::difference(ledger, query, &early, rows)),
+                false => (Checked::BetweenProbes, oracle::beyond(ledger, query, [&early, &late], rows)),
+            };
+            let Some(problem) = problem else { return Ok(checked) };
+            problems.push(format!("as of {early:?}, {problem}"));
+        }
+        bail!("with the tests {:?} and at version {version}: {}", query.tests, problems.join("; "))
+    }
 }
 
 /// A reservoir for each panel of each class: every answer is as likely to be kept as any other of its kind.
 pub struct Sampler {
     size: usize,
-    reservoirs: BTreeMap<(usize, &'static str), (usize, Vec<Sample>)>,
+    reservoirs: BTreeMap<(usize, bool, &'static str), (usize, Vec<Sample>)>,
 }
 
 impl Sampler {
@@ -45,10 +87,16 @@ impl Sampler {
         Self { size, reservoirs: BTreeMap::new() }
     }
 
-    pub fn offer(&mut self, Question { class, query, .. }: Question, allows_estimate: bool, body: Bytes) {
-        let (offered, kept) = self.reservoirs.entry((class as usize, query.panel.name)).or_default();
+    pub fn offer(
+        &mut self,
+        Question { class, query, floods, .. }: Question,
+        allows_estimate: bool,
+        least_version: u64,
+        body: Bytes,
+    ) {
+        let (offered, kept) = self.reservoirs.entry((class as usize, floods, query.panel.name)).or_default();
         *offered += 1;
-        let sample = Sample { query, allows_estimate, body };
+        let sample = Sample { query, allows_estimate, least_version, body };
         if kept.len() < self.size {
             kept.push(sample);
         } else if let Some(place) = kept.get_mut(rand::random_range(0..*offered)) {
@@ -66,6 +114,7 @@ pub struct Results {
     pub(super) steps: Vec<Step>,
     pub(super) samples: Vec<Sample>,
     pub(super) wrong: Vec<String>,
+    pub(super) sightings: Sightings,
 }
 
 /// The shards share out the history's hours. The first and the last also have all the time before and after those.
@@ -85,13 +134,13 @@ impl Results {
             let from = reach(ledger).map_or(0, |reach| now() - reach).max(ledger.complete_from());
             let panel = if ledger.table.keep.raw.is_some() { &CENSUS_OF_SUMMARIES } else { &CENSUS };
             let window = Interval::new(from, now() + DAY).intersect(hours_of(shard, ledger));
-            let query = Query { panel, tests: Vec::new(), window };
+            let query = Query::new(panel, Vec::new(), window);
             let request =
                 Request { query: query.sql(&ledger.table.name), cache: true, summaries: true, ..Request::default() };
             let reply = client.sql(&request).await.and_then(|body| Ok((client::parse::<Answer>(&body)?, body)));
             let problem = match reply {
                 Ok((answer, body)) if ledger.oldest_beyond(&answer.offsets(&ledger.table.name)).is_none() => {
-                    self.samples.push(Sample { query, allows_estimate: false, body });
+                    self.samples.push(Sample { query, allows_estimate: false, least_version: 0, body });
                     return Ok(());
                 }
                 Ok(_) => "some events are still not visible".to_owned(),
@@ -105,28 +154,18 @@ impl Results {
     }
 
     pub async fn check(mut self, ledger: Ledger) -> anyhow::Result<()> {
-        let checked = self.samples.len();
-        let check = move |Sample { query, allows_estimate, body }| {
-            let table = &ledger.table.name;
+        let (checked, changes) = (self.samples.len(), self.sightings.changes());
+        let count = |is_it: fn(&Query) -> bool| self.samples.iter().filter(|it| is_it(&it.query)).count();
+        let (joined, filtered) = (count(|it| it.panel.joined.is_some()), count(|it| it.token.is_some()));
+        let check = move |sample: Sample| {
             let mut coverage = Coverage::default();
-            let problem = match client::parse::<Answer>(&body) {
-                Ok(answer) => {
-                    let offsets = answer.offsets(table);
-                    let difference = match answer.bounds.filter(|_| allows_estimate) {
-                        Some(bounds) => {
-                            oracle::misestimate(&ledger, &query, &offsets, &answer.rows, &bounds, &mut coverage)
-                        }
-                        None => oracle::difference(&ledger, &query, &offsets, &answer.rows),
-                    };
-                    difference.map(|difference| format!("as of {offsets:?}, {difference}"))
-                }
-                Err(failure) => Some(failure.to_string()),
-            };
-            (problem.map(|problem| format!("{}\n  {problem}", query.sql(table))), coverage)
+            let verdict = sample.judge(&ledger, &self.sightings, &mut coverage);
+            (verdict.map_err(|problem| format!("{}\n  {problem}", sample.query.sql(&ledger.table.name))), coverage)
         };
-        let (mut cells, mut covered) = (0, 0);
-        for (problem, coverage) in in_parallel(self.samples, check).await? {
-            self.wrong.extend(problem);
+        let (mut cells, mut covered, mut between_probes) = (0, 0, 0);
+        for (verdict, coverage) in in_parallel(self.samples, check).await? {
+            between_probes += usize::from(verdict == Ok(Checked::BetweenProbes));
+            self.wrong.extend(verdict.err());
             (cells, covered) = (cells + coverage.cells, covered + coverage.covered);
         }
         if cells > 0 {
@@ -138,7 +177,8 @@ impl Results {
         println!("checked {checked} answers: {wrong} wrong");
         let summary = serde_json::json!({
             "max_qps_within_limits": best.unwrap_or(0), "checked": checked, "wrong": wrong, "steps": self.steps,
-            "estimated_cells": cells, "covered_cells": covered,
+            "estimated_cells": cells, "covered_cells": covered, "changes_of_labels": changes, "checked_joins": joined,
+            "checked_under_row_filter": filtered, "checked_between_probes": between_probes,
         });
         println!("{summary}");
         ensure!(wrong == 0, "{wrong} wrong answers");

@@ -4,16 +4,15 @@ use super::Field::{self, *};
 use std::sync::LazyLock;
 
 impl Field {
-    /// For a field whose value is a rank, or ends in one: how many octaves that has.
+    /// For a field whose value is a rank, or ends in one: how many octaves that has, if that is fixed.
     fn octaves(self) -> Option<u32> {
         match self {
-            Advertiser => Some(12),
             Publisher => Some(13),
             Country => Some(8),
             Domain => Some(6),
             Campaign | Os | AdSize => Some(4),
             Device => Some(3),
-            EventType | UserId | BidMicros | CostMicros | LatencyMs => None,
+            Advertiser | EventType | UserId | BidMicros | CostMicros | LatencyMs => None,
         }
     }
 
@@ -27,7 +26,7 @@ impl Field {
         Some((owner, code >> self.octaves()?))
     }
 
-    /// Of a field that queries filter by.
+    /// Of a field that queries filter by otherwise than with `=`.
     pub fn greatest_code(self) -> u32 {
         match self {
             EventType => 2,
@@ -37,8 +36,13 @@ impl Field {
     }
 
     /// That an event has this value. For a campaign or a domain, that is given that the event has its owner.
-    pub fn chance_of(self, code: u32) -> f64 {
+    pub fn chance_of(self, code: u32, advertisers: u32) -> f64 {
         match self {
+            Advertiser => {
+                let beyond = [2 * code, 2 * code + 1].into_iter().filter(|rank| *rank > advertisers);
+                let ranks = beyond.chain([code]).filter(|_| code <= advertisers);
+                ranks.map(|rank| chance_of_rank(rank, advertisers.ilog2() + 1)).sum()
+            }
             EventType => [0.9, 0.09, 0.01].get(code as usize).copied().unwrap_or(0.0),
             LatencyMs => code.checked_sub(5).map_or(0.0, |above| 0.5f64.powi(above as i32 / 20 + 1) / 20.0),
             _ => {

@@ -25,6 +25,8 @@ use Field::*;
 
 const EVENT_TYPES: [&str; 3] = ["bid", "impression", "click"];
 const DEVICES: [&str; 7] = ["phone", "laptop", "tablet", "television", "console", "watch", "car"];
+/// How many there are, unless a run asks for another number.
+pub const ADVERTISERS: u32 = 4_095;
 const USERS: u64 = 50_000_000;
 
 impl Field {
@@ -52,15 +54,15 @@ impl Field {
     }
 
     pub fn is_string(self) -> bool {
-        self.codes().is_some()
+        self.codes(ADVERTISERS).is_some()
     }
 
     /// All the codes that a string column can have, and perhaps a few more. `None` for numbers.
-    pub fn codes(self) -> Option<Range<u32>> {
+    pub fn codes(self, advertisers: u32) -> Option<Range<u32>> {
         let octaves = match self {
             EventType => return Some(0..EVENT_TYPES.len() as u32),
-            Advertiser => 12,
-            Campaign => 16,
+            Advertiser => return Some(1..advertisers + 1),
+            Campaign => return Some(1..(advertisers + 1) * 16),
             Publisher => 13,
             Domain => 19,
             Country => 8,
@@ -97,19 +99,23 @@ impl Field {
 
 /// All of an event but its time. Fields are worked out on demand, so a checker pays only for those it reads.
 #[derive(Clone, Copy, Debug)]
-pub struct Event(u64);
+pub struct Event {
+    /// No two events of one seed have the same.
+    id: u64,
+    advertisers: u32,
+}
 
 impl Event {
-    pub fn new(seed: u64, number: u64) -> Self {
-        Self(mix(mix(seed).wrapping_add(number)))
+    pub fn new(seed: u64, number: u64, advertisers: u32) -> Self {
+        Self { id: mix(mix(seed).wrapping_add(number)), advertisers }
     }
 
     /// Independent random bits for each `label`. The fields' own labels are their positions.
     pub(super) fn draw(self, label: u64) -> u64 {
-        mix(self.0 ^ label.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        mix(self.id ^ label.wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
-    /// Code 1 is the commonest value of every ranked field: advertiser 1 has a twelfth of all events.
+    /// Code 1 is the commonest value of every ranked field: of 4,095 advertisers, the first has a twelfth of all events.
     pub fn get(self, field: Field) -> u32 {
         let bits = self.draw(field as u64);
         match field {
@@ -118,7 +124,10 @@ impl Event {
                 90..99 => 1,
                 _ => 2,
             },
-            Advertiser => rank(bits, 12),
+            Advertiser => match rank(bits, u64::from(self.advertisers.ilog2()) + 1) {
+                beyond if beyond > self.advertisers => beyond / 2,
+                rank => rank,
+            },
             Campaign => self.get(Advertiser) * 16 + rank(bits, 4),
             Publisher => rank(bits, 13),
             Domain => self.get(Publisher) * 64 + rank(bits, 6),
@@ -134,13 +143,16 @@ impl Event {
     }
 
     /// Appends the event as one JSON object.
-    pub fn push_json(self, time: Millis, to: &mut String) {
+    pub fn push_json(self, time: Millis, with_id: bool, to: &mut String) {
         to.extend([r#"{"__time":"#, itoa::Buffer::new().format(time)]);
         for field in Field::ALL {
             let quote = if field.is_string() { "\"" } else { "" };
             to.extend([",\"", field.name(), "\":", quote]);
             field.push_text(self.get(field), to);
             to.push_str(quote);
+        }
+        if with_id {
+            to.extend([r#","event_id":"#, itoa::Buffer::new().format(self.id.cast_signed())]);
         }
         to.push('}');
     }

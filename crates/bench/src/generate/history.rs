@@ -1,5 +1,6 @@
 //! The events that are there before any stream starts.
 
+use super::Event;
 use baton_types::{Interval, Millis};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -8,6 +9,7 @@ use std::ops::Range;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct History {
     pub seed: u64,
+    pub advertisers: u32,
     pub rows: u64,
     /// Unless this is 1, the rows are a sample of so many times as many events.
     pub one_in: u32,
@@ -16,6 +18,10 @@ pub struct History {
 }
 
 impl History {
+    pub fn event(&self, number: u64) -> Event {
+        Event::new(self.seed, number, self.advertisers)
+    }
+
     pub fn is_sampled(&self) -> bool {
         self.one_in > 1
     }

@@ -4,10 +4,11 @@
 mod distribution;
 mod event;
 mod history;
+pub mod labels;
 mod parquet_file;
 mod stream;
 
-pub use event::{Event, Field};
+pub use event::{ADVERTISERS, Event, Field};
 pub use history::History;
 pub use stream::Stream;
 

@@ -42,10 +42,10 @@ impl History {
         let mut file = SerializedFileWriter::new(File::create(path)?, schema, properties)?;
         let columns = file.schema_descr().columns().to_vec();
 
-        let events: Vec<_> = numbers.clone().map(|number| Event::new(self.seed, number)).collect();
+        let events: Vec<_> = numbers.clone().map(|number| self.event(number)).collect();
         let mut group = file.next_row_group()?;
         for (field, column) in [None].into_iter().chain(Field::ALL.map(Some)).zip(columns) {
-            if let Some((field, codes)) = field.and_then(|field| Some((field, field.codes()?))) {
+            if let Some((field, codes)) = field.and_then(|field| Some((field, field.codes(self.advertisers)?))) {
                 let (bytes, chunk) = string_chunk(column, field, codes, &events)?;
                 group.append_column(&bytes, chunk)?;
                 continue;
@@ -64,7 +64,7 @@ impl History {
     }
 }
 
-/// The text of every code, in Parquet's plain encoding.
+/// The text of every code, in Parquet's plain encoding. A process writes one history, so a field's codes never change.
 fn dictionary(field: Field, codes: Range<u32>) -> Bytes {
     static DICTIONARIES: [OnceLock<Bytes>; Field::ALL.len()] = [const { OnceLock::new() }; _];
     let plain = |text: String| (text.len() as u32).to_le_bytes().into_iter().chain(text.into_bytes());
@@ -73,7 +73,7 @@ fn dictionary(field: Field, codes: Range<u32>) -> Bytes {
 
 /// One run of bit-packed indexes. Their width is whole bytes, so packing them only leaves out their high bytes.
 fn indexes(field: Field, codes: &Range<u32>, events: &[Event]) -> Bytes {
-    let (width, groups) = (codes.end.ilog2().div_ceil(8) as usize, events.len().div_ceil(8));
+    let (width, groups) = (codes.end.next_power_of_two().ilog2().div_ceil(8) as usize, events.len().div_ceil(8));
     let run_header = groups << 1 | 1;
     let mut page = vec![8 * width as u8, run_header as u8 | 0x80, (run_header >> 7) as u8];
     let end = page.len() + 8 * groups * width;

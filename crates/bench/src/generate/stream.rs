@@ -1,6 +1,6 @@
 //! Live events: when each is due, what time it bears, and where in the log it lands.
 
-use super::Event;
+use super::{ADVERTISERS, Event};
 use baton_types::{
     Millis,
     time::{MINUTE, SECOND},
@@ -10,11 +10,16 @@ use std::ops::Range;
 
 const IS_LATE: u64 = 100;
 const HOW_LATE: u64 = 101;
+const IS_REPEAT: u64 = 102;
+const HOW_FAR_BACK: u64 = 103;
+/// A repeat comes up to about this many seconds after its original.
+const LONGEST_REPEAT_S: u64 = 30;
 
 /// Events are dealt to the partitions in turn, so a partition and an offset name one event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub seed: u64,
+    pub advertisers: u32,
     pub start: Millis,
     pub end: Millis,
     /// At least 1.
@@ -24,15 +29,28 @@ pub struct Stream {
     /// This share of the events bears a time up to `late_by` before it is due, evenly scattered.
     pub late_share: f64,
     pub late_by: Millis,
+    /// About this share of the records repeats an earlier one of its partition. Without it, events have no ids.
+    pub repeat_share: Option<f64>,
     /// The offset of this stream's first event in each partition.
     pub first_offsets: Vec<u64>,
 }
 
 impl Stream {
-    /// An endless stream into an empty log, without bursts or late events.
+    /// An endless stream into an empty log, without bursts, late events or repeats.
     pub fn steady(seed: u64, start: Millis, events_per_s: u64, partitions: usize) -> Self {
         let first_offsets = vec![0; partitions];
-        Self { seed, start, end: Millis::MAX, events_per_s, burst: 1, late_share: 0.0, late_by: 0, first_offsets }
+        Self {
+            seed,
+            start,
+            end: Millis::MAX,
+            events_per_s,
+            burst: 1,
+            late_share: 0.0,
+            late_by: 0,
+            repeat_share: None,
+            advertisers: ADVERTISERS,
+            first_offsets,
+        }
     }
 
     pub fn partitions(&self) -> usize {
@@ -44,9 +62,23 @@ impl Stream {
         index * self.partitions() as u64 + partition as u64
     }
 
+    pub fn event(&self, number: u64) -> Event {
+        Event::new(self.seed, number, self.advertisers)
+    }
+
+    /// The number of the event that is sent again in this one's place, if one is. That is never a repeat itself.
+    pub fn repeated(&self, number: u64) -> Option<u64> {
+        let (share, partitions) = (self.repeat_share?, self.partitions() as u64);
+        let may_repeat = |number| (self.event(number).draw(IS_REPEAT) as f64) < share * u64::MAX as f64;
+        may_repeat(number).then_some(())?;
+        let reach = (self.events_per_s * LONGEST_REPEAT_S).div_ceil(partitions);
+        let original = number.checked_sub((1 + self.event(number).draw(HOW_FAR_BACK) % reach) * partitions)?;
+        (!may_repeat(original)).then_some(original)
+    }
+
     /// The time that the event bears.
     pub fn time(&self, number: u64) -> Millis {
-        let event = Event::new(self.seed, number);
+        let event = self.event(number);
         let late = (event.draw(IS_LATE) as f64) < self.late_share * u64::MAX as f64;
         let delay = if late { event.draw(HOW_LATE) % self.late_by.max(1) as u64 } else { 0 };
         self.due(number) - delay as Millis
@@ -75,7 +107,8 @@ impl Stream {
         let mut text = String::with_capacity((indexes.end - indexes.start) as usize * 300);
         for index in indexes {
             let number = self.number(partition, index);
-            Event::new(self.seed, number).push_json(self.time(number), &mut text);
+            let number = self.repeated(number).unwrap_or(number);
+            self.event(number).push_json(self.time(number), self.repeat_share.is_some(), &mut text);
             text.push('\n');
         }
         text
@@ -100,6 +133,16 @@ impl Stream {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_repeats_are_just_the_records_that_were_sent_before() {
+        let stream = Stream { repeat_share: Some(0.1), ..Stream::steady(1, 1_700_000_000_000, 10, 3) };
+        let (records, mut seen) = (stream.ndjson(1, 0..5_000), std::collections::BTreeSet::new());
+        for (record, index) in records.lines().zip(0..) {
+            assert_eq!(seen.insert(record), stream.repeated(stream.number(1, index)).is_none());
+        }
+        assert!((4_400..4_700).contains(&seen.len()));
+    }
 
     #[test]
     fn counting_due_events_inverts_their_schedule() {

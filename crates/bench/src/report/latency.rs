@@ -26,6 +26,8 @@ pub enum Line {
     LargestTenant,
     FirstOpening,
     Analyst,
+    /// The queries of the tenant that floods, which count in no other line. It may be refused, and has no limit.
+    Flood,
     /// The age of the oldest event that answers do not count yet.
     Visibility,
 }
@@ -35,6 +37,7 @@ impl Line {
         match self {
             Self::Dashboards | Self::Advertiser | Self::Publisher | Self::Exchange => 100.0,
             Self::All | Self::LargestTenant | Self::FirstOpening | Self::Analyst => 1_000.0,
+            Self::Flood => f64::INFINITY,
             Self::Visibility => 15_000.0,
         }
     }
@@ -58,6 +61,7 @@ impl Failures {
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Summary {
     pub count: usize,
+    pub failed: usize,
     pub p50: f64,
     pub p99: f64,
     pub max: f64,
@@ -99,7 +103,8 @@ impl Record {
             let [p50, p99, max] = [0.5, 0.99, 1.0].map(|fraction| quantile(&mut all, fraction));
             let windows = seconds.windows(WORST_OF_SECONDS.min(seconds.len()));
             let worst_10s_p99 = windows.map(|window| quantile(&mut window.concat(), 0.99)).fold(0.0, f64::max);
-            Summary { count: all.len(), p50, p99, max, worst_10s_p99 }
+            let failed = all.iter().filter(|wait| **wait == FOREVER).count();
+            Summary { count: all.len(), failed, p50, p99, max, worst_10s_p99 }
         };
         self.seconds.iter().map(|(line, seconds)| (*line, summary(seconds))).collect()
     }
@@ -123,11 +128,13 @@ pub struct Tally {
 impl Tally {
     pub fn record(&mut self, lines: impl IntoIterator<Item = Line>, due: Instant, outcome: Result<Duration, &Failure>) {
         let wait = outcome.map_or(FOREVER, |wait| wait.as_micros().try_into().unwrap_or(FOREVER));
+        let mut may_fail = false;
         for line in lines {
+            may_fail |= line == Line::Flood;
             self.step.add(line, due, wait);
             self.recent.add(line, due, wait);
         }
-        if let Err(failure) = outcome {
+        if let (Err(failure), false) = (outcome, may_fail) {
             self.step.fail(failure);
             self.recent.fail(failure);
         }

@@ -52,11 +52,15 @@ impl fmt::Display for Step {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let verdict = if self.within_limits { "within" } else { "OUTSIDE" };
         writeln!(f, "\n{} queries/s for {} s: {verdict} the limits", self.qps, self.seconds)?;
-        writeln!(f, "  {:<15}{:>10}{:>10}{:>10}{:>10}{:>20}", "ms", "count", "p50", "p99", "max", "p99 of worst 10 s")?;
-        for (line, Summary { count, p50, p99, max, worst_10s_p99 }) in &self.latency_ms {
+        writeln!(
+            f,
+            "  {:<15}{:>10}{:>10}{:>10}{:>10}{:>10}{:>20}",
+            "ms", "count", "failed", "p50", "p99", "max", "p99 of worst 10 s"
+        )?;
+        for (line, Summary { count, failed, p50, p99, max, worst_10s_p99 }) in &self.latency_ms {
             writeln!(
                 f,
-                "  {:<15}{count:>10}{p50:>10.1}{p99:>10.1}{max:>10.1}{worst_10s_p99:>20.1}",
+                "  {:<15}{count:>10}{failed:>10}{p50:>10.1}{p99:>10.1}{max:>10.1}{worst_10s_p99:>20.1}",
                 format!("{line:?}")
             )?;
         }
