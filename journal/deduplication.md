@@ -67,10 +67,12 @@ Each is one run, with deep storage in memory. The survivor read 2.9 GB, so on an
 
 - Seed 50090 of the simulation: a leader that was cut off from deep storage while it fetched ids reported that as no fault of its own, and so kept the partition.
 - Seed 3050004 was the checker's mistake. It told Kafka's records apart by bytes and timestamp, which these seeds repeat. It now compares the offset too.
-- `scripts/plant-bugs` has seven bugs for these seeds.
+- Seed 1950018: inherited ids moved a new partition's clock but not its horizon. When `within` was then lengthened before its first checkpoint, two rows were dropped for ids that should have been forgotten.
+- `scripts/plant-bugs` has seven bugs for these seeds, and each is caught within 64. At first one that ignores spilled ids went unnoticed, since the simulation's windows were too small to spill. Half of its ingesters now have almost no memory for ids.
+- An independent check found that the repeat of a routed append got a 400 once `dedupe` had been removed, and that a move to Kafka silently forgot the window. The first is answered now, and the second refused.
 
 ## Not done
 
 - The simulation damages no file of ids. `input_repeated_events_count_twice.py` removes them all, before and after their handoff.
 - After a restore of a catalog from before partitions were added, a parent that reads more than `within` of backlog before the coordinator has added them again forgets ids that they need.
-- Ids do not follow a table from the built-in log to Kafka, or to a topic's new partitions.
+- Ids do not follow a table to a further topic, or to a topic's new partitions.

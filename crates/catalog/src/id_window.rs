@@ -233,7 +233,10 @@ impl Table {
                 window.expire(step);
                 let window = self.revised_window(heir)?;
                 window.awaits_ids = false;
-                files.iter().try_for_each(|new| window.push(new, Offsets::default(), step))
+                files.iter().try_for_each(|new| window.push(new, Offsets::default(), step))?;
+                // They may have moved the heir's clock, and what that forgets must stay forgotten if `within` is lengthened.
+                window.expire(step);
+                Ok(())
             }
         }
     }
