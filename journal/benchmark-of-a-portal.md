@@ -27,3 +27,9 @@ are counted. With 4 partitions, none of 33 needed it. With many partitions versi
 It has no generator to replay, and under faults probes fail just when they matter. So its data describe themselves: each record of a batch has its own bit in `v`, and
 a sum by batch lists exactly the records that were counted. A repeat shares only the id with its original, so the listing also shows which of the two was kept.
 Totals by label alone can only be held between bounds: in the first run, 12 of 3,546 had bounds that met.
+Seven wrongs were planted by hand in that record, such as a lost group, a kept repeat and another tenant's label, and each was found.
+
+| Binary, and flags | Faults | Tenants' answers | Of those, without etcd's quorum | Repeats to be dropped | Verdict |
+|---|---|---|---|---|---|
+| b73eb44, `--etcd` | 58 | 9,544 | 693 | 11,362 | No wrong answer, but it **failed**: an etcd member was never replaced. The audit had sent Baton's token to etcd, which refused it |
+| 422d677, `--etcd`, with the same seed | 63 | 2,068 | 200 | 2,453 | Held |

@@ -21,6 +21,7 @@ from .episodes import awkward_files, intruders, prepared, relational, replays, r
 from .hostile import campaign
 from .nemesis import Nemesis
 from .plants import PLANTS
+from .portal import episode as portal
 from .record import Record
 from .table import Table
 
@@ -93,6 +94,7 @@ def parse_options():
             ("files", 0, "times a round that awkward and flawed files are loaded during a storm"),
             ("replays", 0, "times a round that rejected events are replayed beside deletions and replacements"),
             ("users", 0, "times a round that several users share a table during a storm; the cluster then asks for tokens"),
+            ("portals", 0, "times a round that tenants with signed tokens ask joins of a table that drops repeats, under faults of their own"),
             ("disk-faults", 0, "times a round that a mount is lost, a disk is full or reads fail, as also happens in storms; not with --s3"),
             ("keep-local", 0, "seconds after which the tables' raw rows are in deep storage alone; 0 for never"),
             ("erasure-gap", 0.0, "mean seconds between deletions of a few rows from all of a table's time; 0 for none"),
@@ -124,6 +126,8 @@ def parse_options():
             parser.error(f"--{flag} needs --{' and --'.join(needs)}")
     if options.keep_local and (options.blackouts or options.losses):
         parser.error("--keep-local leaves the only copy of cold rows in deep storage, which --blackouts and --losses take away")
+    if options.portals and options.clocks:
+        parser.error("--portals judges repeats by the clock of the log, which --clocks moves")
     if options.disk_faults and options.s3:
         parser.error("--disk-faults needs deep storage in a folder")
     return options
@@ -231,7 +235,7 @@ def needed_evidence(options):
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
     needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
     needed += (shaping.EVIDENCE + ["changes: definition, with SQL"] * bool(options.redefine_gap)) * bool(options.shaping)
-    for option, episode in dict(relational=relational, prepared=prepared, files=awkward_files, users=tenants).items():
+    for option, episode in dict(relational=relational, prepared=prepared, files=awkward_files, users=tenants, portals=portal).items():
         needed += episode.EVIDENCE * bool(getattr(options, option))
     needed += replays.EVIDENCE * (options.replays >= len(replays.KINDS))
     needed += ["erasures that rewrote one file"] * bool(options.erasures)

@@ -14,6 +14,7 @@ from . import estimates, postgres, questions, record
 from .data import LOADED
 from .drills import expiry, rules
 from .model import NEVER, Model, differs, millis, parse
+from .portal import rules as portal_rules
 
 ANSWERS, MODELS, PLAUSIBLE_SAMPLES = [], {}, {}  # Shared with the processes that judge answers.
 EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline", "export_failed"}
@@ -175,6 +176,7 @@ def judge(directory):
     findings = [(e["promise"], e, e["what"]) for e in history if e["kind"] == "broken"]
     findings += check_errors(history)
     findings += expiry.check(history, counts)
+    findings += portal_rules.check(history, counts)
     versions = Progress([e for e in history if e["kind"] != "change"], "version")
     for table in [e["table"] for e in history if e["kind"] == "table"]:
         entries = [e for e in history if e.get("table") == table]

@@ -6,7 +6,7 @@ import socket
 
 from .cluster import HTTP
 
-admin_token = None  # If the cluster asks for tokens, a request that brings none of its own gets this.
+admin_token = None  # If the cluster asks for tokens, a request to Baton that brings none of its own gets this. etcd would refuse it.
 
 
 def listens(host, port):
@@ -17,7 +17,7 @@ def listens(host, port):
 
 def call(host, path, body=None, timeout=40, port=HTTP, method=None, headers=None, reply_headers=None):
     """The status and the reply. The status is 0 if no whole reply came. The reply's headers are put in `reply_headers`, in lower case."""
-    login = {"Authorization": f"Bearer {admin_token}"} if admin_token else {}
+    login = {"Authorization": f"Bearer {admin_token}"} if admin_token and port == HTTP else {}
     connection = http.client.HTTPConnection(host, port, timeout=timeout)
     try:
         if body is not None and not isinstance(body, bytes):
