@@ -68,3 +68,23 @@ none of 49 checked answers was wrong. That is 7 ms of CPU for a query, where it 
 Each template alone from raw rows was **1.5 times as fast as ClickHouse 26.9** in the geometric mean, where the aim is 3. That is the median of three turns each, on six busy cores
 each. The analysts' were 4.3, 3.2, 1.4 and 2.2 times as fast. `chain/sales-series` (0.82) and `city/late-orders` (0.98) were slower: ClickHouse has copies sorted by brand and
 by city, and tuning had made neither. For the twenty dashboards' templates, 3 to 9 ms are the broker's, where a cached plan and result take 0.5. `useCache: false` turns off the cache of plans too.
+
+## `portal` at 300 million rows
+
+73ce738 and ClickHouse 26.9 took turns, three times each, on 16 quiet EPYC cores, beside 100,000 events/s. Steps took 15 s, after 200 s of tuning. No template was refused, and
+none of 267 answers that were checked under the mix was wrong. ClickHouse's were not checked, and its files were in memory, where Baton's were on a disk.
+
+| | Baton | ClickHouse |
+|---|---|---|
+| The steps that were tried, queries/s | 100, 250, 500, 1,000 | 15, 30 |
+| The highest that passed | 250; 500; 500 | 15; 15; none |
+| The highest within the class limits | 100; 250; 250 | none |
+| Cores | 12.5; 10.3; 7.9 at 250 | 5.3 to 5.9 at 15 |
+| Each template from raw rows, the geometric mean in ms | 26.7; 34.2; 22.0 | 43.8; 62.6; 36.1 |
+| `reach-by-cuisine` | 133; 182; 129 | 825; 931; 821 |
+| `commission-star` | **150; 158; 366** | 137; 93; 215 |
+| `chain/sales-series` | **22; 42; 18** | 16; 35; 12 |
+
+**Both aims are missed.** The median rate within the limits is 17 times the one that ClickHouse passed, and the worst 7 times, where the aim is 20. Single templates are 1.6 to 1.8
+times as fast, and two were slower in every run. The analysts still set the limit, at about 350 ms of CPU each. At 30 million rows the costliest was `nested-question`, which
+computes a `COALESCE` once for its filter and again for its sum. Nothing has been tried for that.
