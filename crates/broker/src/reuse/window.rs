@@ -166,7 +166,8 @@ impl Window {
 
     fn keep_earlier_state(&mut self) {
         let is_due = self.earlier[0].as_ref().is_none_or(|it| it.at.elapsed() >= EARLIER_STATE_EVERY);
-        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && self.member().is_some()) {
+        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && matches!(self.membership, Some(Some(_))))
+        {
             self.earlier =
                 [Some(Box::new(EarlierState { at: Instant::now(), part: recent.lean() })), self.earlier[0].take()];
         }
