@@ -29,19 +29,44 @@ Only what is marked was built. The rest was weighed on paper.
 - **Three parts, and not a bucket for each ten minutes.** Each part repeats the groups, and the newest part is the dear one however it is cut.
 - **A new broker borrows from the others.** A snapshot of the cache in deep storage would also serve a broker that is alone, or that takes over from a lost one. But it
   would keep erased values there, and would have to be written every 20 s to stay within the tail.
+- **One read serves ten slides,** with the minute as a further key. A panel that refreshes every 30 s would otherwise ask a server at every second refresh. Its gain was not measured apart.
+
+## Measured
+
+With `scripts/time-refreshes` and nodes of four threads. The machine's 32 cores had a load of 40 to 170 from other work, so latencies and refusals say little, and even CPU times vary twofold.
+A pair in one row ran side by side. Refused queries count as refreshes, which flatters a run that has some. The subtracted cost of ingestion is that of a young, short tail,
+so the ingesters' share is overstated: their scans took 14 µs where the script gave them 55. No checked answer was wrong.
+
+| µs a refresh in all roles; share that failed | 720d6083 | Now |
+|---|---|---|
+| 4,000/s, 100,000 events/s, 40 partitions | 412; 6% | 181; none, with families alone |
+| The same, five more runs at later steps | | 237 to 339; none. The last was 296, of which the broker took 210 |
+| The same with 1,000 partitions | | 643; 12% |
+| That at 20,000 events/s | | 482; none |
+| 2,000/s and 20,000 events/s, the first 10 s after two quiet minutes | 723; 41% | 227; 16% |
+| The same again | | 300; none. One window was repaired, and the p99 was 34 ms |
+| The first 10 s after one of two brokers was restarted | 911; 2% | 402; none, and a p99 of 77 ms |
+
+An earlier pair of restarts, at a load of 200, failed 35% of the queries before and 48% now. So neither aim for a refresh was met: 1,000 partitions cost about twice what 40 do, where 1.5 times was wanted.
+Much of that difference is ingestion, which grows with the tail.
 
 ## Wrong guesses
 
 - **"Cells and pieces can simply be mixed."** `add_appended` stretches a partition's new offsets over the gained time, and so over commits that the cells had already given.
   Ten of the first 81 seeds counted rows twice. It is now the planted bug `cells-and-pieces-overlap`.
+- **"A cell compares as a filter does."** SQL turns `x = 0` into a list of -0.0 and 0.0, which are one cell. The family kept the first, for which a scan finds no row, so such
+  a panel missed all new rows. A comparison of cached with uncached answers on a running cluster found it. Such constants now stay in the family's filter.
 - **"Reading the tail is most of the cost."** With families, the broker's profile is flat. Of 146 µs, adding cells took 14, finishing 10, encoding 12, binding the plan 9,
   prefetching 9, the clients' sockets 15, and HTTP's layers about 19.
 - **"A busy machine only adds noise."** The broker took 265 µs a refresh when it had the cores to run each as it came, and 125 to 172 when it was short of them and ran
-  them in batches. So a crowd of queries now waits up to 5 ms for a shared read of the catalog (`pin/crowd.rs`). That saves CPU below the peak, and cannot raise the peak.
+  them in batches. So a crowd of queries now waits up to 5 ms for a shared read of the catalog (`pin/crowd.rs`). That should save CPU below the peak, and cannot raise the peak.
+  Its gain is not shown: on a starved machine, which batches by itself, it gave 158 and 185 µs against 167 and 169 without it.
 - **"Requests rarely pass each other."** In a run that was starved of CPU, 1,871 refreshes found their window ahead of them and read its recent part again, against 37 in a calm one.
   That adds load exactly under overload. A member now keeps two earlier states of that part.
 
 ## Left as it is
 
 - A window whose start is not rounded asks a server for its edge at every refresh. Keeping the rows that are about to leave would take about 400 KB for a middling tenant.
+- A broker that is alone, or that takes over a lost one's clients, computes their windows.
+- The first refreshes after a commit wait for their family's fold. With 15 families on busy cores that probably makes the p99, which was about 70 ms at 100,000 events/s.
 - A top-N that goes through a sieve, and an exact distinct count, read new rows by themselves.
