@@ -77,6 +77,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
 | [families](families.md) | Reading new rows once for all the panels that differ in constants, and keeping results through quiet spells and restarts |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
+| [many-partitions](many-partitions.md) | Planning by ingester; mirrors shared out by tenant (e4c3eabd) against aggregated rows; 5 million segments |
 | [dashboard-tails](dashboard-tails.md) | What made dashboards' p99 on a large cluster, and 60,000 queries/s within the limits |
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |
 | [sampled-history](sampled-history.md) | The samples of 28 trillion rows on 120 servers, with faults at peak |
