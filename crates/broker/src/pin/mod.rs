@@ -94,15 +94,20 @@ impl Broker {
         (age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
     }
 
+    /// Anybody may get this error, even with a wrong token, so only the log names other nodes.
     fn cannot_pin(&self) -> QueryError {
         let catalog = self.newest();
         QueryError::Unavailable(if catalog.needs_migration() {
             crate::NOT_MIGRATED.into()
         } else if !self.may_answer_from(&catalog) && self.replica.problem().is_none() {
-            catalog.describe_missing_witnesses(self.replica.owner(), &self.pins.node)
+            tracing::warn!("{}", catalog.describe_missing_witnesses(self.replica.owner(), &self.pins.node));
+            "this broker is new, and has not been made known to the others yet; see `baton status`, and its log".into()
         } else {
             let read = self.replica.problem().unwrap_or_else(|| "the catalog does not answer".into());
-            self.pins.poll_failure().map_or_else(|| read.clone(), |poll| format!("{read}, and {poll}"))
+            if let Some(poll) = self.pins.poll_failure() {
+                tracing::warn!("the catalog cannot be read, and {poll}");
+            }
+            format!("{read}, and another node may have seen a newer version; this broker's log says which")
         })
     }
 }

@@ -38,7 +38,7 @@ fn without_a_quorum_brokers_answer_as_long_as_all_agree_and_then_only_if_a_stale
     run(cluster.command(), &["produce", "t"], &events(3..5)).unwrap();
 
     cluster.signal("broker-1", libc::SIGKILL);
-    refused(cluster.command(), &["sql", COUNT], &["etcd is unavailable", "broker-1 may have seen a newer version"]);
+    refused(cluster.command(), &["sql", COUNT], &["etcd is unavailable", "another node may have seen a newer version"]);
     let ask = |mut request: Value| {
         request["allow_stale"] = true.into();
         cluster.post("/v1/sql", &request.to_string()).1
@@ -106,7 +106,7 @@ fn new_nodes_that_reach_no_earlier_broker_or_coordinator_wait_until_those_are_fo
     wait_for("the status to say what to do", || {
         run(cluster.command(), &["status", "--url", &url], "").ok().filter(|said| said.contains("baton node forget"))
     });
-    refused(cluster.command(), &["sql", "--url", &url, COUNT], &["broker-0", "baton node forget"]);
+    refused(cluster.command(), &["sql", "--url", &url, COUNT], &["this broker is new", "baton status"]);
     assert_eq!(cluster.get(&format!("{url}/ready")).0, 503);
     baton(&cluster, &["node", "forget", "broker-0", "--url", &url]);
     assert_eq!(cluster.post(&format!("{url}/v1/sql"), &json!({"query": COUNT}).to_string()).1["rows"], json!([[3]]));
