@@ -152,7 +152,10 @@ impl Service {
         let read_again = async || match read(self.broker.current().await?) {
             Err(BadToken::UnknownKey { renewable_for: Some(user) }) => {
                 self.renewals.renew(&self.broker, &user).await;
-                Ok(read(self.broker.current().await?)?)
+                let is_uncommitted = self.renewals.has_uncommitted_keys(&user);
+                let why = "the issuer has new keys, which the catalog cannot record now; try again";
+                read(self.broker.current().await?)
+                    .map_err(|it| if is_uncommitted { Code::Unavailable.because(why) } else { it.into() })
             }
             other => Ok(other?),
         };

@@ -157,6 +157,26 @@ impl Link {
         Err(io::ErrorKind::InvalidData.into())
     }
 
+    /// Receives a password. `pgwire` would take only 10,000 bytes, which a signed token may exceed.
+    pub async fn receive_password(&mut self) -> io::Result<String> {
+        loop {
+            if let Some(&[kind, a, b, c, d]) = self.input.first_chunk() {
+                let bytes = 1 + u32::from_be_bytes([a, b, c, d]) as usize;
+                if kind == b'p' && bytes > MAX_UNAUTHENTICATED_BYTES {
+                    let why = format!("the token is over {} KiB", MAX_UNAUTHENTICATED_BYTES >> 10);
+                    return self.hang_up(&Code::Unauthenticated.because(why)).await;
+                }
+                if kind != b'p' || self.input.len() >= bytes {
+                    return match &self.input.split_to(bytes.min(self.input.len()))[..] {
+                        [b'p', _, _, _, _, password @ .., 0] => Ok(String::from_utf8_lossy(password).into()),
+                        _ => Err(io::ErrorKind::InvalidData.into()),
+                    };
+                }
+            }
+            self.read_more().await?;
+        }
+    }
+
     pub async fn receive(&mut self) -> io::Result<Front> {
         // The last message has been dealt with. If it was long, the buffer that it grew is given back, so that the next
         // one needs a share of its own.

@@ -116,10 +116,7 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
         // that SCRAM needs.
         link.send(Authentication::CleartextPassword)?;
         link.flush().await?;
-        let Front::PasswordMessageFamily(message) = link.receive().await? else {
-            return Err(io::ErrorKind::InvalidData.into());
-        };
-        let token = message.into_password().map_err(io::Error::other)?.password;
+        let token = link.receive_password().await?;
         credential = match service.credential(startup.parameters.get("user").map(String::as_str), &token).await {
             Ok(credential) => credential,
             Err(refusal) => return Ok(Err(refusal)),

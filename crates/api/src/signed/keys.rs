@@ -1,6 +1,7 @@
 //! Reads an issuer's public keys from a JSON Web Key Set. The catalog keeps each usable key as the text of its JWK.
 
 use anyhow::{Context, ensure};
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use jsonwebtoken::{
     Algorithm, DecodingKey,
     jwk::{AlgorithmParameters, EllipticCurve, Jwk, PublicKeyUse},
@@ -13,6 +14,8 @@ pub const ALGORITHMS: [Algorithm; 3] = [Algorithm::RS256, Algorithm::ES256, Algo
 /// A request whose token has a new key waits for the fetch, so it must be short.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SET_BYTES: usize = 1 << 20;
+/// The lengths of the RSA moduli that the library verifies: 2,048 to 8,192 bits.
+const MODULUS_BYTES: std::ops::RangeInclusive<usize> = 256..=1_024;
 
 /// The algorithm whose signatures this key checks. The key decides that, and never a token.
 fn algorithm_of(key: &Jwk) -> Option<Algorithm> {
@@ -35,17 +38,28 @@ pub fn decoding_key(stored: &str, id: Option<&str>, algorithm: Algorithm) -> Opt
     fits.then(|| DecodingKey::from_jwk(&key).ok()).flatten().map(|key| (key, ids.is_some()))
 }
 
+/// Some issuers write a modulus with a sign byte, or with padding. The library takes neither.
+fn usable_modulus(written: &str) -> Option<String> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(written.trim_end_matches('=')).ok()?;
+    let modulus = bytes.strip_prefix(&[0]).unwrap_or(&bytes);
+    MODULUS_BYTES.contains(&modulus.len()).then(|| BASE64_URL_SAFE_NO_PAD.encode(modulus))
+}
+
 /// The keys of a set that are for one of the [`ALGORITHMS`], in order. Any private members are left out.
 pub fn usable(set: &Value) -> anyhow::Result<Vec<Arc<str>>> {
     let listed = set["keys"].as_array().context(r#"it is not a JSON Web Key Set, which is {"keys": [...]}"#)?;
     let mut keys = Vec::new();
     for mut key in listed.iter().filter_map(|key| serde_json::from_value::<Jwk>(key.clone()).ok()) {
         key.common.x509_chain = None;
+        if let AlgorithmParameters::RSA(rsa) = &mut key.algorithm {
+            let Some(modulus) = usable_modulus(&rsa.n) else { continue };
+            rsa.n = modulus;
+        }
         if algorithm_of(&key).is_some() && DecodingKey::from_jwk(&key).is_ok() {
             keys.push(serde_json::to_string(&key)?.into());
         }
     }
-    ensure!(!keys.is_empty(), "it has no public key for RS256, ES256 or EdDSA");
+    ensure!(!keys.is_empty(), "it has no public key for RS256 (of 2,048 bits or more), ES256 or EdDSA");
     keys.sort();
     Ok(keys)
 }

@@ -124,6 +124,9 @@ impl SignedToken {
         if !keys::ALGORITHMS.contains(&parts.header.alg) {
             return Err(BadToken::Malformed);
         }
+        if parts.header.crit.is_some() {
+            return Err(BadToken::Claim("header has crit, but no extension is supported"));
+        }
         let subject = claims["sub"].as_str().filter(|it| (1..=MAX_SUBJECT_BYTES).contains(&it.len()));
         let subject = subject.ok_or(BadToken::Claim("sub must be a string of 1 to 255 bytes"))?;
         let expires = millis(&claims["exp"]).ok_or(BadToken::Claim("exp must be a number of seconds since 1970"))?;

@@ -19,9 +19,17 @@ const FETCH_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const CONCURRENT_RENEWALS: usize = 16;
 
-/// For each user whose keys are being renewed, those who wait for the next fetch. Dropping the sender wakes them.
+#[derive(Default)]
+struct Renewal {
+    /// Those who wait for the next fetch. Dropping it wakes them.
+    waiting: watch::Sender<()>,
+    /// Whether the last fetch found keys that are not in the catalog yet.
+    is_uncommitted: bool,
+}
+
+/// By the user whose keys are being renewed.
 #[derive(Clone, Default)]
-pub struct Renewals(Arc<Mutex<BTreeMap<String, watch::Sender<()>>>>);
+pub struct Renewals(Arc<Mutex<BTreeMap<String, Renewal>>>);
 
 impl Renewals {
     /// Returns once the keys of `user` have been fetched after this call and committed, or that has failed.
@@ -29,24 +37,33 @@ impl Renewals {
         let mut done = {
             let start = || {
                 tokio::spawn(self.clone().fetch_while_awaited(broker.clone(), user.into()));
-                watch::Sender::default()
+                Renewal::default()
             };
-            self.0.lock().entry(user.into()).or_insert_with(start).subscribe()
+            self.0.lock().entry(user.into()).or_insert_with(start).waiting.subscribe()
         };
         _ = timeout(LONGEST_WAIT, done.changed()).await;
+    }
+
+    pub fn has_uncommitted_keys(&self, user: &str) -> bool {
+        self.0.lock().get(user).is_some_and(|renewal| renewal.is_uncommitted)
+    }
+
+    fn set_uncommitted(&self, user: &str, is_uncommitted: bool) {
+        self.0.lock().get_mut(user).expect("only its own task ends an entry").is_uncommitted = is_uncommitted;
     }
 
     /// Those who wait for the next fetch. If there are none, the user's entry ends.
     fn take_waiting(&self, user: &str) -> Option<watch::Sender<()>> {
         let mut users = self.0.lock();
-        let waiting = users.remove(user).filter(|waiting| !waiting.is_closed())?;
-        users.insert(user.into(), watch::Sender::default());
+        let mut renewal = users.remove(user).filter(|renewal| !renewal.waiting.is_closed())?;
+        let waiting = std::mem::take(&mut renewal.waiting);
+        users.insert(user.into(), renewal);
         Some(waiting)
     }
 
     async fn fetch_while_awaited(self, broker: Arc<Broker>, user: String) {
         while let Some(waiting) = self.take_waiting(&user) {
-            if let Err(error) = fetch_and_commit(&broker, &user).await {
+            if let Err(error) = fetch_and_commit(&broker, &user, |it| self.set_uncommitted(&user, it)).await {
                 metrics::counter!("baton_key_renewal_failures_total").increment(1);
                 tracing::warn!(
                     user,
@@ -69,11 +86,12 @@ impl Renewals {
     }
 }
 
-async fn fetch_and_commit(broker: &Broker, user: &str) -> anyhow::Result<()> {
-    let trusted = async || anyhow::Ok(broker.head().await?.trusts.get(user).cloned());
+async fn fetch_and_commit(broker: &Broker, user: &str, set_uncommitted: impl Fn(bool)) -> anyhow::Result<()> {
+    let trusted = async || anyhow::Ok(broker.current().await?.trusts.get(user).cloned());
     let Some(was) = trusted().await? else { return Ok(()) };
     let Some(url) = &was.url else { return Ok(()) };
     let keys = keys::fetch(url).await?;
+    set_uncommitted(keys != was.keys);
     if keys == was.keys {
         return Ok(());
     }
@@ -83,5 +101,6 @@ async fn fetch_and_commit(broker: &Broker, user: &str) -> anyhow::Result<()> {
         Err(_) if trusted().await? != Some(was) => {}
         Err(error) => return Err(error.into()),
     }
+    set_uncommitted(false);
     Ok(())
 }

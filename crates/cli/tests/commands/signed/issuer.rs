@@ -36,7 +36,8 @@ impl Key {
         let (mut public, sign): (_, Sign) = match algorithm {
             "RS256" => {
                 let pair = rsa::KeyPair::generate(rsa::KeySize::Rsa2048).unwrap();
-                let n = base64(pair.public_key().modulus().big_endian_without_leading_zero());
+                // With a sign byte, as Java writes it.
+                let n = base64([&[0], pair.public_key().modulus().big_endian_without_leading_zero()].concat());
                 let sign = move |message: &[u8]| {
                     let mut signature = vec![0; pair.public_modulus_len()];
                     pair.sign(&RSA_PKCS1_SHA256, &SystemRandom::new(), message, &mut signature).unwrap();

@@ -82,7 +82,11 @@ fn a_token_gets_in_only_with_a_trusted_signature_issuer_audience_and_time() {
     it.rule(&["user", "create", "second"]);
     let again = ["user", "trust", "second", "--issuer", issuer::NAME, "--audience", "baton", "--jwks"];
     refused(it.by(&it.admin), &[&again[..], &[&jwks]].concat(), &["act as portal already"]);
-    let secret = file(&it.cluster, "secret.json", r#"{"keys": [{"kty": "oct", "k": "c2VjcmV0"}]}"#);
+    let secret = file(
+        &it.cluster,
+        "secret.json",
+        r#"{"keys": [{"kty": "oct", "k": "c2VjcmV0"}, {"kty": "RSA", "n": "c2hvcnQ", "e": "AQAB"}]}"#,
+    );
     refused(it.by(&it.admin), &[&again[..], &[&secret]].concat(), &["no public key"]);
     for end in ["distrust", "drop"] {
         trust(&it, &jwks);
@@ -168,6 +172,12 @@ fn keys_rotate_without_a_restart_and_outlast_their_issuer() {
     it.cluster.signal("broker-0", libc::SIGKILL);
     wait_for("the broker", || run(it.by(&it.admin), &["sql", NUMBERS], "").ok());
     assert!(gets_in(&it, &second));
+
+    it.cluster.signal("coordinator-0", libc::SIGSTOP);
+    *published.lock().unwrap() = Some(key_set(&[&third]));
+    assert!(ask(&it, &third.token("ann", json!({"n": 1})), NUMBERS).starts_with("503"));
+    it.cluster.signal("coordinator-0", libc::SIGCONT);
+    wait_for("the new key", || gets_in(&it, &third).then_some(()));
 }
 
 #[test]
@@ -221,7 +231,8 @@ fn a_token_is_a_password_whose_session_ends_when_it_expires() {
         let output = psql.args(statements.iter().flat_map(|statement| ["-c", statement])).output().unwrap();
         [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap())
     };
-    let lasting = key.token("ann", json!({"n": 3}));
+    let lasting = key.token("ann", json!({"n": 3, "more": "x".repeat(11_000)}));
+    assert!(psql("portal", &lasting.repeat(2), &[NUMBERS])[1].contains("over 16 KiB"));
     assert_eq!(psql("portal", &lasting, &[NUMBERS]), ["3\n", ""]);
     assert!(psql("admin", &lasting, &[NUMBERS])[1].contains("for another user"));
     let brief = key.token("ann", json!({"n": 4, "exp": now() + 10}));
