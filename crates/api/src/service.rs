@@ -195,6 +195,11 @@ impl Service {
         Err(Code::Forbidden.because("a broker's metrics are for users who may read all of every table"))
     }
 
+    /// See [`Broker::require_room_for`].
+    pub(crate) async fn require_room_for(&self, credential: &Credential) -> Result<(), ApiError> {
+        Ok(self.broker.require_room_for(credential.log_tag()).await.inspect_err(|_| self.overloaded.increment(1))?)
+    }
+
     /// Runs a SQL query and returns its whole result.
     pub async fn sql(&self, query: &Query<'_>, parameters: &[Parameter]) -> Result<Answer<Rows>, ApiError> {
         self.run(query, |snapshot| self.engine.run(query.text, parameters, query.sql_options(), snapshot)).await
@@ -222,7 +227,7 @@ impl Service {
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
         if query.lease.is_none() {
-            self.broker.require_room_for(query.by.log_tag()).await.inspect_err(|_| self.overloaded.increment(1))?;
+            self.require_room_for(query.by).await?;
         }
         let (id, started, text) = (query.options.id, Instant::now(), QueryRecord::shorten(query.text));
         let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());

@@ -1,8 +1,9 @@
 //! Serves HTTP connections: TLS, timeouts, recovery from a handler's panic, and graceful shutdown.
 
-use super::guard;
+use super::{guard, message};
 use crate::{
-    Code,
+    ApiError, Code,
+    buffer::UNCOUNTED_BYTES,
     connections::{self, Capacity, HANDSHAKE_TIMEOUT, Place},
 };
 use axum::{
@@ -10,7 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::FutureExt;
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
+use hyper::{HeaderMap, Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::{
     convert::Infallible,
@@ -48,6 +49,8 @@ pub struct Site {
     /// If this is set, a `Host` must be localhost, an IP address or one of these. A node that trusts whoever reaches it
     /// must not answer to a name that someone else controls.
     pub host_names: Option<Arc<[String]>>,
+    /// A broker's, by which it sheds queries before they are routed.
+    pub service: Option<Arc<crate::Service>>,
 }
 
 /// Serves until `stop`, and returns when the requests then in flight have been answered. The node's `memory_bytes` limit
@@ -71,11 +74,26 @@ async fn handshake_and_serve(stream: TcpStream, site: Site, buffer_bytes: usize,
     }
 }
 
+/// The refusal of a query that is shed anyway. Routing it first would take about as long again as refusing it.
+async fn early_refusal(service: &crate::Service, headers: &HeaderMap) -> Option<ApiError> {
+    let read =
+        |login: guard::Login| service.authenticator.read(login.name.as_deref(), &login.token, &service.broker.newest());
+    let credential = guard::login(headers).map(read).transpose().ok()?.unwrap_or_default();
+    service.require_room_for(&credential).await.err()
+}
+
 async fn respond(
-    Site { mut router, host_names, .. }: Site,
+    Site { mut router, host_names, service, .. }: Site,
     request: Request<Incoming>,
 ) -> Result<Response, Infallible> {
     if let Err(refusal) = guard::same_site(request.headers(), host_names.as_deref()) {
+        return Ok(refusal.into_response());
+    }
+    if let Some(service) = service.filter(|it| request.uri().path() == "/v1/sql" && it.broker.has_waiting_queries())
+        && let Some(refusal) = early_refusal(&service, request.headers()).await
+    {
+        // A body that is left unread would close the connection.
+        _ = Box::pin(message::read(axum::body::Body::new(request.into_body()), UNCOUNTED_BYTES)).await;
         return Ok(refusal.into_response());
     }
     let traceparent = request.headers().get("traceparent").and_then(|header| header.to_str().ok());
@@ -125,7 +143,7 @@ mod tests {
         let (listener, may_end) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), CancellationToken::new());
         let (address, slow) = (listener.local_addr().unwrap(), may_end.clone());
         let router = Router::new().route("/slow", axum::routing::get(move || slow.cancelled_owned()));
-        let site = Site { router, tls: None, host_names: None };
+        let site = Site { router, tls: None, host_names: None, service: None };
         tokio::spawn(serve(listener, site, 2 * MEMORY_PER_LONG_BUFFER, CancellationToken::new()));
         let send = async |text: &str| {
             let mut stream = TcpStream::connect(address).await.unwrap();

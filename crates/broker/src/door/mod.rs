@@ -236,7 +236,7 @@ impl Door {
 
     /// Ends a query's turn early, because it goes on to wait for what no refresh needs.
     fn step_aside(&self, query: &QueryOptions) {
-        drop(Turn(&self.queries, query.id.0));
+        self.queries.queue.lock().step_aside(query.id.0, Instant::now());
     }
 
     /// Runs `read`. A cache miss waits for its turn first.
@@ -293,6 +293,11 @@ impl Door {
 }
 
 impl Broker {
+    /// No query is shed unless some are waiting.
+    pub fn has_waiting_queries(&self) -> bool {
+        self.door.queries.queue.lock().has_waiting()
+    }
+
     /// Fails if a query with this [`QueryOptions::user`] would be shed now, so that nothing need be spent on it.
     pub async fn require_room_for(&self, user: u64) -> Result<(), QueryError> {
         self.door.require_room_for(user).await

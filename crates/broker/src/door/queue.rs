@@ -24,6 +24,8 @@ const NEWEST_FIRST_AFTER: Duration = Duration::from_millis(200);
 const GRACE: Duration = Duration::from_secs(1);
 /// The next turn goes to one of this many tenants at the head of the rotation.
 const COMPARED_TENANTS: usize = 8;
+/// A tenant who floods may run so much unless others wait, since they may be slow for reasons of their own.
+const LEAST_FLOODER_LIMIT: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
@@ -76,27 +78,47 @@ impl Backlog {
 struct Tenant {
     waiting: VecDeque<(u64, oneshot::Sender<()>)>,
     running: usize,
+    /// How much of what is running has stepped aside.
+    aside: usize,
     backlog: Backlog,
+    /// Whether it is being shed, or has twice a backlog's worth of work here. A large tenant whom a flood delays has less.
+    floods: bool,
 }
 
 impl Tenant {
     /// A third of the turns are kept for tenants who have little running.
-    fn may_start(&self, turns: usize, limit: usize, policy: &Policy) -> bool {
-        let own_limit = if self.running < limit / 3 { limit } else { limit - limit / 3 };
-        turns < own_limit && self.running < limit.saturating_add(policy.most_overdue)
+    fn may_start(&self, turns: usize, limits: Limits) -> bool {
+        let kept = if self.running < limits.turns / 3 { 0 } else { limits.turns / 3 };
+        turns < limits.turns - kept
+            && self.running - self.aside < limits.of_tenant
+            && (!self.floods || self.running < limits.of_flooder)
     }
 }
 
-struct Running {
-    tenant: u64,
-    /// `None` once it has outlasted its turn.
-    turn_began: Option<Instant>,
+#[derive(Clone, Copy)]
+struct Limits {
+    turns: usize,
+    /// On the work of one tenant that runs, and has not stepped aside.
+    of_tenant: usize,
+    /// On all running work of a tenant who floods.
+    of_flooder: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    InTurn {
+        since: Instant,
+    },
+    /// It has outlasted its turn.
+    Overdue,
+    /// It has given up its turn, to wait for something that has limits of its own.
+    Aside,
 }
 
 pub(super) struct FairQueue {
     pub policy: Policy,
-    /// By the work's id.
-    running: HashMap<u64, Running>,
+    /// Each work's tenant and stage, by its id.
+    running: HashMap<u64, (u64, Stage)>,
     /// How many of those still have their turn.
     turns: usize,
     /// Those who have work, or are being shed.
@@ -109,12 +131,28 @@ pub(super) struct FairQueue {
     rate: f64,
     ended: u32,
     measured_at: Instant,
+    /// How many of those belonged to tenants who do not flood: the quick ones, and the slow ones.
+    others_turns: [usize; 2],
+    /// See [`Limits::of_flooder`]. It falls while others wait or a quarter of their turns are slow, and otherwise grows back.
+    flooder_limit: usize,
 }
 
 impl FairQueue {
     pub fn new(policy: Policy, now: Instant) -> Self {
         let (running, turns, tenants, rotation, crowd) = Default::default();
-        Self { policy, running, turns, tenants, rotation, crowd, rate: 0.0, ended: 0, measured_at: now }
+        Self {
+            policy,
+            running,
+            turns,
+            tenants,
+            rotation,
+            crowd,
+            rate: 0.0,
+            ended: 0,
+            measured_at: now,
+            others_turns: [0; 2],
+            flooder_limit: policy.least_turns,
+        }
     }
 
     pub fn has_waiting(&self) -> bool {
@@ -125,8 +163,14 @@ impl FairQueue {
         (self.rate * time.as_secs_f64()) as usize
     }
 
-    fn limit(&self) -> usize {
-        self.policy.least_turns.max(self.done_within(self.policy.target_latency))
+    fn limits(&self) -> Limits {
+        let turns = self.policy.least_turns.max(self.done_within(self.policy.target_latency));
+        let of_tenant = turns.saturating_add(self.policy.most_overdue);
+        Limits {
+            turns,
+            of_tenant,
+            of_flooder: if self.flooder_limit < turns { self.flooder_limit } else { usize::MAX },
+        }
     }
 
     /// How much work a tenant that is being shed may have waiting, if so many tenants wait.
@@ -158,9 +202,9 @@ impl FairQueue {
     /// Unless the work is refused, [`Self::leave`] must follow.
     pub fn enter(&mut self, id: u64, tenant: u64, now: Instant) -> Entry {
         self.measure(now);
-        let (limit, own) = (self.limit(), self.tenants.entry(tenant).or_default());
+        let (limits, own) = (self.limits(), self.tenants.entry(tenant).or_default());
         let is_waiting = !own.waiting.is_empty();
-        if !is_waiting && own.may_start(self.turns, limit, &self.policy) {
+        if !is_waiting && own.may_start(self.turns, limits) {
             self.start(id, tenant, now);
             return Entry::Admitted;
         }
@@ -175,42 +219,63 @@ impl FairQueue {
 
     /// Does nothing unless the work is running.
     pub fn leave(&mut self, id: u64, now: Instant) {
-        if let Some(Running { tenant, turn_began }) = self.running.remove(&id) {
-            self.tenants.get_mut(&tenant).expect("a tenant stays while it has work").running -= 1;
-            self.turns -= usize::from(turn_began.is_some());
-            self.ended += 1;
-            self.measure(now);
-            self.give_turns(self.limit(), now);
+        if let Some((name, stage)) = self.running.remove(&id) {
+            let tenant = self.tenants.get_mut(&name).expect("a tenant stays while it has work");
+            tenant.running -= 1;
+            tenant.aside -= usize::from(matches!(stage, Stage::Aside));
+            self.end(name, stage, now);
         }
+    }
+
+    pub fn step_aside(&mut self, id: u64, now: Instant) {
+        if let Some(&(name, stage @ (Stage::InTurn { .. } | Stage::Overdue))) = self.running.get(&id) {
+            self.running.insert(id, (name, Stage::Aside));
+            self.tenants.get_mut(&name).expect("a tenant stays while it has work").aside += 1;
+            self.end(name, stage, now);
+        }
+    }
+
+    fn end(&mut self, tenant: u64, stage: Stage, now: Instant) {
+        if let Stage::InTurn { since } = stage {
+            self.turns -= 1;
+            let is_slow = now - since > self.policy.target_latency / 2;
+            self.others_turns[usize::from(is_slow)] += usize::from(!self.tenants[&tenant].floods);
+        }
+        self.ended += u32::from(!matches!(stage, Stage::Aside));
+        self.measure(now);
+        self.give_turns(self.limits(), now);
     }
 
     /// Must be called every few milliseconds while work waits, if turns are to end by their length.
     pub fn pass_time(&mut self, now: Instant) {
-        let is_over = |began: &mut Instant| now - *began >= self.policy.longest_turn;
-        self.turns -= self.running.values_mut().filter_map(|it| it.turn_began.take_if(is_over)).count();
+        for (_, stage) in self.running.values_mut() {
+            if matches!(*stage, Stage::InTurn { since } if now - since >= self.policy.longest_turn) {
+                *stage = Stage::Overdue;
+                self.turns -= 1;
+            }
+        }
         self.measure(now);
-        self.give_turns(self.limit(), now);
+        self.give_turns(self.limits(), now);
     }
 
     /// Lets in all work that waits, unless load is being shed.
     pub fn open(&mut self, now: Instant) {
         if self.crowd.refused_at.is_none() && self.tenants.values().all(|it| it.backlog.refused_at.is_none()) {
-            self.give_turns(usize::MAX, now);
+            self.give_turns(Limits { turns: usize::MAX, of_tenant: usize::MAX, of_flooder: usize::MAX }, now);
         }
     }
 
-    fn give_turns(&mut self, limit: usize, now: Instant) {
+    fn give_turns(&mut self, limits: Limits, now: Instant) {
         let is_crowd_late = self.crowd.has_stood(NEWEST_FIRST_AFTER, now);
-        loop {
+        while self.turns < limits.turns {
             let waiting = self.rotation.len();
             let places =
                 (0..waiting.min(COMPARED_TENANTS)).map(|nth| if is_crowd_late { waiting - 1 - nth } else { nth });
-            let Some(place) = places.min_by_key(|place| self.tenants[&self.rotation[*place]].running) else { return };
+            let at = |place: &usize| &self.tenants[&self.rotation[*place]];
+            let ready = places.filter(|place| at(place).may_start(self.turns, limits));
+            let Some(place) = ready.min_by_key(|place| at(place).running) else { return };
             let name = self.rotation[place];
             let tenant = self.tenants.get_mut(&name).expect("a tenant stays while it waits");
-            if !tenant.may_start(self.turns, limit, &self.policy) {
-                return;
-            }
             let is_late = is_crowd_late || tenant.backlog.has_stood(NEWEST_FIRST_AFTER, now);
             let next = if is_late { tenant.waiting.pop_back() } else { tenant.waiting.pop_front() };
             let (id, call) = next.expect("it is in the rotation");
@@ -228,7 +293,7 @@ impl FairQueue {
 
     fn start(&mut self, id: u64, tenant: u64, now: Instant) {
         if let hash_map::Entry::Vacant(place) = self.running.entry(id) {
-            place.insert(Running { tenant, turn_began: Some(now) });
+            place.insert((tenant, Stage::InTurn { since: now }));
             self.tenants.entry(tenant).or_default().running += 1;
             self.turns += 1;
         }
@@ -244,16 +309,26 @@ impl FairQueue {
         self.rate += (rate - self.rate) * elapsed.div_duration_f64(memory).min(1.0);
         self.measured_at = now;
 
+        let others_wait = self.tenants.values().any(|it| !it.floods && !it.waiting.is_empty());
+        let [quick, slow] = std::mem::take(&mut self.others_turns);
+        self.flooder_limit = match self.limits().turns {
+            turns if !self.tenants.values().any(|it| it.floods) => turns,
+            _ if others_wait => self.flooder_limit / 8,
+            _ if 3 * slow > quick => LEAST_FLOODER_LIMIT.min(self.flooder_limit + 1).max(self.flooder_limit / 2),
+            turns => turns.min(self.flooder_limit + 1 + self.flooder_limit / 8),
+        };
+
         let least = self.policy.least_backlog.max(self.done_within(self.policy.longest_wait));
         let lengths = || self.tenants.values().map(|it| it.waiting.len());
         self.crowd.measure(lengths().sum::<usize>() - lengths().max().unwrap_or(0), least, now);
         let allowance = self.allowance(self.rotation.len());
-        self.tenants.retain(|_, Tenant { waiting, running, backlog }| {
+        self.tenants.retain(|_, Tenant { waiting, running, backlog, floods, .. }| {
             waiting.retain(|(_, call)| !call.is_closed());
             backlog.measure(waiting.len(), least, now);
             if backlog.has_stood(GRACE, now) || self.crowd.has_stood(GRACE, now) {
                 waiting.drain(..waiting.len().saturating_sub(allowance));
             }
+            *floods = backlog.refused_at.is_some() || *running + waiting.len() > 2 * least;
             *running > 0 || !waiting.is_empty() || backlog.refused_at.is_some()
         });
         self.rotation.retain(|name| self.tenants.get(name).is_some_and(|it| !it.waiting.is_empty()));

@@ -164,7 +164,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let (leaving, stop) = (CancellationToken::new(), CancellationToken::new());
     let serve = async {
         let host_names = security.host_names(args.advertise.as_deref());
-        let site = Site { router: starting::routes(metrics.clone()), tls: tls.clone(), host_names };
+        let site = Site { router: starting::routes(metrics.clone()), tls: tls.clone(), host_names, service: None };
         let starting = starting::turn_clients_away(&clients, postgres.as_ref(), site.clone(), args.settings.memory())?;
         let admit = admission::admit(&node, &args, node_tls.clone());
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };
@@ -184,14 +184,14 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let postgres = postgres.zip(service.clone());
         let postgres =
             postgres.map(|(port, service)| baton_api::postgres::serve(port, service, tls.clone(), stop.clone()));
-        let metrics_guard = service.clone();
+        let site_service = service.clone();
         let metrics = move || {
             let (own, cluster) = (metrics(), OptionFuture::from(service.clone().map(http::gauges)));
             async move { own + &cluster.await.unwrap_or_default() }
         };
         let (leaving, node_tls) = (leaving.clone(), credentials.tls.clone());
         let ready = move || !leaving.is_cancelled() && !node_tls.as_ref().is_some_and(Tls::is_stranger) && ready();
-        let router = http::probes(ready, metrics, metrics_guard, routes);
+        let router = http::probes(ready, metrics, site_service.clone(), routes);
         let serving_nodes = async {
             if credentials.membership.is_none() {
                 return lone_log::serve(nodes, &args, credentials.tls, handler).await;
@@ -199,7 +199,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             tokio::spawn(baton_wire::serve_with(nodes, credentials, handler));
             std::future::pending().await
         };
-        let site = Site { router, ..site };
+        let site = Site { router, service: site_service, ..site };
         let serving = futures::future::join(
             http::serve(clients, site, args.settings.memory(), stop.clone()),
             OptionFuture::from(postgres),
