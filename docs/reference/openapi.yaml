@@ -439,7 +439,7 @@ paths:
     parameters: *user
     post:
       summary: Lets an issuer's signed tokens act as the user; jwks is a JSON Web Key Set, or its URL
-      requestBody: {content: {application/json: {schema: {type: object, required: [issuer, audience, jwks], properties: {issuer: *string, audience: *string, jwks: {type: [object, string], additionalProperties: {}}}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, required: [issuer, audience, jwks], properties: {issuer: *string, audience: *string, jwks: {type: [object, string], properties: {keys: {type: array, items: {type: object, additionalProperties: {}}}}}}}}}}
       responses: *committed
     delete:
       summary: Ends the user's signed tokens
