@@ -68,6 +68,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [changing-tables](changing-tables.md) | Renaming, widening and dropping columns without a rewrite, and replaying rejected events |
 | [sharing](sharing.md) | Limits for each user across the cluster, and traces |
+| [signed-tokens](signed-tokens.md) | Claims stay out of plans, and keys are in the catalog |
+| [door](door.md) | Fair shares and shedding by queueing delay, and what a refusal costs |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |

@@ -6,7 +6,7 @@ This backlog was in the broker's sockets and run queue, where nothing counts it,
 ## The mechanism
 
 Only so many queries run at once as have lately ended within 24 ms. The rest wait in a queue that can be seen, and tenants are served in turn. A broker that has
-just started knows no rate, so it begins with few turns and doubles them as it keeps up. A backlog of over 60 ms and 256 queries that does not shrink by a quarter in a second
+just started knows no rate, so it begins with few turns and adds more as it keeps up. A backlog of over 60 ms and 256 queries that does not shrink by a quarter in a second
 is overload. If it is one tenant's, that tenant alone is refused. The same queue replaced the throttle of cache misses, and also stands before each tenant's reads.
 
 We considered measuring the runtime's own lag instead, and did not build it. It cannot tell a busy machine from a flood, nor see a backlog on the nodes.
@@ -16,3 +16,47 @@ What keeps it from refusing the innocent:
 - A query gives up its turn when it starts a read that is no small refresh. Otherwise a flood of analysts would hold the turns, and get dashboards refused again.
 - While no query gets a version of the catalog, the door is open. An election is no overload.
 - A burst shrinks, so it is never shed. A stall that ends leaves a burst.
+
+## The roofline of shedding
+
+If an answer costs *q* and a refusal *r*, then refusing all else at once leaves (*q* − 3*r*) / (*q* − *r*) of the peak at three times the peak. Nine tenths need
+*r* ≤ *q* / 21. A refusal took 26 to 32 µs with its socket, and about 25 once it was given before routing. So nine tenths need answers of over 500 µs, or a broker
+with cores to spare. A cached panel now takes about 75 µs, at which nothing is left. **The aim is missed there.**
+
+Refusals beyond half of the CPU are therefore held back, for up to a second. A flooder's are held beyond 1,000 a second for each thread.
+That slows a client whose connections are limited. It cannot stop one who opens ever more.
+
+## What was tried
+
+`scripts/time-door` gave the cluster two cores, and the driver 4,000 connections. Other work kept the machine's load at 30 to 150 on 32 cores, and each figure
+is one run, so only large differences mean anything. Latencies count from when a request was due, so they include the driver's own backlog.
+
+| Three times the peak of cached panels | Peak | Answered a second | In 100 ms | p99 |
+|---|---|---|---|---|
+| Before, when a panel also cost more | 6,400 | not recorded | 1% of the peak | 4.8 s |
+| Refused at once | 18,200 | 12,100 | 36% | 1.0 s |
+| The same, when the cores were freer at the peak's measurement | 30,600 | 5,900 | 1% | 2.3 s |
+| Held beyond 8,000 a second and three for each answer | 14,400 | about 10,000 | 0% | 2.9 s |
+| **Held beyond half of the CPU** | 25,500 | 10,900 | 1% | 2.5 s |
+
+Once refusals are held, the driver runs out of connections, and all its queries are late. We took that over a storm of retries that leaves no time for answers.
+In simulated time, where a refusal is free, nine tenths are answered within 100 ms. That was 82% until a standing backlog was served newest first within each tenant too.
+
+Beside a flood, 2,000 tenants sent half the peak. Without one their p99 was 3 to 9 ms. These are their refreshes' p99, and the share that was refused or never sent:
+
+| | A flood of a cached panel | Of distinct counts | Of queries that must be planned |
+|---|---|---|---|
+| Turns by what a tenant has running, not counting its reads | 142 ms | 397 ms, 33% | 1,987 ms, 28% |
+| Counting those, and fewer turns for a flooder while others are slow | 91 ms | 1,627 ms, 26% | 301 ms |
+| And none while others wait (three runs) | 93, 119, 779 ms | 646, 928, 1,367 ms; 11,301 lost in the last | 170, 329, 396 ms |
+| **And a flooder is only one who is shed, or has two backlogs** (at a load of 150) | 729 ms | 526 ms, 17% | 320 ms |
+
+Plain rotation came first, and was wrong: a query that takes 5 ms to plan got as many turns as one of 75 µs. In the third row the p99 stayed near 300 ms. We think that the largest
+innocent tenant fell behind, and was then throttled as a flooder, which the last row changes. Its best two-second spells had 35 to 110 ms. **The limit of 100 ms has not been shown**
+on real processes, and needs a quiet machine.
+
+## Still open
+
+- The first second of a flood is the worst, since nothing is shed yet.
+- Misses keep their turn for only 8 ms, so a cold broker still sends 2,000 or more a second to the nodes, whose admission then refuses them.
+- A user who is shed while others' queries are slow for reasons of their own stays at four queries at a time, until it asks less.

@@ -30,3 +30,17 @@ would be expected to have one pair that shares its limits. An account that owes 
 
 `jsonwebtoken` runs on `aws-lc-rs`, which TLS already uses. Baton checks issuer, audience and times itself, since it must read the first two to find the keys, and the
 last on requests whose signature is not verified again. The tests sign with `aws-lc-rs` directly.
+
+## What it costs
+
+`scripts/time-door BATON tokens,grants`, on a busy machine. The figures are the CPU time of all nodes for a refresh, in three alternating runs.
+
+| Tenants | An admin's `WHERE` | Signed tokens | Their rate |
+|---|---|---|---|
+| 100,000, on four cores | 242, 257, 232 µs | 287, 255, 251 µs | 84, 97, 99% |
+| 10,000, on two | 141, 88, 88 µs | 195, 99, 100 µs | 73, 91, 87% |
+
+In each first run the windows were still catching up. In a profile, no part of the difference was over 0.6%: the ledger of CPU time, the look-up of the token, the grant and the claims.
+With a cache too small for both sets of panels, the set that came second ran at half the rate, which we first took for the cost of tokens.
+
+With 100 users and with 27,000, a grant cost the coordinator 85 and 1,873 µs before, and costs 85 and 95 µs now.
