@@ -12,6 +12,16 @@ fn footer_start(sample: &[u8]) -> usize {
     end - format::word(sample, end) as u32 as usize
 }
 
+/// Decodes a sample's footer and trailer, or a forgery of them, in the format that the sample was written in.
+fn decode_footer(sample: &[u8], end_of_file: &[u8]) -> Option<Footer> {
+    let encoded = &end_of_file[..end_of_file.len() - format::TRAILER_BYTES];
+    baton_types::format::decode_body(footer_format(sample).unwrap(), encoded).ok()
+}
+
+fn footer_of(sample: &[u8]) -> Footer {
+    decode_footer(sample, &sample[footer_start(sample)..]).unwrap()
+}
+
 #[test]
 fn flipped_bits_and_cuts_are_noticed() {
     let expected = Segment::from_bytes(SAMPLE.into()).unwrap().file_ref(FileId::default());
@@ -34,7 +44,7 @@ fn extents(footer: &mut Footer) -> impl Iterator<Item = &mut Extent> {
 fn forge(sample: &[u8], random: &mut StdRng) -> Option<Segment> {
     let (mut body, mut raw) =
         (sample[..footer_start(sample) - SLACK].to_vec(), sample[footer_start(sample)..].to_vec());
-    let targets: Vec<_> = extents(&mut postcard::from_bytes(&raw).unwrap()).map(|it| *it).collect();
+    let targets: Vec<_> = extents(&mut footer_of(sample)).map(|it| *it).collect();
     for _ in 0..random.random_range(1..4) {
         let Extent { at, bytes, .. } = targets[random.random_range(0..targets.len())];
         let byte = match random.random_range(0..4) {
@@ -44,7 +54,7 @@ fn forge(sample: &[u8], random: &mut StdRng) -> Option<Segment> {
         };
         *byte = [0, 0xff, random.random(), *byte ^ 1 << random.random_range(0..8)][random.random_range(0..4)];
     }
-    let mut footer: Footer = postcard::from_bytes(&raw).ok()?;
+    let mut footer = decode_footer(sample, &raw)?;
     for extent in extents(&mut footer) {
         let bytes = body.get(extent.at as usize..extent.at.saturating_add(extent.bytes) as usize);
         extent.checksum = bytes.map_or(0, format::checksum);
@@ -76,7 +86,7 @@ fn exercise(column: &Column) {
 #[test]
 fn a_bloom_filter_that_hides_a_key_is_refused() {
     let bloom_filter = |footer: &Footer| footer.sections[0].columns.iter().find_map(|it| it.bloom_filter).unwrap();
-    let mut footer: Footer = postcard::from_bytes(&SAMPLE[footer_start(SAMPLE)..]).unwrap();
+    let mut footer = footer_of(SAMPLE);
     let (mut body, Extent { at, bytes, .. }) = (SAMPLE[..footer_start(SAMPLE) - SLACK].to_vec(), bloom_filter(&footer));
     body[at as usize..][..8].fill(0);
     let checksum = format::checksum(&body[at as usize..][..bytes as usize]);
@@ -86,7 +96,7 @@ fn a_bloom_filter_that_hides_a_key_is_refused() {
 
 #[test]
 fn the_compressed_sample_has_every_encoding() {
-    let footer: Footer = postcard::from_bytes(&COMPRESSED_SAMPLE[footer_start(COMPRESSED_SAMPLE)..]).unwrap();
+    let footer = footer_of(COMPRESSED_SAMPLE);
     let column = |name: &str| footer.sections[0].columns.iter().find(|it| it.name == name).unwrap();
     let start = |extent: Extent| &COMPRESSED_SAMPLE[extent.at as usize..];
     assert_eq!(["s", "t", "u"].map(|name| start(column(name).dictionary.unwrap())[8]), [1, 2, 3]);
