@@ -214,8 +214,9 @@ mod tests {
     fn spec(keys: &[&str]) -> Arc<TableSpec> {
         let summaries: Vec<_> =
             keys.iter().map(|key| serde_json::json!({"by": [key], "aggregates": ["COUNT(*)"]})).collect();
-        let columns = [("__time", "timestamp"), ("user", "long"), ("shop", "long")]
+        let mut columns = [("__time", "timestamp"), ("user", "long"), ("shop", "long")]
             .map(|(name, kind)| serde_json::json!({"name": name, "type": kind}));
+        columns[0]["format"] = "epoch_ms".into();
         let spec =
             serde_json::json!({"name": "t", "source": {"partitions": 1}, "columns": columns, "summaries": summaries});
         TableSpec::from_json(&spec.to_string()).unwrap().into()
