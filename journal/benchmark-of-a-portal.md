@@ -33,3 +33,5 @@ Seven wrongs were planted by hand in that record, such as a lost group, a kept r
 |---|---|---|---|---|---|
 | b73eb44, `--etcd` | 58 | 9,544 | 693 | 11,362 | No wrong answer, but it **failed**: an etcd member was never replaced. The audit had sent Baton's token to etcd, which refused it |
 | 422d677, `--etcd`, with the same seed | 63 | 2,068 | 200 | 2,453 | Held |
+| 716d079, `--etcd` | 48 | 2,758 | 468 | 3,394 | Held |
+| 716d079, `--s3` | 35 | 1,415 | 0 | 2,100 | Held |
