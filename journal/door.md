@@ -50,9 +50,11 @@ Beside a flood, 2,000 tenants sent half the peak. Without one their p99 was 3 to
 | Counting those, and fewer turns for a flooder while others are slow | 91 ms | 1,627 ms, 26% | 301 ms |
 | And none while others wait (three runs) | 93, 119, 779 ms | 646, 928, 1,367 ms; 11,301 lost in the last | 170, 329, 396 ms |
 | **And a flooder is only one who is shed, or has two backlogs** (at a load of 150) | 729 ms | 526 ms, 17% | 320 ms |
+| The same, at a load of 33. The last two flooders got only 52 and 16 answers a second, so the cores were probably taken | 120 ms | 2,180 ms, 19,610 lost | 2,433 ms, 20,304 lost |
+| The same, at a load of 36 | 216 ms | 800 ms; 40 to 65 after the first 2 s | 117 ms; 37 to 59 after the first 2 s |
 
 Plain rotation came first, and was wrong: a query that takes 5 ms to plan got as many turns as one of 75 µs. In the third row the p99 stayed near 300 ms. We think that the largest
-innocent tenant fell behind, and was then throttled as a flooder, which the last row changes. Its best two-second spells had 35 to 110 ms. **The limit of 100 ms has not been shown**
+innocent tenant fell behind, and was then throttled as a flooder, which the last row changes. **The limit of 100 ms has not been shown**
 on real processes, and needs a quiet machine.
 
 ## Still open
