@@ -26,9 +26,9 @@ def refusal_is_not_recorded(c):
 
 def missing_values(c):
     c.create("cells", {"n": "long", "s": "string", "absent": "long"})
-    c.cli("load", "cells", c.file("a.csv", "__time,n,s,other\n1,1,NA,x\n2,,,x\n"))
-    c.cli("load", "cells", c.file("b.csv", "__time,n,s\n3,\\N,\\N\n4,4,NA\n"))
-    c.cli("load", "cells", c.file("c.csv", "__time,n,s\n5,-,-\n"), "--null", "-")
+    c.cli("load", "cells", c.file("a.csv", "__time,n,s,other\n1700000000001,1,NA,x\n1700000000002,,,x\n"))
+    c.cli("load", "cells", c.file("b.csv", "__time,n,s\n1700000000003,\\N,\\N\n1700000000004,4,NA\n"))
+    c.cli("load", "cells", c.file("c.csv", "__time,n,s\n1700000000005,-,-\n"), "--null", "-")
     rows = c.rows("SELECT n, s, absent FROM cells ORDER BY __time")
     promised(rows == [[1, "NA", None], [None] * 3, [None] * 3, [4, "NA", None], [None] * 3], f"C20: the files gave {rows}")
 
