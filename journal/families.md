@@ -59,8 +59,8 @@ Much of that difference is ingestion, which grows with the tail.
 - **"Reading the tail is most of the cost."** With families, the broker's profile is flat. Of 146 µs, adding cells took 14, finishing 10, encoding 12, binding the plan 9,
   prefetching 9, the clients' sockets 15, and HTTP's layers about 19.
 - **"A busy machine only adds noise."** The broker took 265 µs a refresh when it had the cores to run each as it came, and 125 to 172 when it was short of them and ran
-  them in batches. So a crowd of queries now waits up to 5 ms for a shared read of the catalog (`pin/crowd.rs`). That should save CPU below the peak, and cannot raise the peak.
-  Its gain is not shown: on a starved machine, which batches by itself, it gave 158 and 185 µs against 167 and 169 without it.
+  them in batches. So 5e203d8 had a crowd of queries wait up to 5 ms for a shared read of the catalog. That should save CPU below the peak, and cannot raise the peak.
+  Its gain is not shown: on a starved machine, which batches by itself, it gave 158 and 185 µs against 167 and 169 without it. The median latency was 2.9 ms with it, and 1.2 before all these changes. So it was removed.
 - **"Requests rarely pass each other."** In a run that was starved of CPU, 1,871 refreshes found their window ahead of them and read its recent part again, against 37 in a calm one.
   That adds load exactly under overload. A member now keeps two earlier states of that part.
 

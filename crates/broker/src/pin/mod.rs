@@ -4,7 +4,6 @@
 //! The catalog's head is such a version. So is the newest that any broker or coordinator has (`poll`). Queries share the
 //! *rounds* in which the broker learns one or the other, whichever comes first (`rounds`).
 
-mod crowd;
 mod poll;
 mod rounds;
 
@@ -74,7 +73,6 @@ impl Broker {
     async fn current_where(&self, is_fit: impl Fn(&Catalog) -> bool) -> Arc<Catalog> {
         // A read of files takes microseconds, which is less than the way through a round.
         let has_read = !self.pins.config.is_sequence_remote
-            && !self.pins.is_crowded()
             && matches!(timeout(HEDGE_AFTER, self.replica.head()).await, Ok(Ok(_)));
         if !has_read {
             self.pins.next().await;

@@ -30,7 +30,6 @@ pub(crate) struct PinRounds {
     pub(super) config: PinConfig,
     pub(super) node: Node,
     state: Mutex<State>,
-    crowd: Mutex<super::crowd::Crowd>,
     /// Notified for a round's first query, and for the one that fills it.
     wanted: Notify,
     /// How many rounds have ended.
@@ -51,13 +50,7 @@ struct State {
 
 impl PinRounds {
     pub fn new(config: PinConfig, node: Node) -> Self {
-        let crowd = super::crowd::Crowd::new(Instant::now()).into();
-        Self { config, node, state: Mutex::default(), crowd, wanted: Notify::new(), ended: watch::Sender::new(0) }
-    }
-
-    /// Counts a query, and returns whether so many are arriving that it should wait for a round with others.
-    pub(super) fn is_crowded(&self) -> bool {
-        self.crowd.lock().arrive(Instant::now())
+        Self { config, node, state: Mutex::default(), wanted: Notify::new(), ended: watch::Sender::new(0) }
     }
 
     /// Waits for the end of a round that begins after this call. That may take for ever, so the caller sets a deadline.
