@@ -24,7 +24,8 @@ Only what is marked was built. The rest was weighed on paper.
   took 190 MB at that load. So every member takes its cells at least every 20 s.
 - **The family's scan lists the tenants that the broker has panels for,** so a broker receives less as clients are spread over more brokers. Matching that list is about a
   sixth of the ingesters' scanning, by the profile. What it saves was not measured apart.
-- **Under a row filter, conditions become keys.** With `COUNT(*) FILTER (WHERE email = 'guess')` in the shared scan, its time would depend on whether a hidden row has that value.
+- **Under a row filter there are no families.** b73eb44 had them, with the user's conditions as further keys, so that no constant met a hidden row. But a tenant then waits for
+  a fold whose groups come from other tenants' values, and can tell what others ask. SECURITY.md would have needed a wider exception. So a tenant's refresh still reads its new rows by itself.
 - **The record of changes moved to the broker.** The catalog's own decides whether deletions commit, so changing it needs a new format, and every replica would pay for it.
 - **Three parts, and not a bucket for each ten minutes.** Each part repeats the groups, and the newest part is the dear one however it is cut.
 - **A new broker borrows from the others.** A snapshot of the cache in deep storage would also serve a broker that is alone, or that takes over from a lost one. But it

@@ -2,7 +2,7 @@
 
 use super::{Body, Groups, Partial, dictionary::Dictionary, state::AggregateState, totals::Counts};
 use crate::{
-    family::{FamilyScan, Panel, PanelAggregate, PanelKey, is_listed},
+    family::{FamilyScan, Panel, PanelKey, is_listed},
     vector::Cell,
 };
 use baton_types::{
@@ -89,9 +89,7 @@ impl Cells {
         let is_wanted = |&cell: &u32| {
             let key = |position| self.key(position, cell);
             let mut others = panel.selected.iter().enumerate().filter(|(position, _)| Some(*position) != self.lead);
-            seconds.contains(self.second(cell))
-                && others.all(|(position, values)| is_listed(values, key(position)))
-                && panel.conditions.iter().all(|condition| condition.holds(&key))
+            seconds.contains(self.second(cell)) && others.all(|(position, values)| is_listed(values, key(position)))
         };
         let Some(lead) = self.lead else { return self.of_id(0).filter(is_wanted).collect() };
         let mut selected = Vec::new();
@@ -121,18 +119,10 @@ impl Cells {
         groups.grow();
         let moves = || selected.iter().copied().zip(targets.iter().copied());
         moves().for_each(|(cell, group)| groups.rows.add(group, self.rows.get(cell)));
-        for (state, PanelAggregate { source, condition }) in groups.states.iter_mut().zip(&panel.aggregates) {
+        for (state, source) in groups.states.iter_mut().zip(&panel.aggregates) {
             let source = &self.states[self.states[*source].owner().unwrap_or(*source)];
-            match condition {
-                _ if state.owner().is_some() => {}
-                None => state.merge_groups(source, moves()),
-                Some(condition) => {
-                    let passes = |&(cell, _): &(u32, u32)| condition.holds(&|position| self.key(position, cell));
-                    let passed: Vec<_> = moves().filter(passes).collect();
-                    state.merge_groups(source, passed.iter().copied());
-                    // Only an aggregate without a filter counts its values relative to its group's rows.
-                    passed.iter().for_each(|&(cell, group)| state.counted.add(group, self.rows.get(cell)));
-                }
+            if state.owner().is_none() {
+                state.merge_groups(source, moves());
             }
         }
     }

@@ -4,12 +4,11 @@ use crate::{check, draw::Draw, files, for_each_seed, reference::long, run_apart}
 use baton_scan::{Cells, Panel, Partial};
 use baton_types::{
     Column, ColumnType, Interval, TIME, Value,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    scan::{Expr, Filter, Scan},
     time::SECOND,
 };
 use std::{
     collections::BTreeMap,
-    ops::Bound,
     slice::from_ref,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
@@ -21,7 +20,7 @@ fn is_one_of(name: &str, values: &[&str]) -> Filter {
 
 #[test]
 fn panels_agree_with_the_reference() {
-    let checked = [(); 3].map(|()| AtomicUsize::new(0));
+    let checked = [(); 2].map(|()| AtomicUsize::new(0));
     for_each_seed(|seed| {
         let mut draw = Draw::new(seed);
         let spec = draw.table();
@@ -35,6 +34,7 @@ fn panels_agree_with_the_reference() {
                 _ => Filter::restricted(tenants, scan.filter),
             };
             let Some((family, panel)) = Panel::of(&scan) else { continue };
+            assert!(round % 3 != 2, "a scan under a row filter is in no family: {scan:?}");
             let mut lists = BTreeMap::<_, Vec<_>>::new();
             panel
                 .selected_values()
@@ -57,26 +57,6 @@ fn panels_agree_with_the_reference() {
         }
     });
     assert!(checked.iter().all(|count| count.load(Relaxed) > 0), "{checked:?}");
-}
-
-#[test]
-fn under_a_row_filter_no_constant_of_the_user_meets_all_rows() {
-    let panel = |conditions: Filter, filter: Filter| {
-        let output =
-            Output::Groups { keys: Vec::new(), aggregates: vec![Aggregate { function: Function::Rows, filter }] };
-        let filter = Filter::restricted(is_one_of("tenant", &["mine"]), conditions);
-        Panel::of(&Scan { filter, output, top: None, sieve: None })
-    };
-    let (family, own) = panel(is_one_of("name", &["guess"]), is_one_of("word", &["guess"])).unwrap();
-    assert!(!format!("{family:?}").contains("guess"));
-    assert_eq!(own.selected_values().collect::<Vec<_>>(), [(0, &Value::String("mine".into()))]);
-
-    let name = Expr::Column(Column { name: "name".into(), kind: ColumnType::String });
-    let like = Filter::Like { value: name, pattern: "%guess%".into(), ignore_case: false };
-    let computed = Filter::Range(Expr::condition(is_one_of("name", &["guess"])), Bound::Unbounded, Bound::Unbounded);
-    for condition in [like, computed] {
-        assert!(panel(condition.clone(), Filter::TRUE).is_none() && panel(Filter::TRUE, condition).is_none());
-    }
 }
 
 #[test]
