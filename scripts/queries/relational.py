@@ -398,7 +398,7 @@ def judge(checker, generator, cache):
             # DataFusion's operators, which large inputs get, must be right too.
             query.options["join_rewrites"] = False
             outcome, detail = checker.judge(query)
-        if outcome == "wrong":
+        elif outcome == "wrong":
             checker.oracle.execute("PRAGMA enable_optimizer")
             outcome = "wrong" if checker.judge(query)[0] == "wrong" else "DuckDB differs from itself"
     except (duckdb.FatalException, duckdb.InternalException):

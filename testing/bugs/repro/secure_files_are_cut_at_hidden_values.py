@@ -28,7 +28,7 @@ def main():
             sums[letter] = lambda table=table, token=token: cluster.sql(f"SELECT SUM(x) FROM {table}", token, cache=False)[1].get("rows")
         need(all(ask() for ask in sums.values()), "the row filter does not work at all")
         rewritten = "SELECT COUNT(*) FROM sys.tuning WHERE kind = 'tenant' AND coverage = 1"
-        until(lambda: cluster.rows(rewritten) == [[2]], 90, 0.5)
+        promised(until(lambda: cluster.rows(rewritten) == [[2]], 90, 0.5), "the files were not rewritten")
         got = lambda: [ask() for ask in sums.values()]
         promised(not until(lambda: got()[0] != got()[1], 40, 0.5), f"by the first letter of the hidden values, the sums are {got()}")
 
