@@ -58,6 +58,9 @@ All of these runs were on that busy machine, at 60,000 to 400,000 events/s.
 The 7% flatters: appends of 10,000 events exceed one fetch, which costs the log more when they are not split. In the last row the ingesters take 9% to 14% more, and routing takes 0.8 µs an event.
 Those windows had only 6 million ids. By the table above, a full one adds about two points more. So the aim of 15% is about met with Kafka's path, which was not timed apart, and narrowly missed with the built-in log.
 
+Three runs of `scripts/time-dedupe BATON cpu` at 716d079, on eight quiet EPYC cores, added 13.0, 12.1 and 12.9% over all nodes. Those cores cannot keep two clusters
+at 600,000 events/s, and the window held 12 million ids, not 360.
+
 ## A takeover
 
 With 356 million ids on two ingesters (`scripts/time-dedupe BATON takeover --events 360000000`), one was killed, and new events counted after 10.9 s, with every repeat dropped. With 89 million it took 2.8 s.

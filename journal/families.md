@@ -51,6 +51,16 @@ so the ingesters' share is overstated: their scans took 14 µs where the script 
 An earlier pair of restarts, at a load of 200, failed 35% of the queries before and 48% now. So neither aim for a refresh was met: 1,000 partitions cost about twice what 40 do, where 1.5 times was wanted.
 Much of that difference is ingestion, which grows with the tail.
 
+720d608 and 716d079 then took turns on eight quiet EPYC cores, driver included, with the script's defaults. Other benchmarks ran on the machine's other cores.
+
+| | µs a refresh | Of them the broker's | Median, ms | p99, ms |
+|---|---|---|---|---|
+| 720d608 | 573; 523; 535 | 336; 317; 329 | 1.2 | 19; 17; 19 |
+| 716d079 | 255; 248; 233 | 201; 204; 199 | 2.9 | 18; 17; 18 |
+| 716d079 with 1,000 partitions | 586; 665; 585 | 260; 249; 255 | 4.5; 28; 7.7 | 442; errors; 542 |
+
+So both aims are missed: 100 µs, and 1.5 times that for 1,000 partitions. In the second run of those, 3,431 of 79,621 queries failed, while the host held the machine up.
+
 ## Wrong guesses
 
 - **"Cells and pieces can simply be mixed."** `add_appended` stretches a partition's new offsets over the gained time, and so over commits that the cells had already given.

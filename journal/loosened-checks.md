@@ -104,9 +104,23 @@ Files were written by pandas, Polars, DuckDB, Spark and PostgreSQL, and typed as
 - One `"NaN"`, as Spark writes it, made a column text. So did `$1,249.50`, and `1,253` between tabs was taken for 1253. A load now refuses to create
   a table for the last two. Three scripts about inference therefore create theirs from `baton infer`, and assert what they did.
 
-These remain:
+These remained until 2b0ff6e:
 
 - A whole number from -999 to 999 loads as a time of 1970. At least 14 files of tests write such times, each in its own way.
 - One file of JSON that spells a name in two ways gives two columns.
 - Spark's `\"` in CSV and PostgreSQL's `{a,b}` are refused, and nothing reads them. A folder's `_spark_metadata` is not consulted.
 - A new `baton load` reads a zone's name in a time by the new rules even before `baton upgrade finish`. Queries changed their rules only at the finish, in all of 244 forms.
+
+## The checks that changed from 720d608 to 4783417
+
+A second reader compared them. These are weaker than before:
+
+| Check | How | What would restore it |
+|---|---|---|
+| The door's tests, which replace the throttle's | They do not pin how many misses run at once, or how long one waits | Send 2,000 long misses through `Door::pace` |
+| The simulation's promise 6 | An answer is held against the versions that were witnessed, acknowledged or answered from, and not against the head. That follows [the new rule](pinning.md) | The head, for queries that did not poll |
+| The scan generator's distinct counts | Pairs get a third of their cases, and bitmaps the rest | Run both forms |
+| `secure_files_are_cut_at_hidden_values.py` | It first waits for the rewrite. Before that, the leak is a known issue without a test | Its earlier form, as an open bug |
+| The simulation's old seeds | One more draw has changed their runs | Derive that choice from the seed |
+| `import/tests/loads.rs` | A failed preview can pass for a rejected row | Unwrap it |
+| The OpenAPI schema of an append's reply | It requires no field | A schema for each form |

@@ -44,3 +44,6 @@ In each first run the windows were still catching up. In a profile, no part of t
 With a cache too small for both sets of panels, the set that came second ran at half the rate, which we first took for the cost of tokens.
 
 With 100 users and with 27,000, a grant cost the coordinator 85 and 1,873 µs before, and costs 85 and 95 µs now.
+
+On quiet EPYC cores, in three turns each, a grant among 45,000 users cost 6,827, 5,081 and 6,268 µs at 720d608, and 238, 265 and 265 at 716d079. Among 100 it cost 143 to 180, and 228 to 281.
+With 100,000 tenants on six cores, the last and warmest of three rounds reached 101, 89 and 92% of the rate without tokens. Queries under a row filter were still in [families](families.md) then.

@@ -73,6 +73,17 @@ Queries that the design was not tried on did worse. These are for a tenant with 
 For 10,000 look-ups of hidden and of absent values, Mann and Whitney's z was -0.41. A first try gave 2.06. It repeated 20 values of each kind, so its requests were not independent:
 each value has its own false positives among the tenant's blocks.
 
+Three runs of 716d079 on eight quiet EPYC cores gave these geometric means, with the worst query of any run:
+
+| | Group-bys | Look-ups |
+|---|---|---|
+| A large tenant | 1.14; 1.14; 1.15 (1.44) | 0.62; 0.56; 0.55 (1.45) |
+| A middling one | 1.03; 1.02; 1.05 (1.19) | 1.10; 1.16; 1.14 (1.61) |
+| A tiny one | 0.92; 0.98; 1.02 (1.16) | 1.05; 1.11; 1.04 (1.39) |
+| A filter on another column | 1.10; 1.12; 1.14 (1.33) | |
+
+`z` was 1.48, -0.02 and -0.74. 720d608 did not finish the script in the 100 s that it was given.
+
 ## What is left
 
 - The time of a scan shows whether a column of a file has a value of over 128 or 1,024 bytes, as it shows how the column is compressed.
