@@ -124,3 +124,9 @@ A second reader compared them. These are weaker than before:
 | The simulation's old seeds | One more draw has changed their runs | Derive that choice from the seed |
 | `import/tests/loads.rs` | A failed preview can pass for a rejected row | Unwrap it |
 | The OpenAPI schema of an append's reply | It requires no field | A schema for each form |
+
+Two tests of the simulation then failed at 4783417:
+
+- **Outages of the catalog.** Since 4f6fd60 half of its seeds have 24 partitions, and two of those fail: an event is about a second late, and a query passes its deadline of 2 s.
+  **The system is not fixed.** All seeds still run unchanged, and those two are listed as an open bug, so each must fail its checker. Later checkers do not see those two runs.
+- **Shared refreshes.** No promise broke. With no families under row filters, one range of seeds never had an answer with both cells and a deletion. It now has 100 seeds more.
