@@ -60,6 +60,7 @@ on real processes, and needs a quiet machine.
 On two quiet EPYC cores, `scripts/time-door BATON overload` found peaks of 16,900 to 21,000 a second at 720d608, and 19,700 to 20,800 at 716d079, in three turns each.
 At three times that, both answered at most 1% of the peak within 100 ms. The p99 fell from 7.5–7.9 s to 3.4–4.3, and refusals took 2 s in the median. **The aim is missed.**
 Beside the three floods, the others' refreshes had a p99 of 176 to 2,276 ms at 716d079, and up to 16,341 of them were lost.
+At 4783417 that p99 was 93, 154 and 162 ms beside cached queries, 113, 163 and 82 beside unplanned ones, and 585, 972 and 443 beside costly ones, where 606 to 4,587 were lost.
 
 ## Still open
 

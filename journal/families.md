@@ -59,6 +59,8 @@ Much of that difference is ingestion, which grows with the tail.
 | 716d079 | 255; 248; 233 | 201; 204; 199 | 2.9 | 18; 17; 18 |
 | 716d079 with 1,000 partitions | 586; 665; 585 | 260; 249; 255 | 4.5; 28; 7.7 | 442; errors; 542 |
 
+At 4783417, without the waiting in crowds, a refresh took 335, 261 and 255 µs, and the median was 0.8 ms. Those runs did not alternate with the others.
+
 So both aims are missed: 100 µs, and 1.5 times that for 1,000 partitions. In the second run of those, 3,431 of 79,621 queries failed, while the host held the machine up.
 
 ## Wrong guesses

@@ -88,3 +88,8 @@ none of 267 answers that were checked under the mix was wrong. ClickHouse's were
 **Both aims are missed.** The median rate within the limits is 17 times the one that ClickHouse passed, and the worst 7 times, where the aim is 20. Single templates are 1.6 to 1.8
 times as fast, and two were slower in every run. The analysts still set the limit, at about 350 ms of CPU each. At 30 million rows the costliest was `nested-question`, which
 computes a `COALESCE` once for its filter and again for its sum. Nothing has been tried for that.
+
+## The mix at 4783417
+
+With the same set-up, but steps of 200, 300 and 400 queries/s, all steps passed, and the highest within the limits was 200, 400 and 300. None of 219 checked answers was wrong.
+The median is 20 times the 15 that ClickHouse had passed, and the worst run 13 times. ClickHouse was not run again. The analysts' p99 at 300 was 1,297, 631 and 582 ms.

@@ -47,3 +47,4 @@ With 100 users and with 27,000, a grant cost the coordinator 85 and 1,873 µs be
 
 On quiet EPYC cores, in three turns each, a grant among 45,000 users cost 6,827, 5,081 and 6,268 µs at 720d608, and 238, 265 and 265 at 716d079. Among 100 it cost 143 to 180, and 228 to 281.
 With 100,000 tenants on six cores, the last and warmest of three rounds reached 101, 89 and 92% of the rate without tokens. Queries under a row filter were still in [families](families.md) then.
+Without families, at 4783417 on four cores, it reached **77, 67 and 73%, which misses the aim of 90%.**
