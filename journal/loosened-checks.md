@@ -129,4 +129,7 @@ Two tests of the simulation then failed at 4783417:
 
 - **Outages of the catalog.** Since 4f6fd60 half of its seeds have 24 partitions, and two of those fail: an event is about a second late, and a query passes its deadline of 2 s.
   **The system is not fixed.** All seeds still run unchanged, and those two are listed as an open bug, so each must fail its checker. Later checkers do not see those two runs.
-- **Shared refreshes.** No promise broke. With no families under row filters, one range of seeds never had an answer with both cells and a deletion. It now has 100 seeds more.
+- **Shared refreshes.** No promise broke. With no families under row filters, one range of seeds never had an answer with both cells and a deletion. It now has 100 seeds more,
+  and that one event is required only of those.
+
+A second reader judged both changes weaker than before: the two seeds may fail their checkers by any amount. The outages also got back 100 seeds with few partitions and no `dedupe`.

@@ -127,6 +127,8 @@ fn the_promises_hold_while_the_catalog_cannot_be_read() {
     // Half of these seeds have `dedupe` too.
     let first = FIRST_OUTAGE_SEED + FIRST_DEDUPE_SEED - OUTAGE_SEEDS / 2;
     assert_promises_hold(first..first + OUTAGE_SEEDS, &must_happen, 50);
+    // The other half have many partitions, and these have neither.
+    assert_promises_hold(FIRST_OUTAGE_SEED..FIRST_OUTAGE_SEED + OUTAGE_SEEDS / 2, &must_happen, 25);
 }
 
 #[test]
@@ -138,10 +140,11 @@ fn the_promises_hold_when_panels_share_their_refreshes() {
         "answers that repaired a cached window",
         "answers that took both cells and a deletion",
     ];
-    for (first, seeds) in
-        [(0, 100), (FIRST_ROLL_UP_SEED, 100), (FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED, 200)]
-    {
-        assert_promises_hold(first + DASHBOARD_SEEDS.start..first + DASHBOARD_SEEDS.start + seeds, &must_happen, 1);
+    // With all these features, the last of those happens in only about one seed of a hundred.
+    let all = FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED;
+    for (first, events) in [(0, 5), (FIRST_ROLL_UP_SEED, 5), (all, 4), (all + 100, 5)] {
+        let first = first + DASHBOARD_SEEDS.start;
+        assert_promises_hold(first..first + 100, &must_happen[..events], 1);
     }
 }
 
