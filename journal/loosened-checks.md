@@ -125,11 +125,9 @@ A second reader compared them. These are weaker than before:
 | `import/tests/loads.rs` | A failed preview can pass for a rejected row | Unwrap it |
 | The OpenAPI schema of an append's reply | It requires no field | A schema for each form |
 
-Two tests of the simulation then failed at 4783417:
+Two tests of the simulation fail since 4783417 or earlier. 22d6da0 loosened them, and a second reader judged both weaker. They are as strict as before again, **and still fail:**
 
-- **Outages of the catalog.** Since 4f6fd60 half of its seeds have 24 partitions, and two of those fail: an event is about a second late, and a query passes its deadline of 2 s.
-  **The system is not fixed.** All seeds still run unchanged, and those two are listed as an open bug, so each must fail its checker. Later checkers do not see those two runs.
-- **Shared refreshes.** No promise broke. With no families under row filters, one range of seeds never had an answer with both cells and a deletion. It now has 100 seeds more,
-  and that one event is required only of those.
-
-A second reader judged both changes weaker than before: the two seeds may fail their checkers by any amount. The outages also got back 100 seeds with few partitions and no `dedupe`.
+- **Outages of the catalog.** Since 4f6fd60 half of its seeds have 24 partitions. In 849950 a partition saves only every 1 to 4 s while it catches up, and an event is about a second late.
+  The turns for fetching (`turn_to_fetch` in `ingest/src/read.rs`) are a suspect. In 849901 a query waits 1.2 s for its first scan, and passes its deadline of 2 s.
+- **Shared refreshes.** No promise breaks. With no families under row filters, the 100 seeds from 3955000 never have an answer with both cells and a deletion. The next 300 have four.
+  The dashboards' client should bring that about on purpose.

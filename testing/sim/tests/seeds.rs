@@ -6,11 +6,6 @@ use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
 
-/// These show an open bug, and must fail these checkers until it is fixed: with many partitions, recovery from faults can
-/// take over 15 s. See the README's known issues.
-const OPEN_BUGS: [(u64, &str); 2] =
-    [(849_901, "answers are complete when there is no excuse"), (849_950, "promise 3: events become visible")];
-
 /// A simulation in which little happens would pass too.
 const MUST_HAPPEN: [&str; 36] = [
     "answers of long queries",
@@ -140,11 +135,8 @@ fn the_promises_hold_when_panels_share_their_refreshes() {
         "answers that repaired a cached window",
         "answers that took both cells and a deletion",
     ];
-    // With all these features, the last of those happens in only about one seed of a hundred.
-    let all = FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED;
-    for (first, events) in [(0, 5), (FIRST_ROLL_UP_SEED, 5), (all, 4), (all + 100, 5)] {
-        let first = first + DASHBOARD_SEEDS.start;
-        assert_promises_hold(first..first + 100, &must_happen[..events], 1);
+    for first in [0, FIRST_ROLL_UP_SEED, FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED] {
+        assert_promises_hold(first + DASHBOARD_SEEDS.start..first + DASHBOARD_SEEDS.start + 100, &must_happen, 1);
     }
 }
 
@@ -161,10 +153,7 @@ fn the_promises_hold_when_each_ingester_has_many_partitions() {
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
-        let expected = OPEN_BUGS.iter().find(|(seed, _)| *seed == outcome.seed).map(|(_, checker)| *checker);
-        if outcome.failure.as_ref().map(|(checker, _)| *checker) != expected {
-            failures.push(format!("{outcome}\n  its open bug: {expected:?}"));
-        }
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         failures.is_empty()
     });
