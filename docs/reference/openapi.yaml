@@ -12,7 +12,7 @@ security: [{}, {bearer: []}, {basic: []}]
 paths:
   /v1/sql:
     post:
-      summary: Runs a query
+      summary: Runs a query, or a statement that changes a table or a view
       requestBody: &query
         content:
           application/json:

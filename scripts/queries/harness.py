@@ -27,6 +27,9 @@ QUERY_TIMEOUT_MS = 120_000
 DUCKDB_TYPES = {"long": "BIGINT", "string": "VARCHAR", "double": "DOUBLE", "boolean": "BOOLEAN"}
 # One query in so many is run again with EXPLAIN ANALYZE, to learn what it read.
 EXPLAIN_EVERY = 10
+# One in so many is asked again through views, and made a table of.
+NAMED_EVERY = 50
+TABLE_NAME = re.compile(r"\bt\d+\b")
 # The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
 MECHANISMS = {"summary": "a summary", "copy": "a second copy", "sample": "a sample", "cache": "the cache"}
 MECHANISMS |= {"sieve": "a sieve", "partitioned": "partitioned groups", "corrected": "a corrected summary"}
@@ -42,7 +45,7 @@ def wait_until(what, is_done):
 
 
 @contextlib.contextmanager
-def start_cluster(baton, settings):
+def start_cluster(baton, settings, pg_port=0):
     """The cluster has users if the settings name TOKEN_FILE, which stands for a file with the admin's token."""
     with tempfile.TemporaryDirectory() as name:
         folder = pathlib.Path(name)
@@ -50,7 +53,7 @@ def start_cluster(baton, settings):
         if token:
             (folder / "admin.token").write_text(token)
             settings = settings.replace("TOKEN_FILE", str(folder / "admin.token"))
-        command = [baton, "up", "--dir", folder / "cluster", "--port", "0", "--pg-port", "0", *settings.split()]
+        command = [baton, "up", "--dir", folder / "cluster", "--port", "0", "--pg-port", str(pg_port), *settings.split()]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as up:
             try:
                 description = folder / "cluster/cluster.json"
@@ -257,9 +260,30 @@ class Checker:
             return "failed", f"DuckDB cannot answer: {error}\n  DuckDB was asked: {theirs}"
         given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], their_rows))
         if given == expected or is_close(given, expected):
-            return "right", None
+            return self.judge_by_name(query, reply) if self.outcomes.total() % NAMED_EVERY == 0 else ("right", None)
         first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
         return "wrong", f"{len(given)} rows against DuckDB's {len(expected)}, first {first}\n  DuckDB was asked: {theirs}"
+
+    def judge_by_name(self, query, direct):
+        """Asks a query again as a view, over views of its tables, and as a table, and compares with its `direct` answer."""
+        names = ", ".join(f"c{it}" for it in range(len(direct["columns"])))
+        over_views = TABLE_NAME.sub(r"view_of_\g<0>", query.ours)
+        # Without an order of all rows, a limit may choose others each time. A view's `*` leaves out the draws.
+        if re.search("APPROX|__draw", query.ours) or not query.is_ordered and re.search("LIMIT|OFFSET|FETCH", query.ours):
+            return "right", None
+        ways = [[*(f"CREATE OR REPLACE VIEW view_of_{it} AS SELECT * FROM {it}" for it in set(TABLE_NAME.findall(query.ours))), over_views]]
+        if not query.options.keys() & {"parameters", "token", "estimate"}:
+            ways.append([f"CREATE OR REPLACE VIEW as_view ({names}) AS {query.ours}", "SELECT * FROM as_view"])
+            ways.append(["DROP TABLE IF EXISTS as_table", f"CREATE TABLE as_table ({names}) AS {query.ours}", f"SELECT {names} FROM as_table"])
+        for *changes, last in ways:
+            replies = [self.cluster.ask(it, **query.options | {"token": None, "parameters": []}) for it in changes]
+            replies.append(self.cluster.ask(last, **query.options))
+            if failure := next((it for it in replies if "rows" not in it), None):
+                if failure["code"] not in query.refusals:
+                    return "failed", f"after {changes}: {failure['message'][:300]}"
+            elif not is_close(*(sorted(map(comparable, it["rows"])) for it in (replies[-1], direct))):
+                return "wrong", f"after {changes}, the answer is {replies[-1]['rows'][:5]} instead of {direct['rows'][:5]}"
+        return "right", None
 
     def note_mechanisms(self, sql, options):
         reply = self.cluster.ask(f"EXPLAIN ANALYZE {sql}", **options)

@@ -252,7 +252,7 @@ pub fn json_time(at: Millis, out: &mut Vec<u8>) {
 }
 
 /// Writes the same text as [`time::format`] without allocating, since a time series has a timestamp in every row.
-fn utc(at: Millis, out: &mut Vec<u8>) {
+pub fn utc(at: Millis, out: &mut Vec<u8>) {
     let Some(it) = DateTime::from_timestamp_millis(at).filter(|_| Interval::ALL.contains(at)) else {
         return out.extend_from_slice(time::format(at).as_bytes());
     };

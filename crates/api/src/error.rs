@@ -6,7 +6,7 @@ use baton_types::{Missing, QueryError, SpecError};
 use baton_wire::CallError;
 
 /// An error as a client sees it: a stable code, a message for people, and the intervals that are missing, if any.
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
     pub code: Code,
@@ -96,6 +96,9 @@ impl From<QueryError> for ApiError {
 
 /// Ends the message of a change whose outcome is unknown.
 pub const MAY_YET_HAPPEN: &str = "; the change may yet take effect, so repeat it only with the same Idempotency-Key";
+
+/// The same, for a client that has no key to send again.
+pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before you repeat it";
 
 /// Converts the error of a call that changes the catalog. If the call failed without a clear answer, the change may
 /// still have been committed, so the client is told that the outcome is unknown.

@@ -75,6 +75,8 @@ pub struct Query<'a> {
     /// See [`baton_sql::Options::join_rewrites`].
     pub join_rewrites: bool,
     pub options: QueryOptions,
+    /// The timeout that the client has set, if any. See [`Self::set_timeout`].
+    pub own_timeout: Option<Duration>,
     /// Set for an asynchronous query or an export.
     pub lease: Option<Arc<Lease>>,
 }
@@ -92,8 +94,15 @@ impl<'a> Query<'a> {
             dialect: baton_sql::Dialect::BATON,
             join_rewrites: true,
             lease: None,
+            own_timeout: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
         }
+    }
+
+    /// Without one, a query has the default of [`QueryOptions`], and a statement that writes rows may take hours.
+    pub fn set_timeout(&mut self, timeout: Option<Duration>) {
+        self.own_timeout = timeout;
+        self.options.timeout = timeout.unwrap_or(self.options.timeout);
     }
 
     pub(crate) fn sql_options(&self) -> baton_sql::Options {
@@ -107,6 +116,7 @@ impl<'a> Query<'a> {
             row_limit,
             dialect: self.dialect,
             join_rewrites: self.join_rewrites,
+            may_stream: false,
         }
     }
 

@@ -16,7 +16,7 @@ use async_trait::async_trait;
 use baton_catalog::Right;
 use baton_types::{
     DimensionClasses, EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary,
-    TableScan, TableSpec,
+    TableScan, TableSpec, Version, ViewSpec,
     sample::{Need, Sampling},
     scan::{Demand, Dimension, Filter, Scan},
 };
@@ -49,6 +49,13 @@ impl Caller {
 impl RestrictedSnapshot {
     fn may_read(&self, table: &str) -> bool {
         self.caller.rows(table, Right::Read).is_ok()
+    }
+
+    /// A view's text tells of the tables below it, so it exists only for those who may read them all.
+    fn may_read_view(&self, view: &ViewSpec) -> bool {
+        let catalog = &self.caller.catalog;
+        self.caller.is_admin()
+            || catalog.names_below(view).into_iter().all(|name| catalog.view(name).is_some() || self.may_read(name))
     }
 
     /// Adds the caller's row filter to a scan, or fails if the caller may not read the table.
@@ -107,8 +114,24 @@ impl Snapshot for RestrictedSnapshot {
         if self.may_read(name) { self.pinned.table(name) } else { None }
     }
 
+    fn views(&self) -> Vec<Arc<ViewSpec>> {
+        self.pinned.views().into_iter().filter(|view| self.may_read_view(view)).collect()
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<ViewSpec>> {
+        self.pinned.view(name).filter(|view| self.may_read_view(view))
+    }
+
+    fn views_changed_at(&self) -> Version {
+        self.pinned.views_changed_at()
+    }
+
     fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {
         if self.may_read(table) { self.caller.kept_summaries(table) } else { Vec::new() }
+    }
+
+    fn expect_few_rows(&self) {
+        self.pinned.expect_few_rows();
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

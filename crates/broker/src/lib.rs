@@ -29,6 +29,7 @@ mod rounds;
 mod route;
 mod rows_gone;
 mod shapes;
+mod staging;
 mod strategy;
 mod system;
 mod trace;
@@ -493,6 +494,7 @@ impl Broker {
                     finished: Default::default(),
                     system_memory: Default::default(),
                     lookup_tables: Default::default(),
+                    expects_few_rows: Default::default(),
                 });
                 let outcome = query(pinned.clone(), catalog.clone()).await;
                 let Some(stale) = check.end_run() else {

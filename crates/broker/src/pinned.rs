@@ -61,7 +61,12 @@ pub(crate) struct Pinned {
     pub system_memory: Mutex<Vec<in_flight::Reservation>>,
     /// The tables that its scans may look keys up in, which are held until the query ends.
     pub lookup_tables: Mutex<Vec<Arc<LookupTable>>>,
+    /// See [`Snapshot::expect_few_rows`].
+    pub expects_few_rows: std::sync::atomic::AtomicBool,
 }
+
+/// The memory on each node for rows that could be streamed instead. Reading so many costs far more than a stream's lease.
+const FEW_ROWS_BYTES: usize = 32 << 20;
 
 impl Pinned {
     /// The tables that the query named, and what it read.
@@ -202,7 +207,20 @@ impl Snapshot for Pinned {
     }
 
     fn tables(&self) -> Vec<Arc<TableSpec>> {
-        self.catalog.tables.values().map(|table| table.spec.clone()).collect()
+        let finished = self.catalog.tables.values().filter(|table| !self.catalog.is_unfinished(table.id));
+        finished.map(|table| table.spec.clone()).collect()
+    }
+
+    fn views(&self) -> Vec<Arc<baton_types::ViewSpec>> {
+        self.catalog.relations.views.values().cloned().collect()
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<baton_types::ViewSpec>> {
+        self.catalog.view(name).cloned()
+    }
+
+    fn views_changed_at(&self) -> baton_types::Version {
+        self.catalog.relations.views_changed_at
     }
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
@@ -223,6 +241,10 @@ impl Snapshot for Pinned {
         self.find(table).map(|table| table.kept_summaries()).unwrap_or_default()
     }
 
+    fn expect_few_rows(&self) {
+        self.expects_few_rows.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
         self.check_freshness(scan).await?;
         if let Some(lease) = &self.lease {
@@ -235,6 +257,9 @@ impl Snapshot for Pinned {
         let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
         reader.shape = observed.kind;
+        if self.expects_few_rows.swap(false, std::sync::atomic::Ordering::Relaxed) {
+            reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
+        }
         let rows = match intervals.as_slice() {
             [window] if self.options.cache && !self.options.is_of_stored_rows => {
                 self.broker.windows.answer(&reader, *window, self.now).await

@@ -316,7 +316,7 @@ pub(crate) fn judge_rows(segment: &Segment, hidden: Vec<HiddenRows>) -> Result<V
 }
 
 /// Writes files of at most `most_bytes` when decoded, or of one row. Their size cannot be told before they are written.
-fn write_within(mut rows: Rows, most_bytes: u64) -> baton_segment::Result<Vec<Segment>> {
+pub(crate) fn write_within(mut rows: Rows, most_bytes: u64) -> baton_segment::Result<Vec<Segment>> {
     let mut unchecked =
         if rows.is_empty() { Vec::new() } else { rows.write(&Split { strays_apart: true, ..Split::default() })? };
     let mut files = Vec::new();

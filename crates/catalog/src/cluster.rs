@@ -67,6 +67,8 @@ pub struct Catalog {
     pub format: Format,
     #[serde(with = "baton_types::format::Since0_4")]
     pub(crate) witnesses: crate::Witnesses,
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub relations: crate::Relations,
 }
 
 impl Catalog {

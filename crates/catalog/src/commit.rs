@@ -85,6 +85,7 @@ pub enum Op {
     },
     /// Makes witnesses of these nodes too. Some witness must already have a version that registers them.
     AddWitnesses(crate::Witnesses),
+    Relation(crate::RelationOp),
 }
 
 /// One change to a table.
@@ -387,12 +388,12 @@ impl Catalog {
         }
     }
 
-    fn step<'a>(&self, retired: &'a mut Vec<FileRef>) -> Step<'a> {
+    pub(crate) fn step<'a>(&self, retired: &'a mut Vec<FileRef>) -> Step<'a> {
         Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired }
     }
 
     /// Applies one op. A refusal may leave `self` half changed, so callers work on a clone.
-    fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
+    pub(crate) fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
         match op {
             Op::Lead { address } => {
@@ -439,6 +440,7 @@ impl Catalog {
                     Invalid,
                     "table {name} exists; change it with `baton table update`"
                 );
+                self.require_free_name(name)?;
                 // A restore forgets the latest tables, but the built-in log still has their events, by id. Ids
                 // therefore advance by a random step, so that a new table does not inherit those events.
                 let leap = 1 + match self.last_table {
@@ -464,6 +466,7 @@ impl Catalog {
                 if let Some(partitions) = table.builtin_partitions() {
                     self.dropped_logs.insert(id, partitions);
                 }
+                self.settle_unfinished(id, nonce, retired)?;
             }
             Op::DropTableIfUnchanged { table, declared_at } => {
                 self.tables.get(&table).ok_or_else(no_table)?.require_declared_at(declared_at)?;
@@ -500,12 +503,14 @@ impl Catalog {
                     }
                 }
             }
+            Op::Relation(op) => self.change_relation(op, nonce, retired)?,
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = self.step(retired);
                 let table = Arc::make_mut(self.tables.get_mut(&id).ok_or_else(no_table)?);
                 table.perform(op, &mut step)?;
                 table.fit_id_windows(nonce, &mut step);
+                self.settle_unfinished(id, nonce, retired)?;
             }
         }
         Ok(())

@@ -59,6 +59,7 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             );
             Ok(())
         }
+        Op::Relation(op) => catalog.check_relation_op(op),
         Op::CreateTable(spec) => spec.validate().map_err(invalid),
         Op::Table(id, op) => catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(catalog, table, op)),
         Op::User(_, UserOp::Create(_)) => {

@@ -3,7 +3,7 @@
 //! Like all [`crate::rules`], only the writer of a commit applies them. They refuse only an op that adds to a part which
 //! is full, so a catalog that is over a limit can always be made smaller, and ingestion and upkeep never stop for them.
 
-use crate::{Catalog, Load, Op, Refusal, Table, TableOp, UserOp, commit::require};
+use crate::{Catalog, Load, Op, Refusal, RelationOp, Table, TableOp, UserOp, commit::require};
 use baton_types::{TableId, format::memory_bytes};
 
 const MIB: usize = 1 << 20;
@@ -87,7 +87,7 @@ fn total_bytes(catalog: &Catalog) -> usize {
 pub(crate) fn check(before: &Catalog, after: &Catalog, op: &Op) -> Result<(), Refusal> {
     match op {
         Op::Table(id, op) => Part::grown_by(op).map_or(Ok(()), |grown| check_part(before, after, *id, grown)),
-        Op::CreateTable(_) | Op::User(_, UserOp::Grant(_, Some(_))) => {
+        Op::CreateTable(_) | Op::Relation(RelationOp::BeginTable { .. }) | Op::User(_, UserOp::Grant(_, Some(_))) => {
             let bytes = total_bytes(after);
             require!(
                 bytes <= MAX_ADMIN_BYTES || bytes <= total_bytes(before),

@@ -157,6 +157,18 @@ impl Catalog {
         }
     }
 
+    /// Has a renamed table keep its users' entries, so that nobody gains a right on its rows. An entry that keeps a user
+    /// away from the new name stays.
+    pub(crate) fn move_grants(&mut self, from: &str, to: &str) {
+        for (name, mut user) in self.users.clone() {
+            if let Some(grant) = user.tables.get(from).cloned() {
+                Arc::make_mut(&mut user).tables.entry(to.into()).or_insert(grant);
+                self.users.insert(name, user);
+            }
+        }
+        self.revoke_all(from);
+    }
+
     /// About the memory that all users take. They are walked once, and then each change of one user adjusts the sum.
     pub(crate) fn user_bytes(&self) -> usize {
         *self.measured_user_bytes.get_or_init(|| self.users.iter().map(|entry| memory_bytes(&entry)).sum())

@@ -59,7 +59,7 @@ impl Failure {
 }
 
 /// Ends the message of a change whose outcome stayed unknown. The command would draw a new key if it were run again.
-pub const LOOK_FIRST: &str = "; the change may yet take effect, so look before you repeat it";
+pub use baton_api::LOOK_FIRST;
 
 /// The timeout of one request. It is longer than a broker's own timeouts, so that the broker's error arrives first.
 const TIMEOUT: Duration = Duration::from_secs(900);

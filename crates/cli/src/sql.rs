@@ -15,6 +15,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+/// How much longer than its query a statement may take, since servers fetch its files before it is committed.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(900);
 /// A broker's timeout for a query that sets none.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -170,8 +172,10 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
         body["allow_stale"] = true.into();
     }
     let started = Instant::now();
-    // A query changes nothing, so its outcome is never in doubt.
-    let answer = if args.is_async {
+    let answer = if baton_api::is_change(query) {
+        let timeout = args.timeout.map_or(baton_broker::QueryOptions::LONGEST_LEASED, Span::duration) + COMMIT_TIMEOUT;
+        client.change(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(Into::into)
+    } else if args.is_async {
         ask_asynchronously(client, &body).await
     } else {
         let timeout = args.timeout.map_or(DEFAULT_TIMEOUT, Span::duration) + Duration::from_secs(30);

@@ -60,7 +60,9 @@ pub(crate) async fn run(
             table,
             TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
         ) => term.during(loads::finish(loader, ops, table, load, files)).await?,
-        Op::CreateTable(_) | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
+        Op::CreateTable(_)
+        | Op::Relation(baton_catalog::RelationOp::BeginTable { .. })
+        | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // This node's clock alone is not trusted. A node that sends a request sends heartbeats too, so the wait is brief.
             // The sender's clock is a limit too, or more rows could be hidden than the client has agreed to.
             let mut wall = term.during(agreed_time(term)).await?.min(clock);

@@ -50,6 +50,10 @@ impl Catalog {
         self.relations.get(&id).map(|it| [CATALOG, DATABASE].contains(&&*it.schema))
     }
 
+    pub fn view_definition(&self, id: u32) -> Option<&str> {
+        self.relations.get(&id)?.definition.as_deref()
+    }
+
     /// The name of the object that a value of a [`Category::Reference`] type stands for.
     pub fn name(&self, kind: Type, id: u32) -> Option<String> {
         let with_id = |(it, name): (u32, &str)| (it == id).then(|| name.to_owned());

@@ -80,10 +80,16 @@ const ABOUT_THE_CATALOG: &[Function] = &[
         BOOL,
         Native(has_privilege),
     ),
+    define(
+        "pg_get_viewdef",
+        &[Type::REGCLASS, ANY],
+        TEXT,
+        Native(|c, a| Ok(a.first().and_then(id).and_then(|it| c.view_definition(it)).into())),
+    ),
     // We have no comments, defaults, indexes or the like to show.
     define(
         "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_get_indexdef \
-         pg_get_viewdef pg_get_ruledef pg_get_triggerdef pg_get_partkeydef pg_get_serial_sequence pg_get_functiondef \
+         pg_get_ruledef pg_get_triggerdef pg_get_partkeydef pg_get_serial_sequence pg_get_functiondef \
          pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments \
          pg_get_statisticsobjdef_columns pg_tablespace_location",
         &[ANY],

@@ -59,6 +59,8 @@ pub struct Table {
     pub name: String,
     pub columns: Vec<Column>,
     pub is_view: bool,
+    /// The query of a view that a user has made.
+    pub definition: Option<String>,
 }
 
 /// What a query can learn about its connection.

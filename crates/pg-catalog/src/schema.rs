@@ -36,7 +36,10 @@ pub static SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
             Statement::CreateTable(it) => {
                 let (schema, name) = qualified(&it.name);
                 let (columns, defaults) = it.columns.iter().map(column).unzip();
-                all.tables.push(CatalogTable { table: Table { schema, name, columns, is_view: false }, defaults });
+                all.tables.push(CatalogTable {
+                    table: Table { schema, name, columns, is_view: false, definition: None },
+                    defaults,
+                });
             }
             Statement::CreateView(it) => {
                 let (schema, name) = qualified(&it.name);

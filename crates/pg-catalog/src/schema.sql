@@ -103,7 +103,7 @@ SELECT nspname AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'r';
 
 CREATE VIEW pg_views AS
-SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, NULL::text AS definition
+SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(pg_class.oid) AS definition
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
 CREATE VIEW pg_user AS

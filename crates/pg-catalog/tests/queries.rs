@@ -4,7 +4,13 @@ use baton_pg_catalog::{Column, Error, Session, Statement, Table, Type, Value};
 
 fn table(name: &str, columns: &[(&str, Type)]) -> Table {
     let column = |(name, kind): &(&str, Type)| Column { name: (*name).into(), kind: *kind, is_nullable: true };
-    Table { schema: "druid".into(), name: name.into(), columns: columns.iter().map(column).collect(), is_view: false }
+    Table {
+        schema: "druid".into(),
+        name: name.into(),
+        columns: columns.iter().map(column).collect(),
+        is_view: false,
+        definition: None,
+    }
 }
 
 fn rows(sql: &str, tables: Vec<Table>) -> Result<Option<Vec<Vec<Value>>>, Error> {

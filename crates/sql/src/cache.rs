@@ -9,7 +9,7 @@ use crate::{
     plan::{Attempt, Planner, QueryPlan},
     shape::{self, Argument, Lift, Shape},
 };
-use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, work_budget};
+use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, ViewSpec, work_budget};
 use datafusion::error::Result;
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::Arc;
@@ -158,10 +158,13 @@ impl PlanCache {
         let is_current = |table: &Arc<TableSpec>| {
             snapshot.table(&table.name).is_some_and(|it| Arc::ptr_eq(&it, table) || it == *table)
         };
+        let is_current_view =
+            |view: &Arc<ViewSpec>| snapshot.view(&view.name).is_some_and(|it| Arc::ptr_eq(&it, view) || it == *view);
         let is_usable = |entry: &Entry| {
             lookup != Lookup::AlwaysPlan
                 && entry.format == snapshot.format()
                 && entry.plan.iter().flat_map(|plan| &plan.tables).all(is_current)
+                && entry.plan.iter().flat_map(|plan| &plan.views).all(is_current_view)
                 && entry.plan.iter().all(|plan| plan.sizes == Sizes::of(&plan.tables, snapshot))
         };
         for lift in [Lift::Values, Lift::Times] {

@@ -8,8 +8,9 @@ use crate::{
     summary::Kept,
     template::Template,
     typing::planned_schema,
+    views::ViewPlan,
 };
-use baton_types::{Snapshot, TableSpec, Zone, sample::draw_column, scan::Output};
+use baton_types::{Snapshot, TableSpec, ViewSpec, Zone, sample::draw_column, scan::Output};
 use datafusion::{
     arrow::datatypes::{DataType, SchemaRef},
     common::{TableReference, config::ConfigOptions},
@@ -19,7 +20,7 @@ use datafusion::{
         planner::{ContextProvider, ExprPlanner, RelationPlanner},
     },
 };
-use std::{any::Any, cell::RefCell, sync::Arc};
+use std::{any::Any, cell::RefCell, collections::BTreeSet, sync::Arc};
 
 /// The schema that holds the users' tables, named as Druid's clients expect.
 pub const TABLES: &str = "druid";
@@ -74,14 +75,28 @@ pub struct NameResolver<'a> {
     pub shows_draws: bool,
     /// The definitions that the plan relies on.
     pub used: RefCell<Vec<Arc<TableSpec>>>,
+    pub plan_view: Option<PlanView<'a>>,
+    /// The users' tables and views that the text itself names.
+    pub named: RefCell<BTreeSet<String>>,
 }
 
+pub type PlanView<'a> = &'a dyn Fn(Arc<ViewSpec>) -> Result<Arc<ViewPlan>>;
+
 impl NameResolver<'_> {
+    fn find_view(&self, name: &TableReference) -> Option<Result<Arc<ViewPlan>>> {
+        let snapshot =
+            self.snapshot.filter(|_| name.catalog().into_iter().chain(name.schema()).all(|it| it == TABLES))?;
+        let planned = self.plan_view?(snapshot.view(name.table())?);
+        self.named.borrow_mut().insert(name.table().into());
+        Some(planned.inspect(|view| self.used.borrow_mut().extend(view.tables.iter().cloned())))
+    }
+
     fn find(&self, name: &TableReference) -> Option<PlanSource> {
         let snapshot = self.snapshot.filter(|_| name.catalog().is_none_or(|catalog| catalog == TABLES))?;
         match name.schema().unwrap_or(TABLES) {
             TABLES => {
                 let mut table = snapshot.table(name.table())?;
+                self.named.borrow_mut().insert(table.name.clone());
                 self.used.borrow_mut().push(table.clone());
                 if self.shows_draws {
                     Arc::make_mut(&mut table).columns.push(draw_column());
@@ -106,7 +121,10 @@ impl NameResolver<'_> {
 impl ContextProvider for NameResolver<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let missing = || invalid(format!("there is no table {name}; INFORMATION_SCHEMA.TABLES lists them"));
-        Ok(Arc::new(self.find(&name).ok_or_else(missing)?))
+        match self.find(&name) {
+            Some(table) => Ok(Arc::new(table)),
+            None => Ok(self.find_view(&name).ok_or_else(missing)??),
+        }
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {

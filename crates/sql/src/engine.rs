@@ -177,6 +177,9 @@ impl Engine {
         if bound.plan.mode != Mode::Run {
             return Box::pin(self.explain(&statement, bound, snapshot)).await;
         }
+        if options.may_stream && bound.streams_a_tables_rows() {
+            snapshot.expect_few_rows();
+        }
         if bound.plan.estimable.is_none() {
             return self.run_exactly(&statement, &bound, &snapshot).await;
         }
@@ -252,7 +255,7 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Description, QueryError> {
         if let Some(processes) = &self.processes {
-            let key = self.rehearsed.key(Purpose::Describe, sql, &[], Options::default());
+            let key = self.rehearsed.key(Purpose::Describe, sql, &[], Options::default(), &*snapshot);
             if !self.rehearsed.contains(key) {
                 let (description, took) = processes.describe(sql, known, &snapshot).await?;
                 self.rehearsed.record(key, took);
@@ -348,7 +351,7 @@ impl Engine {
         };
         let Statement { sql, parameters, options } = statement;
         let purpose = if options.plan_cache { Purpose::PlanShape } else { Purpose::PlanText };
-        let key = self.rehearsed.key(purpose, sql, parameters, *options);
+        let key = self.rehearsed.key(purpose, sql, parameters, *options, &**snapshot);
         let mut scans = None;
         let _first_of_its_kind = self.rehearsed.wait_for_equal(key).await;
         if !self.rehearsed.contains(key) {

@@ -19,6 +19,7 @@ pub enum View {
     Schemata,
     Tables,
     Columns,
+    Views,
 }
 
 /// The columns that hold longs. All other columns hold strings.
@@ -33,6 +34,9 @@ const NUMBERS: [&str; 8] = [
     "JDBC_TYPE",
 ];
 
+const VIEW: &str = "VIEW";
+const SYSTEM_TABLE: &str = "SYSTEM_TABLE";
+
 /// A row of a view, as pairs of a column name and a value. Columns that the row does not name are null.
 type Row = Vec<(&'static str, Value)>;
 
@@ -45,10 +49,10 @@ fn kind(column: &str) -> ColumnType {
 }
 
 impl View {
-    pub const ALL: [Self; 3] = [Self::Schemata, Self::Tables, Self::Columns];
+    pub const ALL: [Self; 4] = [Self::Schemata, Self::Tables, Self::Columns, Self::Views];
 
     pub fn name(self) -> &'static str {
-        ["SCHEMATA", "TABLES", "COLUMNS"][self as usize]
+        ["SCHEMATA", "TABLES", "COLUMNS", "VIEWS"][self as usize]
     }
 
     fn columns(self) -> impl Iterator<Item = &'static str> {
@@ -58,6 +62,7 @@ impl View {
                  DEFAULT_CHARACTER_SET_NAME SQL_PATH"
             }
             Self::Tables => "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME TABLE_TYPE IS_JOINABLE IS_BROADCAST",
+            Self::Views => "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME VIEW_DEFINITION",
             Self::Columns => {
                 "TABLE_CATALOG TABLE_SCHEMA TABLE_NAME COLUMN_NAME ORDINAL_POSITION COLUMN_DEFAULT IS_NULLABLE \
                  DATA_TYPE CHARACTER_MAXIMUM_LENGTH CHARACTER_OCTET_LENGTH NUMERIC_PRECISION NUMERIC_PRECISION_RADIX \
@@ -79,6 +84,9 @@ impl View {
                 .map(|schema| vec![("CATALOG_NAME", text(TABLES)), ("SCHEMA_NAME", text(schema))])
                 .into(),
             Self::Tables => tables(snapshot).map(|(row, _)| row).collect::<Vec<_>>(),
+            Self::Views => (snapshot.views().iter())
+                .map(|view| [row(TABLES, &view.name, VIEW), vec![("VIEW_DEFINITION", text(&view.sql))]].concat())
+                .collect(),
             Self::Columns => tables(snapshot)
                 .flat_map(|(table, schema)| {
                     let fields = schema.fields().iter().zip(1..);
@@ -92,22 +100,23 @@ impl View {
     }
 }
 
+fn row(schema: &str, name: &str, kind: &str) -> Row {
+    vec![
+        ("TABLE_CATALOG", text(TABLES)),
+        ("TABLE_SCHEMA", text(schema)),
+        ("TABLE_NAME", text(name)),
+        ("TABLE_TYPE", text(kind)),
+        ("IS_JOINABLE", text("NO")),
+        ("IS_BROADCAST", text("NO")),
+    ]
+}
+
 fn tables(snapshot: &dyn Snapshot) -> impl Iterator<Item = (Row, SchemaRef)> {
-    let row = |schema: &str, name: &str| {
-        vec![
-            ("TABLE_CATALOG", text(TABLES)),
-            ("TABLE_SCHEMA", text(schema)),
-            ("TABLE_NAME", text(name)),
-            ("TABLE_TYPE", text(if schema == TABLES { "TABLE" } else { "SYSTEM_TABLE" })),
-            ("IS_JOINABLE", text("NO")),
-            ("IS_BROADCAST", text("NO")),
-        ]
-    };
-    let users = snapshot.tables().into_iter().map(move |table| (row(TABLES, &table.name), table.arrow_schema().into()));
-    let views = View::ALL.map(|view| (row(INFORMATION, view.name()), view.schema(str::to_uppercase)));
-    users
-        .chain(views)
-        .chain(snapshot.system_tables().into_iter().map(move |(name, schema)| (row(SYSTEM, name), schema)))
+    let tables = snapshot.tables().into_iter().map(|it| (row(TABLES, &it.name, "TABLE"), it.arrow_schema().into()));
+    let views = snapshot.views().into_iter().map(|it| (row(TABLES, &it.name, VIEW), it.arrow_schema().into()));
+    let own = View::ALL.map(|view| (row(INFORMATION, view.name(), SYSTEM_TABLE), view.schema(str::to_uppercase)));
+    let system = snapshot.system_tables().into_iter().map(|(name, schema)| (row(SYSTEM, name, SYSTEM_TABLE), schema));
+    tables.chain(views).chain(own).chain(system)
 }
 
 /// Describes one column for the `COLUMNS` view. The JDBC type codes are those of `java.sql.Types`.

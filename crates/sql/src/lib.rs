@@ -53,6 +53,7 @@ mod syntax;
 mod template;
 mod typing;
 mod values;
+mod views;
 mod walk;
 mod windows;
 mod workers;
@@ -67,6 +68,7 @@ pub use functions::{
 };
 pub use nested::lists::with_arrow_types;
 pub use refusal::ESTIMATE_ADVICE;
+pub use values::repeated;
 
 use baton_types::{ColumnType, Millis, Value, Zone, ZoneRules};
 use datafusion::arrow::{
@@ -116,6 +118,8 @@ pub struct Options {
     /// The result ends after so many rows, whatever `LIMIT` the query has.
     pub row_limit: Option<usize>,
     pub dialect: Dialect,
+    /// Whether the caller streams a result that is too large. [`Engine::run_unless_large`] sets this.
+    pub may_stream: bool,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
@@ -143,6 +147,7 @@ impl Default for Options {
             estimate_rows: None,
             row_limit: None,
             dialect: Dialect::BATON,
+            may_stream: false,
         }
     }
 }
@@ -241,6 +246,8 @@ pub struct Description {
     pub parameters: Vec<Option<baton_pg_catalog::Type>>,
     /// The places of the parameters that were inferred to be longs, but where a fraction makes sense too, as in `n * $1`.
     pub long_quantities: std::collections::BTreeSet<usize>,
+    /// The users' tables and views that the query itself names.
+    pub reads: std::collections::BTreeSet<String>,
 }
 
 /// Whether SQL's parser has a meaning for this word.

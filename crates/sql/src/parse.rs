@@ -5,6 +5,7 @@ use crate::{
     bounds,
     error::{carry, invalid, unsupported},
     grammar, pitfalls, shape, syntax,
+    views::listing,
 };
 use baton_types::{ColumnType, DRAW, QueryError, comments};
 use datafusion::{
@@ -34,6 +35,8 @@ pub struct Parsed {
     pub lifted: Vec<ColumnType>,
     /// Whether one of its names is that of the hidden column of draws.
     pub names_draws: bool,
+    /// Whether the statement is a `DESCRIBE`, whose rows are the columns of `query`.
+    pub lists_columns: bool,
 }
 
 /// Our SQL dialect. It is standard SQL and little more, so that few words are reserved.
@@ -171,6 +174,7 @@ pub fn expression(text: &str) -> Result<Expr> {
 /// client. [`syntax::check`] is left to the caller.
 pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     let mut tokens = tokens(text)?;
+    let lists_columns = rewrite_listing(&mut tokens)?;
     let (parameters, lifted) = number_placeholders(&mut tokens, is_shape)?;
     let names_draws = tokens.iter().any(|it| matches!(&it.token, Token::Word(word) if word.value == DRAW));
     let mut parser = parser(tokens);
@@ -195,7 +199,25 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     }
     bounds::check_tree(&query)?;
     pitfalls::refuse(&query)?;
-    Ok(Parsed { mode, query, parameters, lifted, names_draws })
+    Ok(Parsed { mode, query, parameters, lifted, names_draws, lists_columns })
+}
+
+/// Turns `SHOW TABLES` into its query, and `DESCRIBE` into the query that it describes. Returns whether it was the latter.
+fn rewrite_listing(statement: &mut Vec<TokenWithSpan>) -> Result<bool> {
+    use Keyword::{DESC, DESCRIBE, SELECT, SHOW, TABLE, TABLES, WITH};
+    let keyword = |it: &TokenWithSpan| if let Token::Word(word) = &it.token { Some(word.keyword) } else { None };
+    let start: Vec<_> = statement.iter().filter(|it| it.token != Token::SemiColon).take(3).map(keyword).collect();
+    let (replaced, by) = match start[..] {
+        [Some(SHOW), Some(TABLES)] => {
+            return tokens(listing::SHOW_TABLES).map(|query| *statement = query).map(|()| false);
+        }
+        [Some(DESCRIBE | DESC), Some(SELECT | WITH), _] => (1, ""),
+        [Some(DESCRIBE | DESC), Some(TABLE), _] => (2, "SELECT * FROM"),
+        [Some(DESCRIBE | DESC), ..] => (1, "SELECT * FROM"),
+        _ => return Ok(false),
+    };
+    statement.splice(..replaced, tokens(by)?);
+    Ok(true)
 }
 
 /// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING` or `DISTINCT`. Everything that such a
@@ -209,7 +231,7 @@ pub fn is_plain(query: &Query) -> bool {
 }
 
 pub fn only_queries() -> datafusion::error::DataFusionError {
-    unsupported("SQL can only read: use SELECT or EXPLAIN. Tables are made and loaded with the baton command")
+    unsupported("this is not a query; docs/reference/statements.md lists the other statements, and where they work")
 }
 
 /// Renames every placeholder to `$n`. Returns the number of the client's parameters and the types of the lifted

@@ -7,7 +7,7 @@ use crate::{
     values,
 };
 use baton_pg_catalog::{Category, Column, Error, Session, SettingChange, Statement, Table, Type};
-use baton_types::{ColumnType, QueryError, Snapshot, Value};
+use baton_types::{ColumnType, QueryError, Snapshot, Value, ViewSpec};
 use datafusion::{
     arrow::{
         array::RecordBatch,
@@ -100,11 +100,15 @@ fn tables(snapshot: &dyn Snapshot) -> Vec<Table> {
         let column =
             |it: &Arc<Field>| Column { name: it.name().clone(), kind: type_of(it), is_nullable: it.is_nullable() };
         let columns = fields.fields().iter().map(column).collect();
-        // System tables are reported as views, which keeps them out of the lists of tables that client tools show.
-        Table { schema: schema.into(), name: name.into(), columns, is_view: schema == SYSTEM }
+        Table { schema: schema.into(), name: name.into(), columns, is_view: false, definition: None }
     };
     let users = snapshot.tables().into_iter().map(|it| table(TABLES, &it.name, &it.arrow_schema()));
-    users.chain(snapshot.system_tables().into_iter().map(|(name, schema)| table(SYSTEM, name, &schema))).collect()
+    let view =
+        |it: Arc<ViewSpec>| Table { definition: Some(it.sql.clone()), ..table(TABLES, &it.name, &it.arrow_schema()) };
+    // System tables are reported as views, which keeps them out of the lists of tables that client tools show.
+    let system = snapshot.system_tables().into_iter().map(|(name, schema)| table(SYSTEM, name, &schema));
+    let views = snapshot.views().into_iter().map(view).chain(system);
+    users.chain(views.map(|it| Table { is_view: true, ..it })).collect()
 }
 
 fn refusal(error: Error) -> DataFusionError {

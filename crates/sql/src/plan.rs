@@ -29,14 +29,15 @@ use crate::{
     syntax,
     typing::{self, Calendar, comparisons, literals, parameters},
     values,
+    views::{ViewPlans, listing},
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, Millis, Snapshot, TableSpec, Zone,
+    ColumnType, Millis, Snapshot, TableSpec, ViewSpec, Zone,
     scan::{self, Filter},
 };
 use datafusion::{
-    arrow::datatypes::{DataType, Field, Schema, SchemaRef},
+    arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef},
     common::{
         DFSchema,
         tree_node::{TransformedResult, TreeNodeRecursion},
@@ -51,7 +52,7 @@ use datafusion::{
         sqlparser::ast::{self, Statement},
     },
 };
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The ways to plan a query, from the fastest on. Each can answer where those before it fail.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,6 +89,8 @@ pub struct QueryPlan {
     pub estimable: Option<Result<Arc<Estimable>, Obstacle>>,
     /// The table definitions that the plan relies on. A cached plan is valid only while they are unchanged.
     pub tables: Vec<Arc<TableSpec>>,
+    /// The same for views.
+    pub views: Vec<Arc<ViewSpec>>,
     /// The sizes that it was chosen for. A cached plan is made anew when they change.
     pub sizes: Sizes,
 }
@@ -108,7 +111,28 @@ struct Resolved {
     is_plain: bool,
     logical: LogicalPlan,
     tables: Vec<Arc<TableSpec>>,
+    views: Vec<Arc<ViewSpec>>,
+    /// See [`NameResolver::named`].
+    named: BTreeSet<String>,
     sizes: Sizes,
+}
+
+/// What the text of a query and those of its views are resolved with.
+struct Scope<'a> {
+    snapshot: &'a dyn Snapshot,
+    calendar: Calendar,
+    now: Now,
+    /// The types of the placeholders.
+    slots: Vec<Option<FieldRef>>,
+    views: ViewPlans,
+}
+
+/// One text whose names are resolved.
+struct ResolvedText {
+    is_plain: bool,
+    logical: LogicalPlan,
+    tables: Vec<Arc<TableSpec>>,
+    named: BTreeSet<String>,
 }
 
 impl Planner {
@@ -217,7 +241,7 @@ impl Planner {
             Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::explain::schema(),
         };
-        Ok(Description { schema, parameters, long_quantities })
+        Ok(Description { schema, parameters, long_quantities, reads: resolved.named })
     }
 
     /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's
@@ -288,33 +312,24 @@ impl Planner {
             snapshot,
             shows_draws: false,
             used: Default::default(),
+            plan_view: None,
+            named: Default::default(),
         }
     }
 
     /// Parses the query and resolves its names. `now` is `None` when a shape is planned: the time is then a
     /// placeholder.
     fn resolve(&self, query: &Shape, now: Option<Millis>, snapshot: &dyn Snapshot) -> Result<Resolved> {
-        let parse = || parse::query(&query.text, now.is_none());
-        let mut parsed = parse()?;
-        match self.resolve_parsed(parsed, query, now, snapshot) {
-            // Druid writes `PI` without brackets. A column of that name comes first.
-            Err(error) if error::missing_column(&error).is_some_and(|name| name.eq_ignore_ascii_case("pi")) => {
-                parsed = parse()?;
-                rewrite::call_pi(&mut parsed.query);
-                self.resolve_parsed(parsed, query, now, snapshot)
-            }
-            resolved => resolved,
-        }
+        parse_and(&query.text, now.is_none(), |parsed| self.resolve_parsed(parsed, query, now, snapshot))
     }
 
     fn resolve_parsed(
         &self,
-        mut parsed: parse::Parsed,
+        parsed: parse::Parsed,
         query: &Shape,
         now: Option<Millis>,
         snapshot: &dyn Snapshot,
     ) -> Result<Resolved> {
-        syntax::check(&parsed.query)?;
         if parsed.parameters != query.parameters.len() {
             let given = query.parameters.len();
             return Err(invalid(format!("the query has {} parameters, but {given} were given", parsed.parameters)));
@@ -324,19 +339,49 @@ impl Planner {
             Argument::TimeText => Some(ColumnType::String),
             Argument::Known(_) => None,
         });
-        let kinds = given.chain(parsed.lifted.into_iter().chain([ColumnType::Timestamp]).map(Some));
+        let kinds = given.chain(parsed.lifted.iter().copied().chain([ColumnType::Timestamp]).map(Some));
         let slots: Vec<_> =
             kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", typing::planned_type(kind), true)))).collect();
         let calendar = Calendar { zone: query.zone, is_druids: query.dialect.is_druids };
-        rewrite::apply(&mut parsed.query, &query.parameters, now.map_or(Now::Slot(slots.len()), Now::Known), calendar)?;
+        let (mode, lists_columns) = (parsed.mode, parsed.lists_columns);
+        let now = now.map_or(Now::Slot(slots.len()), Now::Known);
+        let scope = Scope { snapshot, calendar, now, slots, views: ViewPlans::default() };
+        let ResolvedText { is_plain, mut logical, tables, named } =
+            self.resolve_text(parsed, &query.parameters, &scope)?;
+        if lists_columns {
+            logical = listing::columns(&self.analyze(logical, query.zone, query.dialect)?.1)?;
+        }
+        if let Some(rows) = query.row_limit {
+            logical = LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?;
+        }
+        let views = scope.views.used();
+        bounds::check(views.is_empty() || tables.len() <= bounds::MAX_TABLES, "has too many joins and subqueries")?;
+        let (is_plain, sizes) = (is_plain && views.is_empty() && !lists_columns, Sizes::of(&tables, snapshot));
+        Ok(Resolved { mode, is_plain, logical, sizes, tables, views, named })
+    }
+
+    /// Resolves the names of a query or of a view.
+    fn resolve_text(&self, mut parsed: parse::Parsed, parameters: &[Argument], scope: &Scope) -> Result<ResolvedText> {
+        let &Scope { snapshot, calendar, now, ref slots, ref views } = scope;
+        let plan_view = |view| {
+            views.plan(view, |text| {
+                parse_and(text, false, |parsed| self.resolve_text(parsed, &[], scope)).map(|it| (it.logical, it.tables))
+            })
+        };
+        rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
         let has_labels = from_clause::bracket(&mut parsed.query);
-        let mut names = NameResolver { shows_draws: parsed.names_draws, ..self.names(calendar, Some(snapshot)) };
+        let mut names = NameResolver {
+            shows_draws: parsed.names_draws,
+            plan_view: Some(&plan_view),
+            ..self.names(calendar, Some(snapshot))
+        };
         let mut tree = parsed.query;
         let logical = loop {
             let relations = Arc::new(Relations::default());
             names.relation_planners[0] = relations.clone();
+            names.used.take();
             let kept = has_labels.then(|| tree.clone());
             let mut context = PlannerContext::new().with_prepare_param_data_types(slots.clone());
             let planned =
@@ -347,12 +392,7 @@ impl Planner {
             }
             tree = kept;
         };
-        let logical = match query.row_limit {
-            Some(rows) => LogicalPlanBuilder::from(logical).limit(0, Some(rows))?.build()?,
-            None => logical,
-        };
-        let tables = names.used.take();
-        Ok(Resolved { mode: parsed.mode, is_plain, logical, sizes: Sizes::of(&tables, snapshot), tables })
+        Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })
     }
 
     /// Checks a plan and resolves its types. Also gives the columns of the result as a client is shown them.
@@ -395,7 +435,7 @@ impl Planner {
     /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
-        Resolved { mode, is_plain, logical, tables, sizes }: Resolved,
+        Resolved { mode, is_plain, logical, tables, views, sizes, .. }: Resolved,
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
@@ -466,7 +506,21 @@ impl Planner {
             next_attempt,
             estimable,
             tables,
+            views,
         })
+    }
+}
+
+/// Parses a text and has it resolved. Druid writes `PI` without brackets, but a column of that name comes first.
+fn parse_and<T>(text: &str, is_shape: bool, resolve: impl Fn(parse::Parsed) -> Result<T>) -> Result<T> {
+    let parse = || parse::query(text, is_shape).and_then(|parsed| syntax::check(&parsed.query).map(|()| parsed));
+    match resolve(parse()?) {
+        Err(error) if error::missing_column(&error).is_some_and(|name| name.eq_ignore_ascii_case("pi")) => {
+            let mut parsed = parse()?;
+            rewrite::call_pi(&mut parsed.query);
+            resolve(parsed)
+        }
+        resolved => resolved,
     }
 }
 

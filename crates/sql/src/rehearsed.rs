@@ -9,6 +9,7 @@ use crate::{
     Options, Parameter,
     shape::{self, Lift},
 };
+use baton_types::Snapshot;
 use quick_cache::sync::Cache;
 use std::{
     hash::{BuildHasher, RandomState},
@@ -48,7 +49,16 @@ impl Rehearsed {
         Self { quick: Cache::new(KEPT_VERDICTS), hasher: RandomState::new() }
     }
 
-    pub fn key(&self, purpose: Purpose, sql: &str, parameters: &[Parameter], options: Options) -> Key {
+    /// A text may name a view, whose own text is planned with it. So a verdict holds only until any view changes.
+    pub fn key(
+        &self,
+        purpose: Purpose,
+        sql: &str,
+        parameters: &[Parameter],
+        options: Options,
+        snapshot: &dyn Snapshot,
+    ) -> Key {
+        let purpose = (purpose, snapshot.views_changed_at());
         let shape = shape::of(sql, parameters, options, Lift::Values, &mut Vec::new())?;
         let lower_case = shape.text.to_ascii_lowercase();
         if VALUE_DEPENDENT.iter().any(|word| lower_case.contains(word)) {

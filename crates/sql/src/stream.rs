@@ -3,9 +3,11 @@
 //! If a query computes each result row from one row of one scan, the scan's rows can be split into *shares*, and the
 //! query run over each share in turn. Each such run is an ordinary query, with the usual limits.
 
-use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::BoundPlan, execute, parse::Mode};
+use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::BoundPlan, execute, parse::Mode, refusal};
 use async_trait::async_trait;
-use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, in_flight::Reservation};
+use baton_types::{
+    Format, Millis, QueryError, Snapshot, TableScan, TableSpec, Version, ViewSpec, in_flight::Reservation,
+};
 use datafusion::{
     arrow::{array::RecordBatch, datatypes::SchemaRef},
     logical_expr::{Expr, LogicalPlan},
@@ -18,6 +20,10 @@ use tokio::sync::mpsc::{self, Sender};
 const BATCH_BYTES: usize = 2 << 20;
 
 impl BoundPlan {
+    pub fn streams_a_tables_rows(&self) -> bool {
+        matches!(&self.scans[..], [Some(scan)] if scan.is_plain_rows()) && self.row_wise_scan().is_some()
+    }
+
     /// Returns the plan's only scan, if the plan processes each row of that scan independently of the other rows.
     pub fn row_wise_scan(&self) -> Option<TableScan> {
         let mut node = &self.plan.logical;
@@ -63,6 +69,36 @@ async fn send(rows: Rows, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
 }
 
 impl Engine {
+    /// As [`Self::run`], but `None` if the result is large and [`Self::stream`] can give it in parts.
+    pub async fn run_unless_large(
+        &self,
+        sql: &str,
+        parameters: &[Parameter],
+        options: Options,
+        snapshot: Arc<dyn Snapshot>,
+    ) -> Result<Option<Rows>, QueryError> {
+        let why =
+            match self.run_as_planned(sql, parameters, Options { may_stream: true, ..options }, snapshot.clone()).await
+            {
+                Err(QueryError::TooLarge(why)) if refusal::is_for_memory(&why) => why,
+                result => return result.map(Some),
+            };
+        let statement = Statement::new(sql, parameters, options, snapshot.format());
+        if Box::pin(self.streamed_scan(&statement, &snapshot)).await?.is_some() {
+            return Ok(None);
+        }
+        Box::pin(self.after_refusal(why, (sql, parameters, options), snapshot)).await.map(Some)
+    }
+
+    /// The scan over whose shares the statement can be run, if there is one.
+    async fn streamed_scan(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<TableScan>, QueryError> {
+        Ok(self.row_wise_scan(statement, snapshot).await?.filter(|scan| scan.is_plain_rows() || scan.is_divisible()))
+    }
+
     /// Runs a query and sends its result as one or more batches. After an error, the batches already sent must be
     /// discarded.
     /// A query that is not row by row, such as one that sorts or joins, has the limits of [`Self::run`].
@@ -75,8 +111,7 @@ impl Engine {
         to: &Sender<RecordBatch>,
     ) -> Result<(), QueryError> {
         let statement = Statement::new(sql, parameters, options, snapshot.format());
-        let scan = self.row_wise_scan(&statement, &snapshot).await?;
-        let Some(scan) = scan.filter(|scan| scan.is_plain_rows() || scan.is_divisible()) else {
+        let Some(scan) = self.streamed_scan(&statement, &snapshot).await? else {
             return send(self.run(sql, parameters, options, snapshot).await?, to).await;
         };
         let compute = async |rows| {
@@ -147,6 +182,18 @@ impl Snapshot for OneShare {
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
         self.whole.table(name)
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<ViewSpec>> {
+        self.whole.view(name)
+    }
+
+    fn views_changed_at(&self) -> Version {
+        self.whole.views_changed_at()
+    }
+
+    fn rough_rows(&self, table: &str) -> Option<u64> {
+        self.whole.rough_rows(table)
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

@@ -134,3 +134,8 @@ impl Parameter {
         }
     }
 }
+
+/// A column that has `value` in each of its rows.
+pub fn repeated(value: &Value, kind: ColumnType, rows: usize) -> Result<ArrayRef, baton_types::QueryError> {
+    array(std::iter::repeat_n(value, rows).cloned().map(Ok), kind).map_err(crate::error::classify)
+}

@@ -28,6 +28,7 @@ pub mod time;
 pub mod time_text;
 mod tuning;
 mod value;
+mod view;
 pub mod work_budget;
 mod zone;
 
@@ -51,6 +52,7 @@ pub use table::{Column, Keep, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;
+pub use view::ViewSpec;
 pub use zone::{Transition, Zone, ZoneRules};
 
 /// The event-time column that every table has.

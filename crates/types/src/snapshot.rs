@@ -1,7 +1,7 @@
 //! The interface between SQL and the cluster: SQL hands [`TableScan`]s to a [`Snapshot`], which a broker implements.
 
 use crate::{
-    Format, Intervals, Millis, QueryError, TableSpec,
+    Format, Intervals, Millis, QueryError, TableSpec, Version, ViewSpec,
     sample::{Need, Sampling, ValueRanges},
     scan::{Classified, Demand, Dimension, KeyClasses, Output, Scan},
 };
@@ -72,6 +72,19 @@ pub trait Snapshot: Send + Sync {
     /// The definition of a table. It is the same `Arc` for as long as the definition is unchanged.
     fn table(&self, name: &str) -> Option<Arc<TableSpec>>;
 
+    fn views(&self) -> Vec<Arc<ViewSpec>> {
+        Vec::new()
+    }
+
+    fn view(&self, _name: &str) -> Option<Arc<ViewSpec>> {
+        None
+    }
+
+    /// The version that last made, changed or dropped any view.
+    fn views_changed_at(&self) -> Version {
+        Version::default()
+    }
+
     /// The summaries that the table's file declares or its closed days keep, as far as the query's user may know of them.
     fn kept_summaries(&self, _table: &str) -> Vec<Arc<crate::Summary>> {
         Vec::new()
@@ -86,6 +99,9 @@ pub trait Snapshot: Send + Sync {
     fn rough_rows(&self, _table: &str) -> Option<u64> {
         None
     }
+
+    /// Says that the query will be run again as a stream if its next scan is too large, so that scan may give up early.
+    fn expect_few_rows(&self) {}
 
     /// The scan's whole, final result, with the columns that [`Scan::schema`] names for [`TableScan::last`].
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError>;

@@ -253,14 +253,19 @@ impl TableSpec {
         Schema::new(self.columns.queryable().map(field).collect::<Vec<_>>())
     }
 
-    /// Checks the definition on its own. [`Self::validate_change`] compares it with the one before.
-    pub fn validate(&self) -> Result<(), SpecError> {
+    /// Checks the name of a table or a view.
+    pub fn validate_name(name: &str) -> Result<(), SpecError> {
         let plain = |c: char| c.is_ascii_alphanumeric() || c == '_' || c == '-';
         require!(
-            (1..=128).contains(&self.name.len()) && self.name.chars().all(plain),
-            "name: {:?} will not do; use 1 to 128 letters, digits, '_' or '-'",
-            self.name
+            (1..=128).contains(&name.len()) && name.chars().all(plain),
+            "name: {name:?} will not do; use 1 to 128 letters, digits, '_' or '-'"
         );
+        Ok(())
+    }
+
+    /// Checks the definition on its own. [`Self::validate_change`] compares it with the one before.
+    pub fn validate(&self) -> Result<(), SpecError> {
+        Self::validate_name(&self.name)?;
         self.validate_columns()?;
         require!(
             self.chunk.0 >= SECOND && DAY % self.chunk.0 == 0,

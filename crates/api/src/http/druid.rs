@@ -3,7 +3,7 @@
 use super::{
     guard::QueryCaller,
     message::{self, MAX_JSON_BYTES},
-    sql,
+    sql, statements,
 };
 use crate::{
     ApiError, Code, Query,
@@ -92,10 +92,10 @@ impl Context {
         }
         query.options.cache = setting("useCache", &self.use_cache)?.unwrap_or(true);
         query.options.summaries = setting("useSummaries", &self.use_summaries)?.unwrap_or(true);
-        query.options.timeout = match setting("timeout", &self.timeout)? {
-            Some(0) => Duration::MAX,
-            given => given.map_or(query.options.timeout, Duration::from_millis),
-        };
+        query.set_timeout(match setting("timeout", &self.timeout)? {
+            Some(0) => Some(Duration::MAX),
+            given => given.map(Duration::from_millis),
+        });
         query.options.max_lag = setting("maxLagMs", &self.max_lag_ms)?.map(Duration::from_millis);
         query.options.allow_stale = setting("allowStale", &self.allow_stale)?.unwrap_or(false);
         query.estimate = setting("estimate", &self.estimate)?.unwrap_or(false);
@@ -242,11 +242,12 @@ impl Format {
     }
 }
 
-pub async fn query(asker: Result<QueryCaller, ApiError>, body: Body) -> Response {
-    answer(asker, body).await.unwrap_or_else(failure)
+pub async fn query(asker: Result<QueryCaller, ApiError>, http: axum::extract::Request) -> Response {
+    answer(asker, http).await.unwrap_or_else(failure)
 }
 
-async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Response, ApiError> {
+async fn answer(asker: Result<QueryCaller, ApiError>, http: axum::extract::Request) -> Result<Response, ApiError> {
+    let (parts, body) = http.into_parts();
     let QueryCaller { service, credential } = asker?;
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, sql::QUERY_COPIES)?;
@@ -259,7 +260,7 @@ async fn answer(asker: Result<QueryCaller, ApiError>, body: Body) -> Result<Resp
     let zone = service.by_present_rules(query.time_zone);
     let parameters = request.parameters.iter().flatten().enumerate();
     let parameters = parameters.map(|(i, typed)| parameter(i, typed, zone)).collect::<Result<Vec<_>, _>>()?;
-    let Answer { value: rows, stale, .. } = service.sql(&query, &parameters).await?;
+    let Answer { value: rows, stale, .. } = statements::answer(&service, (parts, &body), &query, &parameters).await?;
     let is_exact = rows.accuracy.estimate().is_none();
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
 

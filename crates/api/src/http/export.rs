@@ -6,7 +6,7 @@ use super::{
     message::{self, MAX_JSON_BYTES},
     sql::{QUERY_COPIES, Request},
 };
-use crate::{ApiError, Code, buffer, export::Frame};
+use crate::{ApiError, Code, buffer, export::Frame, leases};
 use axum::{
     body::Body,
     http::header,
@@ -56,7 +56,7 @@ pub async fn export(mut by: Known, body: Body) -> Result<Response, ApiError> {
             Err(error) => Frame::Error(json!({"code": error.code.name(), "message": error.message})),
         };
         let end = async move { _ = send(&to_client, last).await };
-        tokio::join!(end, long_queries::commit(&by.service, lease.id, QueryOp::Forget));
+        tokio::join!(end, leases::commit(&by.service, lease.id, QueryOp::Forget));
     });
     started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))??;
     let body = Body::from_stream(stream::poll_fn(move |waker| frames.poll_recv(waker)));

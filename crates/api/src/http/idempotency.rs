@@ -108,6 +108,13 @@ impl KeyedRequest {
         })
     }
 
+    /// `None` if the request has no key.
+    pub fn of(parts: &Parts, body: &[u8], by: &Known) -> Result<Option<Self>, ApiError> {
+        // A signed token may be renewed between two tries. But a subject is no secret, and an admin's reply can hold a token.
+        let subject = by.caller.subject_owner().filter(|_| !by.caller.is_admin());
+        parts.headers.contains_key(IDEMPOTENCY_KEY).then(|| Self::new(parts, body, &by.credential, subject)).transpose()
+    }
+
     fn cipher(&self) -> RandomizedNonceKey {
         RandomizedNonceKey::new(&AES_256_GCM, &self.secret).expect("the secret has 256 bits")
     }
@@ -133,6 +140,11 @@ impl KeyedRequest {
 
     /// The response to a repeated request, or `None` if the catalog has no receipt for this key.
     async fn earlier_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Response, ApiError>> {
+        Some(self.stored_reply(service, catalog).await?.map(|reply| axum::Json(reply).into_response()))
+    }
+
+    /// What [`Self::receipt`] has stored, with the version of its commit.
+    pub async fn stored_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Value, ApiError>> {
         let (version, stored) = catalog.receipt(self.key)?;
         let Some(mut reply) = self.decrypt(stored) else {
             let why = format!(
@@ -148,7 +160,7 @@ impl KeyedRequest {
         // The first copy may have been committed by a leader that did not live to note it. The catalog's version covers
         // the change's, which may be so old that a note of it alone would look like another history.
         let noted = service.broker.confirm(catalog.version).await;
-        Some(noted.map(|()| axum::Json(reply).into_response()).map_err(ApiError::from))
+        Some(noted.map(|()| reply).map_err(ApiError::from))
     }
 }
 
@@ -189,9 +201,7 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
         known => known?,
     };
     let body = message::read(body, MAX_JSON_BYTES).await?;
-    // A signed token may be renewed between two tries. But a subject is no secret, and an admin's reply can hold a token.
-    let subject = by.caller.subject_owner().filter(|_| !by.caller.is_admin());
-    let keyed = KeyedRequest::new(&parts, &body, &by.credential, subject)?;
+    let keyed = KeyedRequest::of(&parts, &body, &by)?.expect("the header is there");
     if let Some(reply) = keyed.earlier_reply(&service, &by.caller.catalog).await {
         return reply;
     }

@@ -7,18 +7,20 @@ use super::{
     sql::{self, QUERY_COPIES, Request},
     takeover,
 };
-use crate::{ApiError, Code, Query, Service, access, buffer};
+use crate::{
+    ApiError, Code, Query, Service, access, buffer,
+    leases::{self, OUTCOME_TIMEOUT, RETRY_INTERVAL, commit},
+};
 use axum::{
     body::Body,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
 use baton_broker::Lease;
-use baton_catalog::{LongQuery, Op, QueryOp, QueryOwner, QueryState, StoredObject};
+use baton_catalog::{LongQuery, Op, QueryOp, QueryState, StoredObject};
 use baton_sql::Parameter;
 use baton_storage::StoreError;
-use baton_types::{Env, QueryError, QueryId, SystemEnv};
-use baton_wire::CallError;
+use baton_types::{QueryError, QueryId};
 use bytes::Bytes;
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
@@ -30,9 +32,6 @@ use tokio::{
 /// The size limit of a stored result, which the broker that serves it reads whole. Larger results need an export.
 const MAX_RESULT_BYTES: usize = 64 << 20;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
-/// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
-const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RIGHTS_CHANGED: &str = "your rights have changed since the query began; run it again";
 
 /// Records a long query in the catalog, and pins the version that `by` was authenticated in. Returns the query's lease,
@@ -42,22 +41,9 @@ pub async fn begin(
     request: &Request<'_>,
     parameters: &[Parameter],
 ) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
-    let arrived = Instant::now();
-    // A lease cannot move to a fresher version, so the wait for one comes first. The query itself reports any error.
-    if let Some(wait) = request.waiting_query(&by.credential) {
-        _ = by.service.sql(&wait, parameters).await;
-        by.caller = by.service.identify(&by.credential).await?;
-    }
-
-    let (id, catalog) = (QueryId(SystemEnv.random()), by.caller.catalog.clone());
-    let owner = QueryOwner { token: by.credential.log_tag(), rights: by.caller.rights_tag() };
-    catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
-    let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
-    let reply = by.commit_with_reply("start of a long query", op, json!({"id": id.to_string()})).await;
-    // Other queries can take the last room between the check above and the commit, which is its only conflict.
-    let is_full = |error: &ApiError| error.code == Code::Conflict;
-    let reply = reply.map_err(|error| if is_full(&error) { Code::Overloaded.because(error.message) } else { error })?;
-    Ok((Lease::new(arrived, id, catalog, !by.caller.has_row_filter()), reply))
+    let (lease, op) = by.service.prepare_lease(request.query(&by.credential), parameters, &mut by.caller).await?;
+    let reply = by.commit_with_reply("start of a long query", op, json!({"id": lease.id.to_string()})).await;
+    Ok((lease, reply.map_err(leases::refusal)?))
 }
 
 pub async fn start(mut by: Known, body: Body) -> Reply {
@@ -142,18 +128,6 @@ pub(super) async fn fetch(service: &Service, path: &str, stored: &StoredObject) 
         return Err(unreadable("it is damaged, so run the query again".into()));
     }
     Ok(buffer::counted(object, held))
-}
-
-/// Commits `op`, retrying for up to [`OUTCOME_TIMEOUT`]. If a query's end cannot be committed, its lease lapses, and
-/// the query counts as failed.
-pub(super) async fn commit(service: &Service, id: QueryId, op: QueryOp) {
-    let give_up = Instant::now() + OUTCOME_TIMEOUT;
-    while Instant::now() < give_up {
-        match service.broker.propose(Op::Query(id, op.clone())).await {
-            Ok(_) | Err(CallError::Refused(_)) => return,
-            Err(_) => sleep(RETRY_INTERVAL).await,
-        }
-    }
 }
 
 /// Finds an asynchronous query that the caller may see. Another user's query gives the same error as one that does not

@@ -17,6 +17,7 @@ mod message;
 mod replay;
 mod sample;
 mod sql;
+mod statements;
 mod strict;
 mod table_file;
 mod tables;
@@ -126,8 +127,8 @@ fn routes() -> Vec<(&'static str, Route)> {
 }
 
 /// Whether the middleware [`idempotency::replay`] wraps a route, which is the default under `/v1`. Queries, exports,
-/// samples and inference are exempt because they change nothing. Appends and uploads have large bodies, and their
-/// handlers look at the key themselves.
+/// samples and inference are exempt because they change nothing. The handlers of appends, of uploads and of
+/// SQL's [`statements`] look at the key themselves.
 fn is_replayed(path: &str) -> bool {
     path.starts_with("/v1/")
         && !["/sql", "/export", "/sample", "/infer", "/events", "/files"].iter().any(|end| path.ends_with(end))

@@ -3,13 +3,14 @@
 use super::{
     guard::{Known, QueryCaller},
     message::{self, MAX_JSON_BYTES, Name},
+    statements,
 };
 use crate::{
     ApiError, Code, Credential, Query,
     buffer::ReplyBuffer,
     encode::{self, Layout, Shape},
 };
-use axum::{body::Body, http::StatusCode, response::Response};
+use axum::{http::StatusCode, response::Response};
 use baton_broker::{Answer, AsOf, Lease, QueryOptions, Stats};
 use baton_catalog::Table;
 use baton_sql::{Accuracy, CONFIDENCE, Estimate, Parameter, Rows, SampleRead};
@@ -70,12 +71,12 @@ fn zone_by_name<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<Zone
 }
 
 impl Request<'_> {
-    fn query<'a>(&'a self, by: &'a Credential) -> Query<'a> {
+    pub fn query<'a>(&'a self, by: &'a Credential) -> Query<'a> {
         let mut query = Query::new(by, &self.query);
         (query.label, query.time_zone) = (self.label.as_deref(), self.time_zone);
         (query.estimate, query.estimate_rows) = (self.estimate, self.estimate_rows);
         query.options.allow_partial = self.allow_partial;
-        query.options.timeout = self.timeout_ms.map_or(query.options.timeout, Duration::from_millis);
+        query.set_timeout(self.timeout_ms.map(Duration::from_millis));
         query.options.max_lag = self.max_lag_ms.map(Duration::from_millis);
         query.options.allow_stale = self.allow_stale;
         query.join_rewrites = self.join_rewrites.unwrap_or(true);
@@ -92,23 +93,20 @@ impl Request<'_> {
         Query { lease: Some(lease), ..query }
     }
 
-    /// A query that waits until this one's tables meet its limit on the lag, if it has one.
-    pub fn waiting_query<'a>(&'a self, by: &'a Credential) -> Option<Query<'a>> {
-        let mut query = self.query(by);
-        query.options = QueryOptions { only_waits: true, allow_stale: false, is_logged: false, ..query.options };
-        self.max_lag_ms.map(|_| query)
-    }
-
     pub fn parameters(&self) -> Result<Vec<Parameter>, ApiError> {
         self.parameters.iter().map(parameter).collect()
     }
 }
 
-pub async fn query(QueryCaller { service, credential }: QueryCaller, body: Body) -> Result<Response, ApiError> {
+pub async fn query(
+    QueryCaller { service, credential }: QueryCaller,
+    http: axum::extract::Request,
+) -> Result<Response, ApiError> {
+    let (parts, body) = http.into_parts();
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (request, _held) = message::parse::<Request>(&body, QUERY_COPIES)?;
     let query = request.query(&credential);
-    let answer = service.sql(&query, &request.parameters()?).await?;
+    let answer = statements::answer(&service, (parts, &body), &query, &request.parameters()?).await?;
     Ok(message::respond("application/json", write_answer(answer, query.options.id).await?))
 }
 

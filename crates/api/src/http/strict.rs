@@ -39,6 +39,10 @@ impl Reads for Body {
     const BODY: bool = true;
 }
 
+impl Reads for Request {
+    const BODY: bool = true;
+}
+
 impl Reads for IfMatch {
     const IF_MATCH: bool = true;
 }

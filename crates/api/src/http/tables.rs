@@ -16,7 +16,11 @@ use baton_wire::CallError;
 use serde_json::{Value, json};
 
 pub async fn list(Known { caller, .. }: Known) -> Reply {
-    let known = caller.catalog.tables.values().filter(|table| caller.knows(&table.spec.name));
+    let known = caller
+        .catalog
+        .tables
+        .values()
+        .filter(|table| caller.knows(&table.spec.name) && !caller.catalog.is_unfinished(table.id));
     Ok(known.map(|table| json!(table.spec.as_file())).collect::<Value>().into())
 }
 

@@ -2,11 +2,11 @@
 
 use super::{
     guard::Known,
-    long_queries::{commit, fetch, run_to_end, store},
+    long_queries::{fetch, run_to_end, store},
     message,
     sql::{QUERY_COPIES, Request},
 };
-use crate::{ApiError, Code, Credential, Service};
+use crate::{ApiError, Code, Credential, Service, leases::commit};
 use baton_broker::{Lease, QueryOptions};
 use baton_catalog::{Catalog, LongQuery, Op, QueryOp, decode, encode};
 use baton_types::{Env, EnvExt, Millis, QueryId, SystemEnv, Version, in_flight::Reservation};

@@ -3,10 +3,13 @@
 
 use super::{
     copy,
-    settings::{DEFAULT, MAX_VALUE_BYTES},
-    tokens::{Token, Tokens},
+    settings::{DEFAULT, DEFAULT_READ_ONLY, MAX_VALUE_BYTES, READ_ONLY},
+    tokens::{Token, Tokens, malformed},
 };
-use crate::{ApiError, Code};
+use crate::{
+    ApiError, Code,
+    statements::{Change, is_change},
+};
 use baton_pg_catalog::{SettingChange, is_catalog_word};
 
 /// A query's text, with hints from its tokens about how it must be run.
@@ -35,6 +38,8 @@ impl Sql {
 pub enum Command {
     Empty,
     Query(Sql),
+    /// A statement that changes something, and its query if it has one.
+    Change(Box<Change>, Option<Sql>),
     Copy(Sql, copy::Format),
     Declare {
         cursor: String,
@@ -55,24 +60,24 @@ pub enum Command {
     Show(String),
     Set(SettingChange),
     ResetAll,
-    /// Each statement sees the newest data, so a transaction only bounds the life of cursors and local settings.
-    Begin,
-    End(&'static str),
+    /// Each statement sees the newest data and takes effect at once, so a transaction only bounds the life of cursors and
+    /// local settings. It may be begun as read-only or not.
+    Begin(Option<SettingChange>),
+    Commit,
+    Rollback {
+        is_to_savepoint: bool,
+    },
     /// Removes the named prepared statement, or all of them.
     Deallocate(Option<String>),
     Discard,
-    /// A statement that has no effect here, such as `SAVEPOINT` in a session that can change nothing. It holds the tag
-    /// to reply with.
+    /// A statement that has no effect here. It holds the tag to reply with.
     Nothing(&'static str),
 }
 
 /// The first words of the statements that have no effect here, each with the tag to reply with.
-const WITHOUT_EFFECT: [(&str, &str); 11] = [
+const WITHOUT_EFFECT: [(&str, &str); 8] = [
     ("savepoint", "SAVEPOINT"),
     ("release", "RELEASE"),
-    ("rollback to", "ROLLBACK"),
-    ("rollback work to", "ROLLBACK"),
-    ("rollback transaction to", "ROLLBACK"),
     ("unlisten", "UNLISTEN"),
     ("discard plans", "DISCARD PLANS"),
     ("discard sequences", "DISCARD SEQUENCES"),
@@ -81,20 +86,12 @@ const WITHOUT_EFFECT: [(&str, &str); 11] = [
     ("reset session authorization", "RESET"),
 ];
 
-pub fn malformed(tokens: &Tokens) -> ApiError {
-    let near: String = tokens.rest().chars().take(40).collect();
-    Code::Syntax.because(if near.is_empty() {
-        "the statement ends too soon".into()
-    } else {
-        format!("unexpected {near:?}")
-    })
-}
-
 impl Command {
     /// The query that the command's parameters belong to, if it has one.
     pub fn sql(&self) -> Option<&Sql> {
         match self {
             Self::Query(query) | Self::Copy(query, _) | Self::Declare { query, .. } => Some(query),
+            Self::Change(_, query) => query.as_ref(),
             _ => None,
         }
     }
@@ -107,23 +104,33 @@ impl Command {
         if first.is("select") {
             return Ok(Self::Query(Sql::new(text)));
         }
+        if is_change(text) {
+            return Change::read(text).map(|(change, query)| Self::Change(change.into(), query.map(Sql::new)));
+        }
         if let Some((_, reply)) = WITHOUT_EFFECT.iter().find(|(words, _)| tokens.eat(words)) {
             return Ok(Self::Nothing(reply));
         }
         let mut eat = |choices: &[&str]| tokens.eat_any(choices);
         Ok(match () {
-            () if eat(&["begin", "start transaction"]) => refuse_isolation(tokens).map(|()| Self::Begin)?,
-            () if eat(&["set transaction", "set session characteristics"]) => {
-                refuse_isolation(tokens).map(|()| Self::Nothing("SET"))?
+            () if eat(&["begin", "start transaction"]) => Self::Begin(modes(tokens, READ_ONLY)?),
+            () if eat(&["set transaction"]) => modes(tokens, READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set),
+            () if eat(&["set session characteristics"]) => {
+                modes(tokens, DEFAULT_READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set)
             }
-            () if eat(&["commit", "end"]) => refuse_chain(tokens).map(|()| Self::End("COMMIT"))?,
-            () if eat(&["rollback", "abort"]) => refuse_chain(tokens).map(|()| Self::End("ROLLBACK"))?,
+            () if eat(&["rollback to", "rollback work to", "rollback transaction to"]) => {
+                Self::Rollback { is_to_savepoint: true }
+            }
+            () if eat(&["commit", "end"]) => refuse_chain(tokens).map(|()| Self::Commit)?,
+            () if eat(&["rollback", "abort"]) => {
+                refuse_chain(tokens).map(|()| Self::Rollback { is_to_savepoint: false })?
+            }
             () if eat(&["set local"]) => Self::Set(SettingChange { is_local: true, ..assignment(tokens)? }),
             () if eat(&["set session", "set"]) => Self::Set(assignment(tokens)?),
             () if eat(&["reset all"]) => Self::ResetAll,
             () if eat(&["reset"]) => {
                 Self::Set(SettingChange { name: setting(&mut tokens)?, value: DEFAULT.into(), is_local: false })
             }
+            () if eat(&["show tables"]) => Self::Query(Sql::new(text)),
             () if eat(&["show"]) => Self::Show(setting(&mut tokens)?),
             () if eat(&["deallocate prepare", "deallocate"]) => Self::Deallocate(name_or_all(tokens)?),
             () if eat(&["discard all"]) => Self::Discard,
@@ -139,11 +146,13 @@ impl Command {
     }
 }
 
-fn refuse_isolation(mut tokens: Tokens) -> Result<(), ApiError> {
-    if tokens.any(|token| token.is("serializable") || token.is("repeatable")) {
+/// Reads a transaction's modes. `READ ONLY` or `READ WRITE` among them gives a change of `setting`.
+fn modes(tokens: Tokens, setting: &str) -> Result<Option<SettingChange>, ApiError> {
+    if tokens.clone().any(|token| token.is("serializable") || token.is("repeatable")) {
         return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
     }
-    Ok(())
+    let access = tokens.filter(|token| token.is("only") || token.is("write")).last();
+    Ok(access.map(|it| SettingChange { name: setting.into(), value: it.is("only").to_string(), is_local: false }))
 }
 
 fn refuse_chain(mut tokens: Tokens) -> Result<(), ApiError> {

@@ -2,20 +2,17 @@
 
 use super::{
     arguments::Argument,
-    commands::{Sql, malformed},
-    link::{Failure, Link},
-    portal::ROW_COPIES,
-    runner::Runner,
-    tokens::Tokens,
+    commands::Sql,
+    link::{COPY_DATA, Failure, Link},
+    portal::bytes_to_send,
+    runner::{Output, Runner},
+    tokens::{Tokens, malformed},
     values::{BINARY, Cells},
 };
 use crate::{ApiError, Code};
 use arrow_schema::Schema;
-use baton_sql::Rows;
-use baton_types::{Zone, in_flight::Reservation};
-use bytes::{BufMut, BytesMut};
+use baton_types::in_flight::Reservation;
 use pgwire::messages::copy::{CopyData, CopyDone, CopyOutResponse};
-use std::io;
 
 /// The header of the binary format: the signature, no flags, and a header extension of length zero.
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -124,59 +121,35 @@ pub async fn send(
     format: &Format,
     link: &mut Link,
 ) -> Result<usize, Failure> {
-    let (rows, rights) = link.unless_disconnected(runner.run(sql, arguments)).await??;
-    let mut sender = Sender { format, zone: runner.zone(), link, pending: None, rows: 0 };
-    sender.send(&rows, || runner.require_unchanged(rights)).await?;
-    Ok(sender.finish()?)
-}
-
-struct Sender<'a> {
-    format: &'a Format,
-    zone: Option<Zone>,
-    link: &'a mut Link,
-    /// The bytes of the next `CopyData` message. `None` until `CopyOutResponse` has been sent.
-    pending: Option<BytesMut>,
-    rows: usize,
-}
-
-impl Sender<'_> {
-    /// Sends each row as a message of its own, as drivers expect.
-    async fn send(&mut self, rows: &Rows, require_rights: impl Fn() -> Result<(), ApiError>) -> Result<(), Failure> {
-        let _held = Reservation::new(rows.bytes() + rows.widest_row() * ROW_COPIES).map_err(ApiError::from)?;
-        let code = if self.format.is_binary() { BINARY } else { 0 };
-        if self.pending.is_none() {
-            let width = rows.schema.fields().len();
-            self.link.send(CopyOutResponse::new(code as i8, width as i16, vec![code; width]))?;
-            self.pending = Some(self.format.header(&rows.schema));
-            if !self.format.is_binary() {
-                self.send_pending()?;
-            }
-        }
+    let Output { mut rows, mut rest, rights } = link.unless_disconnected(runner.run(sql, arguments)).await??;
+    let mut held = Reservation::new(bytes_to_send(&rows)).map_err(ApiError::from)?;
+    let (code, width) = (if format.is_binary() { BINARY } else { 0 }, rows.schema.fields().len());
+    link.send(CopyOutResponse::new(code as i8, width as i16, vec![code; width]))?;
+    if let Some(header) = format.header_line(&rows.schema) {
+        link.send(CopyData::new(header.into()))?;
+    }
+    // Drivers expect each row as a message of its own, and the binary header in the first of those.
+    let (mut header, mut sent) = (if format.is_binary() { BINARY_HEADER } else { b"" }, 0);
+    loop {
         for batch in &rows.batches {
-            require_rights()?;
-            let cells = Cells::new(&rows.schema, batch, &[code], self.zone);
-            for row in 0..batch.num_rows() {
-                self.format.row(&cells, row, self.pending.get_or_insert_default());
-                self.send_pending()?;
-                self.link.flush_if_full().await?;
-            }
-            self.rows += batch.num_rows();
+            rights.into_iter().try_for_each(|rights| runner.require_unchanged(rights))?;
+            let cells = Cells::new(&rows.schema, batch, &[code], runner.zone());
+            let write = |row, out: &mut Vec<u8>| {
+                out.extend_from_slice(std::mem::take(&mut header));
+                format.row(&cells, row, out)
+            };
+            link.send_rows(COPY_DATA, batch.num_rows(), write).await?;
+            sent += batch.num_rows();
         }
-        Ok(())
+        let Some(next) = link.unless_disconnected(runner.next_batch(&mut rest)).await?? else { break };
+        rows.batches = vec![next];
+        held.grow(bytes_to_send(&rows).saturating_sub(held.bytes())).map_err(ApiError::from)?;
     }
-
-    fn send_pending(&mut self) -> io::Result<()> {
-        let message = self.pending.get_or_insert_default().split();
-        if message.is_empty() { Ok(()) } else { self.link.send(CopyData::new(message.freeze())) }
+    if format.is_binary() {
+        link.send(CopyData::new([header, BINARY_TRAILER].concat().into()))?;
     }
-
-    fn finish(mut self) -> io::Result<usize> {
-        if self.format.is_binary() {
-            self.pending.get_or_insert_default().put_slice(BINARY_TRAILER);
-            self.send_pending()?;
-        }
-        self.link.send(CopyDone::new()).map(|()| self.rows)
-    }
+    link.send(CopyDone::new())?;
+    Ok(sent)
 }
 
 impl Format {
@@ -184,66 +157,74 @@ impl Format {
         self.style == Style::Binary
     }
 
-    /// The bytes that come before the first row. In the binary format, clients expect them in the same message as that
-    /// row.
-    fn header(&self, schema: &Schema) -> BytesMut {
-        let mut out = BytesMut::new();
-        if self.is_binary() {
-            out.put_slice(BINARY_HEADER);
-        } else if self.has_header {
-            self.line(schema.fields().iter().map(|field| Some(field.name().clone().into())), &mut out);
-        }
-        out
+    fn header_line(&self, schema: &Schema) -> Option<Vec<u8>> {
+        (self.has_header && !self.is_binary()).then(|| {
+            let mut out = Vec::new();
+            self.line(schema.fields(), &mut out, |field, out| {
+                out.extend_from_slice(field.name().as_bytes());
+                true
+            });
+            out
+        })
     }
 
-    fn row(&self, cells: &Cells, row: usize, out: &mut BytesMut) {
+    fn row(&self, cells: &Cells, row: usize, out: &mut Vec<u8>) -> Result<(), ApiError> {
         if self.is_binary() {
-            out.put_i16(cells.width() as i16);
-            cells.write_with_lengths(row, out);
-        } else {
-            self.line(cells.of_row(row), out);
+            return cells.write_row(row, out);
         }
+        self.line(cells.columns(), out, |column, out| column.write(row, out));
+        Ok(())
     }
 
-    fn line(&self, values: impl Iterator<Item = Option<Vec<u8>>>, out: &mut BytesMut) {
-        for (place, value) in values.enumerate() {
+    /// `write` appends a column's value as it is, or returns false for a null.
+    fn line<C>(&self, columns: &[C], out: &mut Vec<u8>, write: impl Fn(&C, &mut Vec<u8>) -> bool) {
+        for (place, column) in columns.iter().enumerate() {
             if place > 0 {
-                out.put_u8(self.delimiter);
+                out.push(self.delimiter);
             }
-            match value {
-                None => out.put_slice(self.null.as_bytes()),
-                Some(value) if self.style == Style::Csv => self.quoted(&value, out),
-                Some(value) => self.escaped(&value, out),
+            let start = out.len();
+            if !write(column, out) {
+                out.extend_from_slice(self.null.as_bytes());
+            } else if !self.is_plain(&out[start..]) {
+                let value = out[start..].to_vec();
+                out.truncate(start);
+                if self.style == Style::Csv { self.quoted(&value, out) } else { self.escaped(&value, out) }
             }
         }
-        out.put_u8(b'\n');
+        out.push(b'\n');
     }
 
-    fn escaped(&self, value: &[u8], out: &mut BytesMut) {
+    /// Whether the value needs neither quotes nor escapes.
+    fn is_plain(&self, value: &[u8]) -> bool {
+        let is_csv = self.style == Style::Csv;
+        let mark = if is_csv { self.quote } else { b'\\' };
+        let is_special = |&byte: &u8| {
+            byte == self.delimiter || byte == mark || byte == b'\n' || byte == b'\r' || byte == b'\t' && !is_csv
+        };
+        // PostgreSQL reads a line of just `\.` as the end of the data.
+        !(value.iter().any(is_special) || is_csv && (value == self.null.as_bytes() || value == b"\\."))
+    }
+
+    fn escaped(&self, value: &[u8], out: &mut Vec<u8>) {
         for &byte in value {
             match byte {
-                b'\n' => out.put_slice(b"\\n"),
-                b'\r' => out.put_slice(b"\\r"),
-                b'\t' => out.put_slice(b"\\t"),
-                _ if byte == b'\\' || byte == self.delimiter => out.put_slice(&[b'\\', byte]),
-                _ => out.put_u8(byte),
+                b'\n' => out.extend_from_slice(b"\\n"),
+                b'\r' => out.extend_from_slice(b"\\r"),
+                b'\t' => out.extend_from_slice(b"\\t"),
+                _ if byte == b'\\' || byte == self.delimiter => out.extend_from_slice(&[b'\\', byte]),
+                _ => out.push(byte),
             }
         }
     }
 
-    fn quoted(&self, value: &[u8], out: &mut BytesMut) {
-        let is_special = |byte: &u8| [self.delimiter, self.quote, b'\n', b'\r'].contains(byte);
-        // PostgreSQL reads a line of just `\.` as the end of the data.
-        if !value.iter().any(is_special) && value != self.null.as_bytes() && value != b"\\." {
-            return out.put_slice(value);
-        }
-        out.put_u8(self.quote);
+    fn quoted(&self, value: &[u8], out: &mut Vec<u8>) {
+        out.push(self.quote);
         for &byte in value {
             if byte == self.quote || byte == self.escape {
-                out.put_u8(self.escape);
+                out.push(self.escape);
             }
-            out.put_u8(byte);
+            out.push(byte);
         }
-        out.put_u8(self.quote);
+        out.push(self.quote);
     }
 }

@@ -32,6 +32,12 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often we check whether a client has disconnected, while its further messages wait unread.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A client that takes nothing of a result for this long loses it, which frees its memory and its lease.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The kinds of the messages that hold one row each.
+pub const DATA_ROW: u8 = b'D';
+pub const COPY_DATA: u8 = b'd';
+
 /// Why a client's message could not be handled.
 pub enum Failure {
     /// A statement failed. The client is told, and the session goes on.
@@ -42,6 +48,8 @@ pub enum Failure {
     /// A result does not have the columns that the client was told, or its parameters were read as types that no longer
     /// fit. The session goes on.
     ChangedColumns,
+    /// A statement of this name would change something in a read-only transaction. The session goes on.
+    ReadOnly(&'static str),
     Connection(io::Error),
 }
 
@@ -245,6 +253,29 @@ impl Link {
         message.encode(&mut self.output).map_err(io::Error::other)
     }
 
+    /// Sends a message of this `kind` for each row. `write` appends its content.
+    pub async fn send_rows(
+        &mut self,
+        kind: u8,
+        rows: usize,
+        mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), ApiError>,
+    ) -> Result<(), Failure> {
+        let mut messages = Vec::new();
+        for row in 0..rows {
+            messages.extend_from_slice(&[kind, 0, 0, 0, 0]);
+            let start = messages.len() - size_of::<u32>();
+            write(row, &mut messages)?;
+            let length = (messages.len() - start) as u32;
+            messages[start..][..size_of::<u32>()].copy_from_slice(&length.to_be_bytes());
+            if messages.len() >= FLUSH_BYTES || row + 1 == rows {
+                self.output.extend_from_slice(&messages);
+                messages.clear();
+                self.flush_if_full().await?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn fail(&mut self, error: &ApiError, severity: &str) -> io::Result<()> {
         let state = match error.code {
             Code::Syntax => "42601",
@@ -253,7 +284,7 @@ impl Link {
             Code::NotFound => "26000",
             Code::Unsupported => "0A000",
             Code::TooLarge => "54000",
-            Code::RowsGone => "55000",
+            Code::RowsGone | Code::Conflict => "55000",
             Code::Cancelled | Code::Deadline => "57014",
             Code::Unauthenticated => "28P01",
             Code::Forbidden => "42501",
@@ -266,6 +297,10 @@ impl Link {
 
     pub fn fail_for_lack_of_portal(&mut self, name: &str) -> io::Result<()> {
         self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"), [])
+    }
+
+    pub fn fail_as_read_only(&mut self, statement: &str) -> io::Result<()> {
+        self.send_error("ERROR", "25006", &format!("a read-only transaction cannot run {statement}"), [])
     }
 
     /// Drivers recognise this error by the name of PostgreSQL's routine, and then prepare the statement again.
@@ -314,10 +349,14 @@ impl Link {
 
     pub async fn flush(&mut self) -> io::Result<()> {
         let has_grown = self.output.len() > KEPT_OUTPUT_BYTES;
-        self.stream.write_all_buf(&mut self.output).await?;
+        let write = async {
+            self.stream.write_all_buf(&mut self.output).await?;
+            self.stream.flush().await
+        };
+        timeout(STALL_TIMEOUT, write).await??;
         if has_grown {
             self.output = BytesMut::new();
         }
-        self.stream.flush().await
+        Ok(())
     }
 }

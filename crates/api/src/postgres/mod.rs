@@ -8,6 +8,7 @@ mod arguments;
 mod commands;
 mod copy;
 mod fractions;
+mod idle;
 mod link;
 mod portal;
 mod runner;
@@ -134,7 +135,8 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     let cuts_fractions = fractions::are_cut_by(&startup.parameters);
     link.mark_authenticated(&service, &credential);
     let client = Client { credential, user, process_id: process, label: label(process, secret), cuts_fractions };
-    let mut session = Session::new(Runner { service, client, settings, stale: Vec::new() });
+    let mut session =
+        Session::new(Runner { service, client, settings, stale: Vec::new(), started: tokio::time::Instant::now() });
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
     session.ready(link)?;

@@ -1,8 +1,13 @@
 //! Prepared statements and portals. A portal is a statement with its arguments and, once it has run, its rows. A cursor
 //! is a portal too.
 
-use super::{arguments::Argument, commands::Command, link::Failure, runner::Rights};
-use crate::{ApiError, buffer::off_network_thread};
+use super::{
+    arguments::Argument,
+    commands::Command,
+    link::{Failure, STALL_TIMEOUT},
+    runner::{Output, Rights, Runner},
+};
+use crate::{ApiError, Code, buffer::off_network_thread, stream::RowStream};
 use arrow_array::RecordBatch;
 use arrow_schema::{FieldRef, SchemaRef};
 use baton_pg_catalog::Type;
@@ -21,7 +26,7 @@ use tokio::time::Instant;
 /// What a prepared statement, or a column of its result, takes beside its text.
 const ENTRY_BYTES: usize = 256;
 /// A row is copied into a message, and that into the output. Escapes can double it on the way.
-pub const ROW_COPIES: usize = 4;
+const ROW_COPIES: usize = 4;
 
 /// What the inferred types of a statement's parameters go by. A change of a table can make them wrong.
 pub struct Inference {
@@ -93,6 +98,10 @@ fn schema_bytes(schema: &SchemaRef) -> usize {
     schema.fields().iter().map(|field| field.name().len() + ENTRY_BYTES).sum()
 }
 
+pub fn bytes_to_send(rows: &Rows) -> usize {
+    rows.bytes() + rows.widest_row() * ROW_COPIES
+}
+
 /// Whether a client that was told of the columns `told` reads `rows` rightly.
 fn has_columns(rows: &Rows, told: &SchemaRef) -> bool {
     let fits = |(place, (field, told)): (usize, (&FieldRef, &FieldRef))| {
@@ -108,8 +117,16 @@ pub struct Portal {
     pub statement: Statement,
     pub arguments: Vec<Argument>,
     pub formats: Vec<i16>,
-    /// Once it has run, the rows not yet sent, with the next batch last. The result is whole before its first row is sent.
+    /// Once it has run, the rows not yet sent, with the next batch last.
     rows: Option<Rows>,
+    /// The rows after those, until the last has been read.
+    rest: Option<RowStream>,
+    /// See [`Self::take_rest_of`].
+    has_lent_rest: bool,
+    /// When it last gave a row.
+    read_at: Instant,
+    /// Whether its statement is a change that has been started. It is never run again.
+    pub has_changed: bool,
     /// The rights that the rows were read with.
     pub rights: Option<Rights>,
     /// The columns as this portal was described to the client.
@@ -130,6 +147,10 @@ impl Portal {
             arguments,
             formats,
             rows: None,
+            rest: None,
+            has_lent_rest: false,
+            read_at: Instant::now(),
+            has_changed: false,
             rights: None,
             described: None,
             held: Reservation::default(),
@@ -155,7 +176,7 @@ impl Portal {
     }
 
     pub fn has_sent_all(&self) -> bool {
-        self.rows.as_ref().is_some_and(|rows| rows.batches.is_empty())
+        self.rest.is_none() && self.rows.as_ref().is_some_and(|rows| rows.batches.is_empty())
     }
 
     /// `None` unless the portal was made by `DECLARE`, and otherwise whether it was declared `WITH HOLD`.
@@ -192,14 +213,70 @@ impl Portal {
         }
     }
 
-    pub fn fill(&mut self, mut rows: Rows, rights: Option<Rights>) -> Result<(), ApiError> {
-        self.held.grow(rows.bytes())?;
-        self.held.grow(rows.widest_row() * ROW_COPIES)?;
-        self.row_bytes = rows.bytes().div_ceil(rows.batches.iter().map(RecordBatch::num_rows).sum::<usize>().max(1));
-        self.used_at = Instant::now();
+    pub fn fill(&mut self, Output { mut rows, rest, rights }: Output) -> Result<(), ApiError> {
+        self.held.grow(bytes_to_send(&rows))?;
+        self.row_bytes = rows.bytes().div_ceil(rows.count().max(1));
+        (self.used_at, self.read_at) = (Instant::now(), Instant::now());
         rows.batches.reverse();
-        (self.rows, self.rights) = (Some(rows), rights);
+        (self.rows, self.rest, self.rights) = (Some(rows), rest, rights);
         Ok(())
+    }
+
+    /// Reads on in a streamed result, until it holds `wanted` rows or all. An error loses none of them.
+    pub async fn read_ahead(&mut self, wanted: usize, runner: &mut Runner) -> Result<(), ApiError> {
+        let Some(rows) = self.rows.as_ref().filter(|_| self.rest.is_some()) else { return Ok(()) };
+        let mut count = rows.count();
+        if count >= wanted {
+            return Ok(());
+        }
+        let mut bytes = self.bytes_without_rows() + bytes_to_send(rows);
+        loop {
+            // If this is refused, the last batch stays uncounted, and no further one is read until it has been counted.
+            self.held.grow(bytes.saturating_sub(self.held.bytes()))?;
+            if count >= wanted {
+                break;
+            }
+            let Some(batch) = runner.next_batch(&mut self.rest).await? else { break };
+            let more = self.as_promised(Rows::exact(batch.schema(), vec![batch]));
+            (count, bytes) = (count + more.count(), bytes + bytes_to_send(&more));
+            self.rows.as_mut().expect("it has run").batches.splice(..0, more.batches);
+        }
+        self.held.shrink_to(bytes);
+        Ok(())
+    }
+
+    /// Takes over the rows that `cursor` has not read yet, for a `FETCH ALL`. The cursor gives an error from now on, unless
+    /// it is told that they [have all been sent](Self::note_rest_sent).
+    pub fn take_rest_of(&mut self, cursor: &mut Self) {
+        let taken = || {
+            RowStream::failed(
+                Code::Cancelled.because("a FETCH ALL has taken this cursor's rows, and has not ended well"),
+            )
+        };
+        self.rest = cursor.rest.as_mut().map(|rest| std::mem::replace(rest, taken()));
+        cursor.has_lent_rest = true;
+    }
+
+    pub fn note_rest_sent(&mut self) {
+        self.rest.take_if(|_| self.has_lent_rest);
+    }
+
+    /// When a streamed result is given up unless more of it is read.
+    pub fn expires_at(&self) -> Option<Instant> {
+        self.rest.as_ref().filter(|rest| rest.is_open()).map(|_| self.read_at + STALL_TIMEOUT)
+    }
+
+    /// Frees the lease and the rows of such a result. To read on is then an error.
+    pub fn expire_if_due(&mut self) {
+        if self.expires_at().is_some_and(|due| due <= Instant::now())
+            && let (Some(rest), Some(rows)) = (&mut self.rest, &mut self.rows)
+        {
+            let minutes = STALL_TIMEOUT.as_secs() / 60;
+            let why = format!("no row of this large result was fetched for {minutes} minutes");
+            *rest = RowStream::failed(Code::Cancelled.because(why));
+            rows.batches.clear();
+            self.held.shrink_to(self.bytes_without_rows());
+        }
     }
 
     /// At most `max_rows` of the next rows, which stay in the portal until they are [skipped](Self::skip).
@@ -225,6 +302,7 @@ impl Portal {
                 break;
             }
         }
+        self.read_at = Instant::now();
         self.given_bytes += skipped * self.row_bytes;
         if self.given_bytes >= SMALL_BYTES {
             (self.used_at, self.given_bytes) = (Instant::now(), 0);

@@ -6,18 +6,25 @@ use super::{
     link::Link,
     settings::Settings,
 };
-use crate::{ApiError, Caller, Code, Credential, Query, Service, buffer::off_network_thread};
-use baton_broker::{Answer, Stale};
+use crate::{
+    ApiError, Caller, Code, Credential, LOOK_FIRST, MAY_YET_HAPPEN, Query, Service,
+    buffer::off_network_thread,
+    statements::{Action, Change, Changed, Statement},
+    stream::RowStream,
+};
+use arrow_array::RecordBatch;
+use baton_broker::{Answer, AsOf, QueryOptions, Stale};
 use baton_pg_catalog::Type;
 use baton_sql::{
     Description, Parameter, Rows,
     pg_catalog::{Findings, Question, parameter_type},
 };
-use baton_types::in_flight::Reservation;
+use baton_types::{QueryError, in_flight::Reservation};
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
     sync::Arc,
 };
+use tokio::time::{Instant, timeout};
 
 /// The identity of a session's client.
 pub struct Client {
@@ -47,6 +54,17 @@ pub struct Runner {
     pub settings: Settings,
     /// The stale tables that the last query read, until the client has been told.
     pub stale: Vec<Stale>,
+    /// When the message that is being handled began.
+    pub started: Instant,
+}
+
+/// A query's result.
+pub struct Output {
+    pub rows: Rows,
+    /// The further rows, if they were too many to hold.
+    pub rest: Option<RowStream>,
+    /// The rights that the rows are read with.
+    pub rights: Option<Rights>,
 }
 
 /// Rewrites a query and its arguments into the form that the engine takes, and reserves memory for that copy.
@@ -70,7 +88,7 @@ impl Runner {
         query.estimate_rows = settings.estimate_rows;
         query.options.max_lag = settings.max_lag;
         query.options.allow_stale = settings.allow_stale;
-        query.options.timeout = settings.timeout.unwrap_or(query.options.timeout);
+        query.set_timeout(settings.timeout);
         query
     }
 
@@ -103,6 +121,7 @@ impl Runner {
                 schema: rows.schema,
                 parameters: findings.parameters,
                 long_quantities: Default::default(),
+                reads: Default::default(),
             },
             None => {
                 let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| parameter_type(it.element()))).collect();
@@ -121,21 +140,82 @@ impl Runner {
         Ok(description)
     }
 
-    /// Returns a query's rows, and the rights that they were read with.
-    pub async fn run(&mut self, sql: &Sql, arguments: &[Argument]) -> Result<(Rows, Rights), ApiError> {
+    pub async fn run(&mut self, sql: &Sql, arguments: &[Argument]) -> Result<Output, ApiError> {
         let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
-        let (rows, as_of) = match self.ask_catalog(sql, &text, Some(&parameters)).await? {
-            Some(Answer { value: (findings, rows), as_of, .. }) => {
-                findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
-                (rows, as_of)
-            }
-            None => {
-                let answer = self.service.sql(&self.query(&text), &parameters).await?;
-                self.stale = answer.stale;
-                (answer.value, answer.as_of)
-            }
+        if let Some(Answer { value: (findings, rows), as_of, .. }) =
+            self.ask_catalog(sql, &text, Some(&parameters)).await?
+        {
+            findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
+            return self.whole(rows, as_of, Vec::new());
+        }
+        let (service, query) = (&self.service, self.query(&text));
+        let run = |snapshot| service.engine.run_unless_large(&text, &parameters, query.sql_options(), snapshot);
+        match service.run(&query, run).await? {
+            Answer { value: Some(rows), as_of, stale, .. } => self.whole(rows, as_of, stale),
+            Answer { value: None, .. } => Box::pin(self.stream(&text, &parameters)).await,
+        }
+    }
+
+    fn whole(&mut self, rows: Rows, as_of: AsOf, stale: Vec<Stale>) -> Result<Output, ApiError> {
+        self.stale = stale;
+        let caller = self.service.authenticator.identify(&self.client.credential, as_of.catalog)?;
+        Ok(Output { rows, rest: None, rights: Some(Rights(caller.rights_tag())) })
+    }
+
+    /// Starts a query whose result is large, and waits for its first rows.
+    async fn stream(&mut self, text: &str, parameters: &[Parameter]) -> Result<Output, ApiError> {
+        let refusal =
+            match RowStream::open(&self.service, &self.query(text), parameters, QueryOptions::LONGEST_LEASED).await {
+                Ok(mut rest) => {
+                    let first = self.within_timeout(rest.first()).await?;
+                    let (rows, rights) = (Rows::exact(first.schema(), vec![first]), Some(Rights(rest.rights)));
+                    return Ok(Output { rows, rest: Some(rest), rights });
+                }
+                Err(refusal) => refusal,
+            };
+        // No lease can be had now, but the result may still fit in memory.
+        match self.service.sql(&self.query(text), parameters).await {
+            Err(error) if error.code == Code::TooLarge => Err(refusal),
+            answer => answer.and_then(|it| self.whole(it.value, it.as_of, it.stale)),
+        }
+    }
+
+    /// The next batch of `rest`, which is emptied at the end of a whole result.
+    pub async fn next_batch(&mut self, rest: &mut Option<RowStream>) -> Result<Option<RecordBatch>, ApiError> {
+        let Some(stream) = rest else { return Ok(None) };
+        let batch = self.within_timeout(stream.next()).await?;
+        self.stale.extend(rest.take_if(|_| batch.is_none()).into_iter().flat_map(RowStream::into_stale));
+        Ok(batch)
+    }
+
+    /// A stream can outlast many statements, so the `statement_timeout` goes by the one that waits for it.
+    async fn within_timeout<T>(&self, wait: impl Future<Output = Result<T, ApiError>>) -> Result<T, ApiError> {
+        let Some(limit) = self.settings.current.timeout else { return wait.await };
+        let left = limit.checked_sub(self.started.elapsed()).ok_or(QueryError::Deadline)?;
+        timeout(left, wait).await.map_err(|_| QueryError::Deadline)?
+    }
+
+    /// Makes a change. Returns its tag for `CommandComplete`, and what it has done.
+    pub async fn change(
+        &self,
+        change: &Change,
+        sql: &Sql,
+        arguments: &[Argument],
+    ) -> Result<(String, Changed), ApiError> {
+        let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
+        let (service, query) = (&self.service, self.query(&text));
+        let caller = service.identify(query.by).await?;
+        let statement = Statement { service, change, query, parameters: &parameters, receipt: &|_| None };
+        let changed = statement
+            .run(&caller)
+            .await
+            .map_err(|error| ApiError { message: error.message.replace(MAY_YET_HAPPEN, LOOK_FIRST), ..error })?;
+        let tag = match change.action {
+            Action::Insert => format!("INSERT 0 {}", changed.rows),
+            Action::CreateTable { .. } => format!("SELECT {}", changed.rows),
+            _ => change.action.tag().into(),
         };
-        Ok((rows, Rights(self.service.authenticator.identify(&self.client.credential, as_of.catalog)?.rights_tag())))
+        Ok((tag, changed))
     }
 
     /// Sends a notice for each stale table that the last query read, once.

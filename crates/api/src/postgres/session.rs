@@ -5,16 +5,18 @@ use super::{
     commands::{Command, Sql},
     copy,
     fractions::{self, LastFractions},
-    link::{Failure, Link},
+    idle::IdleWatch,
+    link::{DATA_ROW, Failure, Link},
     portal::{Inference, Portal, Statement},
-    runner::Runner,
+    runner::{Output, Runner},
     tokens,
     values::{self, BINARY, Cells},
 };
-use crate::{ApiError, Code, buffer::off_network_thread};
+use crate::{ApiError, Code, buffer::off_network_thread, statements::Change};
 use baton_pg_catalog::Type;
 use baton_sql::{Description, Rows};
 use baton_types::{Value, in_flight};
+use futures::future::OptionFuture;
 use pgwire::messages::{
     PgWireFrontendMessage as Front,
     data::{NoData, ParameterDescription},
@@ -27,7 +29,6 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
 };
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -37,10 +38,8 @@ const MAX_STATEMENTS: usize = 1_000;
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
-/// A session may leave much memory unused for this long, whoever else needs it. An export's client has as long.
-const IDLE_GRACE: Duration = Duration::from_secs(60);
-/// How often such a session then looks whether others are being refused.
-const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+const CHANGES_STAY: &str = "The transaction's earlier changes stay, since each statement takes effect at once";
 
 /// The name of a statement or a portal. `None` is the protocol's unnamed one.
 type Name = Option<String>;
@@ -50,52 +49,19 @@ pub struct Session {
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
     in_transaction: bool,
+    /// Whether a statement of this transaction has changed something, or may have. Statements that are sent together count as
+    /// one transaction, as they do in PostgreSQL.
+    has_changes: bool,
     last_fractions: LastFractions,
     /// The portal that has run for its description, with nothing flushed or executed since. To execute it is part of the
     /// same request, so its rights need no second look at the catalog's head.
     just_run: Option<Name>,
-    /// The time zone that the client was last told of, or `None` before the first report.
-    reported: Option<Option<baton_types::Zone>>,
+    /// The time zone and the `default_transaction_read_only` that the client was last told of.
+    reported: Option<(Option<baton_types::Zone>, bool)>,
 }
 
 fn unknown_statement(name: &Name) -> ApiError {
     Code::NotFound.because(format!("there is no prepared statement {:?}", name.as_deref().unwrap_or_default()))
-}
-
-/// Watches whether a session keeps unused memory from others. It outlives each wait for a message, since a client may send
-/// any number of those without using what it holds.
-struct IdleWatch {
-    next_check: Instant,
-    /// The count of refused requests when the session was first seen to hold much unused memory, while it still does.
-    refusals_before: Option<usize>,
-}
-
-impl IdleWatch {
-    fn new() -> Self {
-        Self { next_check: Instant::now() + IDLE_GRACE, refusals_before: None }
-    }
-
-    /// Returns once the session must give up what it holds. `held` gives each part's time of last use and its bytes, and
-    /// `refusals` counts the requests that got no memory.
-    async fn until_in_the_way(&mut self, held: impl Fn() -> Vec<(Instant, usize)>, refusals: impl Fn() -> usize) {
-        loop {
-            sleep_until(self.next_check).await;
-            let (now, mut parts, mut bytes) = (Instant::now(), held(), 0);
-            parts.sort_unstable();
-            let first_beyond = parts.into_iter().find(|(_, more)| {
-                bytes += more;
-                bytes > in_flight::SMALL_BYTES
-            });
-            let due = first_beyond.map_or(now, |(used_at, _)| used_at) + IDLE_GRACE;
-            if due > now {
-                (self.next_check, self.refusals_before) = (due, None);
-            } else if *self.refusals_before.get_or_insert_with(&refusals) == refusals() {
-                self.next_check = now + IDLE_CHECK_INTERVAL;
-            } else {
-                return;
-            }
-        }
-    }
 }
 
 impl Session {
@@ -105,19 +71,21 @@ impl Session {
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
             in_transaction: false,
+            has_changes: false,
             last_fractions: LastFractions::default(),
             just_run: None,
             reported: None,
         }
     }
 
-    /// Sends `ReadyForQuery`, after reporting the settings if the time zone has changed.
+    /// Sends `ReadyForQuery`, after reporting the settings if one has changed.
     pub fn ready(&mut self, link: &mut Link) -> io::Result<()> {
         if !self.in_transaction {
             self.end_transaction();
         }
         let settings = &self.runner.settings.current;
-        if self.reported.replace(settings.zone) != Some(settings.zone) {
+        let current = (settings.zone, settings.default_read_only);
+        if self.reported.replace(current) != Some(current) {
             settings
                 .reported()
                 .try_for_each(|(name, value)| link.send(ParameterStatus::new(name.into(), value.into())))?;
@@ -130,7 +98,7 @@ impl Session {
     }
 
     fn end_transaction(&mut self) {
-        self.in_transaction = false;
+        (self.in_transaction, self.has_changes) = (false, false);
         self.portals.retain(|_, portal| portal.is_held_cursor() == Some(true));
         self.runner.settings.end_transaction();
     }
@@ -143,10 +111,18 @@ impl Session {
 
     /// Waits for the next message, or ends the session if it has kept its memory from others for too long.
     async fn receive(&mut self, link: &mut Link, watch: &mut IdleWatch) -> io::Result<Front> {
-        tokio::select! {
-            biased;
-            () = watch.until_in_the_way(|| self.held(), in_flight::refusals) => {}
-            message = link.receive() => return message,
+        {
+            let mut message = std::pin::pin!(link.receive());
+            loop {
+                let expiry = self.portals.values().filter_map(Portal::expires_at).min();
+                tokio::select! {
+                    biased;
+                    () = watch.until_in_the_way(|| self.held(), in_flight::refusals) => break,
+                    Some(()) = OptionFuture::from(expiry.map(sleep_until)) => {}
+                    message = &mut message => return message,
+                }
+                self.portals.values_mut().for_each(Portal::expire_if_due);
+            }
         }
         (self.statements, self.portals) = Default::default();
         let why =
@@ -175,6 +151,10 @@ impl Session {
             // Those of a statement that has failed must not be taken for the next one's.
             self.runner.stale.clear();
             match &outcome {
+                Err(Failure::Statement(error)) if self.has_changes && error.code != Code::OutcomeUnknown => {
+                    link.fail(&error.code.because(format!("{error}. {CHANGES_STAY}")), "ERROR")?
+                }
+                Err(Failure::ReadOnly(tag)) => link.fail_as_read_only(tag)?,
                 Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
                 Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
                 Err(Failure::ChangedColumns) => {
@@ -197,6 +177,7 @@ impl Session {
 
     async fn handle(&mut self, message: Front, link: &mut Link) -> Result<(), Failure> {
         link.require_utf8()?;
+        self.runner.started = Instant::now();
         match message {
             Front::Query(query) => self.simple(&query.query, link).await?,
             Front::Parse(parse) => self.parse(parse).map(|()| link.send(ParseComplete::new()))??,
@@ -252,6 +233,7 @@ impl Session {
         let mut next_text = || off_network_thread(text.len(), || texts.next());
         let mut next = Some(next_text().unwrap_or(""));
         while let Some(text) = next {
+            self.runner.started = Instant::now();
             let mut portal = Portal::new(Statement::new(text, Vec::new(), text.len())?, Vec::new(), Vec::new())?;
             if let Command::Fetch { cursor, .. } = &portal.statement.command {
                 portal.formats = self.cursor(cursor)?.formats.clone();
@@ -320,7 +302,7 @@ impl Session {
         }
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
             (_, Some(sql)) => {
-                let Description { mut schema, parameters, long_quantities } =
+                let Description { mut schema, parameters, long_quantities, .. } =
                     self.runner.describe(&sql, &statement.types).await?;
                 if let Some(widened) = self.last_fractions.widen(&sql, &parameters)
                     && let Ok(description) = self.runner.describe(&sql, &widened).await
@@ -330,7 +312,7 @@ impl Session {
                 statement.quantities.extend(long_quantities);
                 (parameters, Some(schema))
             }
-            (Command::Declare { query, .. } | Command::Copy(query, _), _) => {
+            (Command::Declare { query, .. } | Command::Copy(query, _) | Command::Change(_, Some(query)), _) => {
                 let description = self.runner.describe(query, &statement.types).await?;
                 statement.quantities.extend(description.long_quantities);
                 (description.parameters, None)
@@ -420,17 +402,23 @@ impl Session {
     /// Computes the portal's rows, unless its statement gives none or it has already run, and checks their columns.
     async fn run(&mut self, portal: &mut Portal) -> Result<(), Failure> {
         let (cursor, max_rows) = match &portal.statement.command {
-            Command::Fetch { cursor, rows } if portal.schema().is_none() => (self.open_cursor(cursor).await?, *rows),
+            Command::Fetch { cursor, rows } if portal.schema().is_none() => {
+                // `FETCH ALL` holds no more rows than its cursor did, since it takes the stream over.
+                (self.open_cursor(cursor, if *rows == usize::MAX { 1 } else { *rows }).await?, *rows)
+            }
             _ => {
                 self.run_query(portal).await?;
                 return portal.require_described_columns();
             }
         };
         let schema = cursor.schema().expect("an open cursor has run").clone();
-        portal.fill(Rows::exact(schema, cursor.peek(max_rows)), cursor.rights)?;
+        portal.fill(Output { rows: Rows::exact(schema, cursor.peek(max_rows)), rest: None, rights: cursor.rights })?;
         portal.require_described_columns()?;
         // The cursor moves last, so that a fetch which is refused can be sent again.
         cursor.skip(max_rows);
+        if max_rows == usize::MAX {
+            portal.take_rest_of(cursor);
+        }
         cursor.release_if_sent();
         Ok(())
     }
@@ -439,9 +427,9 @@ impl Session {
         let Some(sql) = self.query_of(&portal.statement.command)?.filter(|_| portal.schema().is_none()) else {
             return Ok(());
         };
-        let (rows, rights) = self.runner.run(&sql, &portal.arguments).await?;
+        let output = self.runner.run(&sql, &portal.arguments).await?;
         self.require_same_types(&portal.statement).await?;
-        Ok(portal.fill(portal.as_promised(rows), Some(rights))?)
+        Ok(portal.fill(Output { rows: portal.as_promised(output.rows), ..output })?)
     }
 
     /// Returns a cursor with its rows. It may also be a portal that was bound and has not run.
@@ -454,12 +442,14 @@ impl Session {
         Ok(self.portals.entry(Some(name.into())).or_insert(cursor))
     }
 
-    /// Returns a cursor whose next rows the client may have.
-    async fn open_cursor(&mut self, name: &str) -> Result<&mut Portal, Failure> {
+    /// Returns a cursor whose next rows the client may have. It holds as many as are `wanted`, or all that are left.
+    async fn open_cursor(&mut self, name: &str, wanted: usize) -> Result<&mut Portal, Failure> {
         if let Some(rights) = self.cursor(name)?.rights {
             self.runner.require_current(rights).await?;
         }
-        let cursor = self.run_cursor(name).await?;
+        self.run_cursor(name).await?;
+        let cursor = self.portals.get_mut(&Some(name.into())).expect("it has just run");
+        cursor.read_ahead(wanted, &mut self.runner).await?;
         cursor.require_described_columns().map(|()| cursor)
     }
 
@@ -474,32 +464,77 @@ impl Session {
                 None => Ok(link.send(EmptyQueryResponse::new())?),
             };
         };
-        for batch in &portal.peek(max_rows) {
-            portal.rights.into_iter().try_for_each(|rights| self.runner.require_unchanged(rights))?;
-            let cells = Cells::new(&schema, batch, &portal.formats, self.runner.zone());
-            for row in 0..batch.num_rows() {
-                link.send(cells.message(row)?)?;
-                link.flush_if_full().await?;
+        let mut sent = 0;
+        loop {
+            for batch in &portal.peek(max_rows - sent) {
+                portal.rights.into_iter().try_for_each(|rights| self.runner.require_unchanged(rights))?;
+                let cells = Cells::new(&schema, batch, &portal.formats, self.runner.zone());
+                link.send_rows(DATA_ROW, batch.num_rows(), |row, out| cells.write_row(row, out)).await?;
             }
+            sent += portal.skip(max_rows - sent);
+            if sent == max_rows || portal.has_sent_all() {
+                break;
+            }
+            Box::pin(link.unless_disconnected(portal.read_ahead(1, &mut self.runner))).await??;
+            portal.require_described_columns()?;
         }
-        let sent = portal.skip(max_rows);
+        self.runner.send_notices(link)?;
         if !portal.has_sent_all() {
             return Ok(link.send(PortalSuspended::new())?);
         }
         portal.release_if_sent();
+        if let Command::Fetch { cursor, rows: usize::MAX } = &portal.statement.command {
+            self.portals.get_mut(&Some(cursor.clone())).into_iter().for_each(Portal::note_rest_sent);
+        }
         let verb = if matches!(portal.statement.command, Command::Fetch { .. }) { "FETCH" } else { "SELECT" };
         Ok(link.send(CommandComplete::new(format!("{verb} {sent}")))?)
     }
 
+    /// [`Self::require_same_types`], for a statement that must be checked before it runs.
+    async fn require_current_types(&self, statement: &Statement, link: &mut Link) -> Result<(), Failure> {
+        if statement.inference.is_some() {
+            self.runner.identify().await?;
+            link.unless_disconnected(self.require_same_types(statement)).await??;
+        }
+        Ok(())
+    }
+
+    /// Makes a change, and returns its tag.
+    async fn change(
+        &mut self,
+        change: &Change,
+        sql: &Sql,
+        arguments: &[Argument],
+        link: &mut Link,
+    ) -> Result<String, Failure> {
+        let outcome = link.unless_disconnected(self.runner.change(change, sql, arguments)).await?;
+        self.has_changes |=
+            outcome.as_ref().map_or_else(|it| it.code == Code::OutcomeUnknown, |(_, it)| it.version.is_some());
+        let (tag, changed) = outcome?;
+        self.runner.stale = changed.stale;
+        changed.note.iter().try_for_each(|note| link.notice(note))?;
+        if self.in_transaction && changed.version.is_some() {
+            link.notice("this has taken effect without a COMMIT, and no ROLLBACK can undo it")?;
+        }
+        Ok(tag)
+    }
+
     /// Executes a command that returns no rows. Returns the tag for `CommandComplete`, or `None` for an empty command.
-    async fn perform(&mut self, portal: &Portal, link: &mut Link) -> Result<Option<String>, Failure> {
+    async fn perform(&mut self, portal: &mut Portal, link: &mut Link) -> Result<Option<String>, Failure> {
         Ok(Some(match &portal.statement.command {
             Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),
-            Command::Copy(sql, format) => {
-                if portal.statement.inference.is_some() {
-                    self.runner.identify().await?;
-                    link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
+            Command::Change(change, _) if self.runner.settings.current.is_read_only() => {
+                return Err(Failure::ReadOnly(change.action.tag()));
+            }
+            Command::Change(change, sql) => {
+                if std::mem::replace(&mut portal.has_changed, true) {
+                    return Err(Code::Conflict.because("this portal has been run; bind the statement again").into());
                 }
+                self.require_current_types(&portal.statement, link).await?;
+                Box::pin(self.change(change, &sql.clone().unwrap_or_default(), &portal.arguments, link)).await?
+            }
+            Command::Copy(sql, format) => {
+                self.require_current_types(&portal.statement, link).await?;
                 format!("COPY {}", Box::pin(copy::send(&mut self.runner, sql, &portal.arguments, format, link)).await?)
             }
             Command::Declare { cursor: name, query, is_binary, .. } => {
@@ -508,16 +543,22 @@ impl Session {
                 }
                 let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
                 let mut cursor = Portal::new(portal.statement.for_new_cursor(), Vec::new(), formats)?;
-                let (rows, rights) = link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??;
+                let output = link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??;
                 link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
-                cursor.fill(rows, Some(rights))?;
+                cursor.fill(output)?;
                 self.add_portal(Some(name.clone()), cursor)?;
                 "DECLARE CURSOR".into()
             }
-            Command::Move { cursor, rows } => {
-                let cursor = link.unless_disconnected(self.open_cursor(cursor)).await??;
-                let moved = cursor.skip(*rows);
+            Command::Move { cursor: name, rows } => {
+                link.unless_disconnected(self.open_cursor(name, 0)).await??;
+                // An error closes the cursor, since the client could not tell how far it has moved.
+                let (mut cursor, mut moved) = (self.take_portal(&Some(name.clone()))?, 0);
+                while moved < *rows && !cursor.has_sent_all() {
+                    link.unless_disconnected(cursor.read_ahead(1, &mut self.runner)).await??;
+                    moved += cursor.skip(*rows - moved);
+                }
                 cursor.release_if_sent();
+                self.portals.insert(Some(name.clone()), cursor);
                 format!("MOVE {moved}")
             }
             Command::Close(name @ Some(_)) => self.take_portal(name).map(|_| "CLOSE CURSOR".into())?,
@@ -530,13 +571,26 @@ impl Session {
                 self.runner.settings.reset();
                 "RESET".into()
             }
-            Command::Begin => {
+            Command::Begin(access) => {
+                access.iter().try_for_each(|it| self.runner.settings.change(it))?;
                 self.in_transaction = true;
                 "BEGIN".into()
             }
-            Command::End(tag) => {
+            Command::Commit => {
                 self.end_transaction();
-                (*tag).into()
+                "COMMIT".into()
+            }
+            Command::Rollback { is_to_savepoint } => {
+                let has_changes = self.has_changes;
+                if !is_to_savepoint {
+                    self.end_transaction();
+                }
+                if has_changes {
+                    return Err(Code::Unsupported
+                        .because("ROLLBACK has undone nothing, since no change can be undone")
+                        .into());
+                }
+                "ROLLBACK".into()
             }
             Command::Deallocate(name) => {
                 self.statements.retain(|it, _| name.is_some() && it != name);
@@ -549,41 +603,5 @@ impl Session {
             }
             Command::Nothing(tag) => (*tag).into(),
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use tokio::time::timeout;
-
-    #[tokio::test(start_paused = true)]
-    async fn an_idle_session_ends_only_if_it_holds_much_and_others_are_refused() {
-        let ends_after = async |bytes: usize, refused_from: u64, refused_until: u64| {
-            let idle = Instant::now();
-            let refusals = || idle.elapsed().as_secs().clamp(refused_from, refused_until) as usize;
-            timeout(100 * IDLE_GRACE, IdleWatch::new().until_in_the_way(|| vec![(idle, bytes)], refusals))
-                .await
-                .ok()
-                .map(|()| idle.elapsed().as_secs())
-        };
-        assert_eq!(ends_after(1 << 20, 0, 1_000).await, Some(61));
-        assert_eq!(ends_after(1 << 20, 500, 501).await, Some(501));
-        assert_eq!(ends_after(1 << 20, 0, 30).await, None);
-        assert_eq!(ends_after(1 << 10, 0, 1_000).await, None);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn messages_keep_a_session_only_if_they_use_what_it_holds() {
-        for is_used in [false, true] {
-            let (start, mut watch) = (Instant::now(), IdleWatch::new());
-            let held = || vec![(Instant::now(), 1 << 20), (if is_used { Instant::now() } else { start }, 1 << 20)];
-            let refusals = || start.elapsed().as_secs() as usize;
-            let between_messages = IDLE_CHECK_INTERVAL / 10;
-            while timeout(between_messages, watch.until_in_the_way(held, refusals)).await.is_err()
-                && start.elapsed() < 3 * IDLE_GRACE
-            {}
-            assert_eq!(start.elapsed().as_secs(), if is_used { 180 } else { 61 });
-        }
     }
 }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, num::NonZeroU64, time::Duration};
 
 /// The settings that are reported when a session starts. None can be changed, but setting one to its current value
 /// succeeds, because drivers do that.
-const REPORTED: [(&str, &str); 8] = [
+const REPORTED: [(&str, &str); 7] = [
     // The release whose behaviour we follow. Clients choose features by it.
     ("server_version", "14.0"),
     ("server_encoding", "UTF8"),
@@ -15,16 +15,14 @@ const REPORTED: [(&str, &str); 8] = [
     ("DateStyle", "ISO, MDY"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
-    ("default_transaction_read_only", "on"),
     ("search_path", DATABASE),
 ];
 
 /// The settings that cannot be changed and are shown only on request.
-const FIXED: [(&str, &str); 7] = [
+const FIXED: [(&str, &str); 6] = [
     ("server_version_num", "140000"),
     ("transaction_isolation", "read committed"),
     ("default_transaction_isolation", "read committed"),
-    ("transaction_read_only", "on"),
     ("default_table_access_method", "heap"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
@@ -42,6 +40,10 @@ const HARMLESS: [(&str, &str); 8] = [
     ("idle_in_transaction_session_timeout", "0"),
 ];
 
+/// Whether statements may change nothing: in this transaction, and in those that do not say.
+pub const READ_ONLY: &str = "transaction_read_only";
+pub const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
+
 /// The value that resets a setting to what the session started with.
 pub const DEFAULT: &str = "default";
 /// Longer values are refused, so that a session's settings stay small.
@@ -58,6 +60,8 @@ pub struct Values {
     pub allow_stale: bool,
     /// The row budget of queries with `ESTIMATE(...)`.
     pub estimate_rows: Option<NonZeroU64>,
+    read_only: Option<bool>,
+    pub default_read_only: bool,
     harmless: BTreeMap<&'static str, String>,
 }
 
@@ -80,6 +84,9 @@ impl Values {
                 self.max_lag = Some(Duration::from_millis(millis?));
             }
             "allow_stale" => self.allow_stale = if is_default { defaults.allow_stale } else { boolean(value)? },
+            READ_ONLY => self.read_only = (!is_default).then(|| boolean(value)).transpose()?,
+            DEFAULT_READ_ONLY if is_default => self.default_read_only = defaults.default_read_only,
+            DEFAULT_READ_ONLY => self.default_read_only = boolean(value)?,
             "estimate_rows" if is_default => self.estimate_rows = defaults.estimate_rows,
             "estimate_rows" => {
                 let refusal = |_| Code::InvalidQuery.because("estimate_rows must be a positive whole number");
@@ -100,6 +107,10 @@ impl Values {
         Ok(())
     }
 
+    pub fn is_read_only(&self) -> bool {
+        self.read_only.unwrap_or(self.default_read_only)
+    }
+
     pub fn get(&self, name: &str) -> Result<String, ApiError> {
         let found = self.all().into_iter().find(|(it, _)| it.eq_ignore_ascii_case(name)).map(|(_, value)| value);
         found.ok_or_else(|| Code::Unsupported.because(format!("there is no setting {name} to show")))
@@ -107,7 +118,10 @@ impl Values {
 
     /// The settings that are reported to the client without its asking.
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &'static str)> + use<> {
-        REPORTED.into_iter().chain([("TimeZone", self.zone.unwrap_or(Zone::UTC).name())])
+        REPORTED.into_iter().chain([
+            ("TimeZone", self.zone.unwrap_or(Zone::UTC).name()),
+            (DEFAULT_READ_ONLY, on_or_off(self.default_read_only)),
+        ])
     }
 
     pub fn all(&self) -> Vec<(String, String)> {
@@ -117,7 +131,8 @@ impl Values {
         let limits = [
             ("statement_timeout", timeout),
             ("max_lag", self.max_lag.map(|it| format!("{}ms", it.as_millis()))),
-            ("allow_stale", Some(if self.allow_stale { "on" } else { "off" }.into())),
+            ("allow_stale", Some(on_or_off(self.allow_stale).into())),
+            (READ_ONLY, Some(on_or_off(self.is_read_only()).into())),
             ("estimate_rows", self.estimate_rows.map(|it| it.to_string())),
         ];
         let owned = |(name, value): (&str, &str)| (name.to_owned(), value.to_owned());
@@ -125,6 +140,10 @@ impl Values {
         all.extend(limits.map(|(name, value)| (name.into(), value.unwrap_or_else(|| DEFAULT.into()))));
         all
     }
+}
+
+fn on_or_off(value: bool) -> &'static str {
+    if value { "on" } else { "off" }
 }
 
 fn boolean(value: &str) -> Result<bool, ApiError> {
@@ -181,7 +200,11 @@ impl Settings {
 
     pub fn change(&mut self, SettingChange { name, value, is_local }: &SettingChange) -> Result<(), ApiError> {
         self.current.set(name, value, &self.initial)?;
-        if *is_local { Ok(()) } else { self.lasting.set(name, value, &self.initial) }
+        if *is_local || name.eq_ignore_ascii_case(READ_ONLY) {
+            Ok(())
+        } else {
+            self.lasting.set(name, value, &self.initial)
+        }
     }
 
     pub fn end_transaction(&mut self) {

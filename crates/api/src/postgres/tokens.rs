@@ -1,6 +1,7 @@
 //! Just enough of SQL's lexical structure to find statements, keywords and parameters. It takes linear time and
 //! allocates nothing, so it is safe on a broker's own threads, where a parser is not.
 
+use crate::{ApiError, Code};
 use baton_sql::is_keyword;
 use baton_types::comments::Comments;
 use std::collections::BTreeSet;
@@ -151,6 +152,15 @@ impl<'a> Iterator for Tokens<'a> {
             }
         }
     }
+}
+
+pub fn malformed(tokens: &Tokens) -> ApiError {
+    let near: String = tokens.rest().chars().take(40).collect();
+    Code::Syntax.because(if near.is_empty() {
+        "the statement ends too soon".into()
+    } else {
+        format!("unexpected {near:?}")
+    })
 }
 
 /// The statements of a text, each from its first token to its last.

@@ -2,16 +2,15 @@
 
 use crate::{ApiError, Code, encode};
 use arrow_array::{
-    Array, ArrayRef, RecordBatch,
+    Array, ArrayRef, BooleanArray, RecordBatch, StringArray,
     cast::AsArray,
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_schema::{DataType, Schema};
 use baton_pg_catalog::{Type, arrays};
 use baton_sql::pg_catalog::{own_type, type_of};
-use baton_types::{Millis, Value, Zone, json, time::DAY};
-use bytes::{BufMut, BytesMut};
-use pgwire::messages::data::{DataRow, FieldDescription, RowDescription};
+use baton_types::{Interval, Millis, Value, Zone, json, time::DAY};
+use pgwire::messages::data::{FieldDescription, RowDescription};
 
 /// PostgreSQL's epoch, from which binary times count: the start of the year 2000.
 pub const EPOCH: Millis = 946_684_800_000;
@@ -33,135 +32,217 @@ pub fn describe(schema: &Schema, formats: &[i16]) -> RowDescription {
 
 /// A batch of rows, with the form that each column is to be sent in.
 pub struct Cells<'a> {
-    columns: Vec<(&'a ArrayRef, Form)>,
+    columns: Vec<Column<'a>>,
+}
+
+/// One column of a batch.
+pub struct Column<'a> {
+    values: Values<'a>,
+    /// Set if it has nulls.
+    nullable: Option<&'a ArrayRef>,
+    form: Form,
+}
+
+enum Values<'a> {
+    Booleans(&'a BooleanArray),
+    Integers(&'a [i64]),
+    Floats(&'a [f64]),
+    Dates(&'a [Millis]),
+    Times(&'a [Millis]),
+    Arrays(&'a StringArray),
+    Strings(&'a StringArray),
 }
 
 impl<'a> Cells<'a> {
     pub fn new(schema: &Schema, batch: &'a RecordBatch, formats: &[i16], zone: Option<Zone>) -> Self {
-        let form = |(place, field): (usize, &arrow_schema::FieldRef)| Form {
-            kind: type_of(field),
-            is_binary: is_binary(formats, place),
-            zone: zone.unwrap_or(Zone::UTC),
+        let column = |(place, array)| {
+            Column::new(array, Form::new(type_of(schema.field(place)), is_binary(formats, place), zone))
         };
-        Self { columns: batch.columns().iter().zip(schema.fields().iter().enumerate().map(form)).collect() }
+        Self { columns: batch.columns().iter().enumerate().map(column).collect() }
     }
 
-    pub fn width(&self) -> usize {
-        self.columns.len()
+    pub fn columns(&self) -> &[Column<'a>] {
+        &self.columns
     }
 
-    pub fn of_row(&self, row: usize) -> impl Iterator<Item = Option<Vec<u8>>> {
-        self.columns.iter().map(move |(column, form)| column.is_valid(row).then(|| form.cell(column, row)))
-    }
-
-    pub fn write_with_lengths(&self, row: usize, out: &mut BytesMut) {
-        self.of_row(row).for_each(|value| put_with_length(value, out));
-    }
-
-    /// Fails if a value in the text form has a zero byte. The protocol allows none, and psql would show only what precedes it.
-    pub fn message(&self, row: usize) -> Result<DataRow, ApiError> {
-        let mut data = BytesMut::new();
-        for (place, (value, (_, form))) in self.of_row(row).zip(&self.columns).enumerate() {
-            if !form.is_binary && value.as_ref().is_some_and(|text| text.contains(&0)) {
+    /// Writes the number of values, and each after its length. Fails if a value in the text form has a zero byte. The
+    /// protocol allows none, and psql would show only what precedes it.
+    pub fn write_row(&self, row: usize, out: &mut Vec<u8>) -> Result<(), ApiError> {
+        out.extend_from_slice(&(self.columns.len() as i16).to_be_bytes());
+        for (place, column) in self.columns.iter().enumerate() {
+            let value = with_length(out, |out| column.write(row, out));
+            if !column.form.is_binary && value.contains(&0) {
                 return Err(Code::InvalidQuery.because(format!(
                     "a string in column {} has a zero byte, which PostgreSQL's text format cannot carry; select \
                      TO_JSON_STRING of it, or ask for binary values",
                     place + 1
                 )));
             }
-            put_with_length(value, &mut data);
         }
-        Ok(DataRow::new(data, self.width() as i16))
+        Ok(())
     }
 }
 
-/// Writes a value after its length. A null is written as the length -1.
-fn put_with_length(value: Option<Vec<u8>>, out: &mut impl BufMut) {
-    out.put_i32(value.as_ref().map_or(-1, |bytes| bytes.len() as i32));
-    out.put_slice(&value.unwrap_or_default());
+/// Puts a length before what `write` appends, and returns those bytes. If it returns false, the length is that of a null.
+#[inline]
+fn with_length(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> bool) -> &[u8] {
+    out.extend_from_slice(&(-1_i32).to_be_bytes());
+    let start = out.len();
+    if write(out) {
+        let length = (out.len() - start) as i32;
+        out[start - size_of::<i32>()..start].copy_from_slice(&length.to_be_bytes());
+    }
+    &out[start..]
 }
 
-#[derive(Clone, Copy)]
+impl<'a> Column<'a> {
+    fn new(array: &'a ArrayRef, form: Form) -> Self {
+        let times = || &array.as_primitive::<TimestampMillisecondType>().values()[..];
+        let values = match array.data_type() {
+            DataType::Boolean => Values::Booleans(array.as_boolean()),
+            DataType::Int64 => Values::Integers(array.as_primitive::<Int64Type>().values()),
+            DataType::Float64 => Values::Floats(array.as_primitive::<Float64Type>().values()),
+            DataType::Timestamp(..) if form.kind == Type::DATE => Values::Dates(times()),
+            DataType::Timestamp(..) => Values::Times(times()),
+            _ if form.kind.is_array() => Values::Arrays(array.as_string()),
+            _ => Values::Strings(array.as_string()),
+        };
+        Self { values, nullable: Some(array).filter(|it| it.null_count() > 0), form }
+    }
+
+    /// Appends a row's value. For a null it returns false instead.
+    #[inline]
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) -> bool {
+        if self.nullable.is_some_and(|array| array.is_null(row)) {
+            return false;
+        }
+        match self.values {
+            Values::Booleans(values) => self.form.boolean(values.value(row), out),
+            Values::Integers(values) => self.form.integer(values[row], out),
+            Values::Floats(values) => self.form.float(values[row], out),
+            Values::Dates(values) => self.form.date(values[row], out),
+            Values::Times(values) => self.form.time(values[row], out),
+            Values::Arrays(values) => self.form.array(values.value(row), out),
+            Values::Strings(values) => out.extend_from_slice(values.value(row).as_bytes()),
+        }
+        true
+    }
+}
+
 struct Form {
     kind: Type,
     is_binary: bool,
-    zone: Zone,
+    /// The bytes of a binary integer.
+    width: usize,
+    /// `None` is UTC.
+    zone: Option<Zone>,
 }
 
 impl Form {
-    fn cell(self, column: &dyn Array, row: usize) -> Vec<u8> {
-        match column.data_type() {
-            DataType::Boolean => self.boolean(column.as_boolean().value(row)),
-            DataType::Int64 => self.integer(column.as_primitive::<Int64Type>().value(row)),
-            DataType::Float64 => self.float(column.as_primitive::<Float64Type>().value(row)),
-            DataType::Timestamp(..) if self.kind == Type::DATE => {
-                self.date(column.as_primitive::<TimestampMillisecondType>().value(row))
-            }
-            DataType::Timestamp(..) => self.time(column.as_primitive::<TimestampMillisecondType>().value(row)),
-            _ if self.kind.is_array() => self.array(column.as_string::<i32>().value(row)),
-            _ => column.as_string::<i32>().value(row).into(),
+    fn new(kind: Type, is_binary: bool, zone: Option<Zone>) -> Self {
+        Self { kind, is_binary, width: usize::try_from(kind.bytes()).unwrap_or(8).min(8), zone }
+    }
+
+    fn boolean(&self, value: bool, out: &mut Vec<u8>) {
+        out.push(if self.is_binary { [0, 1] } else { *b"ft" }[usize::from(value)]);
+    }
+
+    #[inline]
+    fn integer(&self, value: i64, out: &mut Vec<u8>) {
+        match (self.is_binary, self.width) {
+            (true, 8) => out.extend_from_slice(&value.to_be_bytes()),
+            (true, width) => out.extend_from_slice(&value.to_be_bytes()[8 - width..]),
+            (false, _) => out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
         }
     }
 
-    fn boolean(self, value: bool) -> Vec<u8> {
-        vec![if self.is_binary { [0, 1] } else { *b"ft" }[usize::from(value)]]
-    }
-
-    fn integer(self, value: i64) -> Vec<u8> {
-        let width = usize::try_from(self.kind.bytes()).unwrap_or(8).min(8);
-        if self.is_binary { value.to_be_bytes()[8 - width..].into() } else { value.to_string().into() }
-    }
-
-    fn float(self, value: f64) -> Vec<u8> {
+    fn float(&self, value: f64, out: &mut Vec<u8>) {
         match (self.is_binary, self.kind) {
-            (true, Type::FLOAT4) => (value as f32).to_be_bytes().into(),
-            (true, _) => value.to_be_bytes().into(),
-            (false, _) => format!("{value:?}").trim_end_matches(".0").replace("inf", "Infinity").into(),
+            (true, Type::FLOAT4) => out.extend_from_slice(&(value as f32).to_be_bytes()),
+            (true, _) => out.extend_from_slice(&value.to_be_bytes()),
+            _ if value.is_infinite() => out.extend_from_slice(if value < 0.0 { b"-Infinity" } else { b"Infinity" }),
+            _ => {
+                encode::formatted(format_args!("{value:?}"), out);
+                drop_suffix(b".0", out);
+            }
         }
     }
 
-    fn date(self, midnight: Millis) -> Vec<u8> {
+    fn date(&self, midnight: Millis, out: &mut Vec<u8>) {
         let days = midnight.saturating_sub(EPOCH).div_euclid(DAY) as i32;
-        if self.is_binary { days.to_be_bytes().into() } else { encode::date(midnight).into() }
+        if self.is_binary { out.extend(days.to_be_bytes()) } else { out.extend(encode::date(midnight).as_bytes()) }
     }
 
-    fn time(self, time: Millis) -> Vec<u8> {
+    fn time(&self, time: Millis, out: &mut Vec<u8>) {
         if self.is_binary {
-            return time.saturating_sub(EPOCH).saturating_mul(1_000).to_be_bytes().into();
+            return out.extend_from_slice(&time.saturating_sub(EPOCH).saturating_mul(1_000).to_be_bytes());
         }
-        let Some(at) = self.zone.local(time) else {
-            return if time < 0 { "-infinity" } else { "infinity" }.into();
+        // The usual case, which chrono's formats would make several times slower.
+        if self.zone.is_none() && Interval::ALL.contains(time) {
+            let separator = out.len() + "2000-01-01".len();
+            encode::utc(time, out);
+            out[separator] = b' ';
+            drop_suffix(b"Z", out);
+            drop_suffix(b".000", out);
+            return out.extend_from_slice(b"+00");
+        }
+        let Some(at) = self.zone.unwrap_or(Zone::UTC).local(time) else {
+            return out.extend_from_slice(if time < 0 { b"-infinity" } else { b"infinity" });
         };
-        let text = at.format("%Y-%m-%d %H:%M:%S%.f%::z").to_string();
-        text.trim_end_matches(":00").into()
+        out.extend_from_slice(at.format("%Y-%m-%d %H:%M:%S%.f%::z").to_string().trim_end_matches(":00").as_bytes());
     }
 
     /// Encodes an array. `text` is the array as a result holds it, in JSON.
-    fn array(self, text: &str) -> Vec<u8> {
-        let form = Self { kind: self.kind.element(), ..self };
-        let elements = json::elements(text).into_iter().flatten().map(|it| form.element(it));
+    fn array(&self, text: &str, out: &mut Vec<u8>) {
+        let form = Self::new(self.kind.element(), self.is_binary, self.zone);
+        let elements = json::elements(text).into_iter().flatten();
+        let alone = |text| {
+            let mut bytes = Vec::new();
+            form.element(text, &mut bytes).then_some(bytes)
+        };
         if !self.is_binary {
-            return arrays::format(elements.map(|it| it.and_then(|bytes| String::from_utf8(bytes).ok()))).into();
+            let texts = elements.map(|it| String::from_utf8(alone(it)?).ok());
+            return out.extend_from_slice(arrays::format(texts).as_bytes());
         }
-        let (count, has_null) = (elements.clone().count() as i32, elements.clone().any(|it| it.is_none()));
+        let (count, has_null) = (elements.clone().count() as i32, elements.clone().any(|it| alone(it).is_none()));
         // A binary array starts with its number of dimensions, a flag for nulls, and its elements' type. Unless it is
         // empty, its length and first index follow.
         let header = [i32::from(count > 0), has_null.into(), form.kind.id() as i32, count, 1];
-        let mut out: Vec<_> =
-            header.iter().take(if count > 0 { 5 } else { 3 }).flat_map(|it| it.to_be_bytes()).collect();
-        elements.for_each(|it| put_with_length(it, &mut out));
-        out
+        out.extend(header.iter().take(if count > 0 { 5 } else { 3 }).flat_map(|it| it.to_be_bytes()));
+        elements.for_each(|it| _ = with_length(out, |out| form.element(it, out)));
     }
 
-    /// Encodes one element of an array from its JSON `text`. A null gives `None`.
-    fn element(self, text: &str) -> Option<Vec<u8>> {
+    /// Encodes one element of an array from its JSON `text`. For a null it returns false instead.
+    fn element(&self, text: &str, out: &mut Vec<u8>) -> bool {
         match json::to_value(text, own_type(self.kind)) {
-            _ if self.kind == Type::JSON => Some(text.into()),
-            Value::Null => None,
-            Value::Boolean(it) => Some(self.boolean(it)),
-            Value::Long(it) => Some(self.integer(it)),
-            Value::Double(it) => Some(self.float(it)),
-            Value::String(it) => Some(it.into()),
+            _ if self.kind == Type::JSON => out.extend_from_slice(text.as_bytes()),
+            Value::Null => return false,
+            Value::Boolean(it) => self.boolean(it, out),
+            Value::Long(it) => self.integer(it, out),
+            Value::Double(it) => self.float(it, out),
+            Value::String(it) => out.extend_from_slice(it.as_bytes()),
+        }
+        true
+    }
+}
+
+fn drop_suffix(suffix: &[u8], out: &mut Vec<u8>) {
+    out.truncate(out.strip_suffix(suffix).map_or(out.len(), <[u8]>::len));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shortcut_for_utc_writes_times_as_any_zone_does() {
+        for time in [Interval::ALL.from, -1, 0, 100, 1_700_000_040_000, 1_700_000_000_120, Interval::ALL.to - 1] {
+            let [short, long] = [None, Some(Zone::UTC)].map(|zone| {
+                let mut out = Vec::new();
+                Form::new(Type::TIMESTAMPTZ, false, zone).time(time, &mut out);
+                String::from_utf8(out).unwrap()
+            });
+            assert_eq!(short, long);
         }
     }
 }

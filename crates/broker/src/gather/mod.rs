@@ -77,6 +77,8 @@ pub(crate) struct Reader<'a> {
     pub priority: Mutex<Priority>,
     pub shape: ShapeKind,
     pub trace: Mutex<Trace>,
+    /// The memory for this scan's partials on each node.
+    pub node_bytes: usize,
     reserved: OwnedReservation,
     /// The nodes that are working on a request of over [`crate::overload::LIGHT_ROWS`] for this scan, once for each
     /// such request.
@@ -105,6 +107,7 @@ impl<'a> Reader<'a> {
             priority,
             shape,
             trace,
+            node_bytes: broker.node_bytes,
             reserved,
             busy,
             longest_request,

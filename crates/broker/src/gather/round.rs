@@ -118,8 +118,13 @@ impl<'a> Round<'_, 'a> {
             return Ok(Gathered::default());
         }
         let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
-        let limits =
-            Limits { memory_bytes: broker.node_bytes, trial, priority, grouping, query: Some(self.reader.query()) };
+        let limits = Limits {
+            memory_bytes: self.reader.node_bytes,
+            trial,
+            priority,
+            grouping,
+            query: Some(self.reader.query()),
+        };
         let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
             trace.lock().second_tries += 1;
             return self.gather(SubRequest::of_tails(pieces, table), &[]).await;
@@ -354,7 +359,7 @@ impl<'a> Round<'_, 'a> {
             pieces,
             read_through: target.read_through,
             striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
-            memory_bytes: self.reader.broker.node_bytes as u64,
+            memory_bytes: self.reader.node_bytes as u64,
             grouping: self.grouping(),
             trial: self.trial(rows(sub_requests)),
             priority: self.priority,

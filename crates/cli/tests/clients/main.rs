@@ -66,9 +66,13 @@ fn postgres_drivers_and_data_frames_work() {
 
 /// Runs a script that makes its own table.
 fn run_on_empty_cluster(script: &str) {
+    run_with_setting(script, ["--summary-rows", "100"]);
+}
+
+fn run_with_setting(script: &str, [name, value]: [&str; 2]) {
     let python = install::python("postgres-clients", include_str!("postgres/requirements.txt"));
     let port = free_port().to_string();
-    let cluster = Cluster::start(BATON, &["--pg-port", &port, "--threads", "2", "--summary-rows", "100"]);
+    let cluster = Cluster::start(BATON, &["--pg-port", &port, "--threads", "2", name, value]);
     let address = format!("postgresql://anyone@127.0.0.1:{port}/druid");
     run(Command::new(python).arg(script).envs([("PG", &*address), ("BATON", BATON), ("BATON_URL", cluster.url())]));
 }
@@ -81,6 +85,32 @@ fn the_buckets_and_windows_of_dashboards_use_summaries_and_the_cache() {
 #[test]
 fn postgres_drivers_read_and_send_arrays_json_and_dates() {
     run_on_empty_cluster("postgres/column_types.py");
+}
+
+#[test]
+fn views_and_statements_that_write_work_on_every_protocol() {
+    run_on_empty_cluster("postgres/statements.py");
+}
+
+#[test]
+fn large_results_stream_to_postgres_clients() {
+    run_with_setting("postgres/streams.py", ["--node-memory", "8MiB"]);
+}
+
+#[test]
+fn a_dbt_project_runs_twice() {
+    let (python, (cluster, port)) = (install::python("dbt", include_str!("dbt/requirements.txt")), start());
+    let (output, dbt) = (tempfile::tempdir().unwrap(), python.with_file_name("dbt"));
+    let ask = |sql| cluster.post("/v1/sql", &json!({"query": sql}).to_string()).1["rows"].as_array().cloned().unwrap();
+    for _ in 0..2 {
+        run(cluster.command().args(["load", "visits", "visits.ndjson"]));
+        let mut build = Command::new(&dbt);
+        build.args(["build", "--project-dir", "dbt", "--profiles-dir", "dbt"]).env("PGPORT", &port);
+        run(build.envs(["DBT_TARGET_PATH", "DBT_LOG_PATH"].map(|name| (name, output.path()))));
+        assert_eq!(ask("SELECT visits FROM total"), ask("SELECT COUNT(country) FROM visits"));
+    }
+    let relations = json!([["countries", "TABLE"], ["known_visits", "VIEW"], ["total", "VIEW"], ["visits", "TABLE"]]);
+    assert_eq!(json!(ask("SHOW TABLES")), relations);
 }
 
 #[test]

@@ -84,7 +84,13 @@ pub static VIEWS: LazyLock<Vec<Table>> = LazyLock::new(|| {
     let describe = |view: &schema::View| {
         let columns = Translator::default().query(&view.query).expect("the schema's views translate").columns;
         let columns = columns.into_iter().map(|(name, kind)| Column { name, kind: kind.or_text(), is_nullable: true });
-        Table { schema: view.schema.clone(), name: view.name.clone(), columns: columns.collect(), is_view: true }
+        Table {
+            schema: view.schema.clone(),
+            name: view.name.clone(),
+            columns: columns.collect(),
+            is_view: true,
+            definition: None,
+        }
     };
     SCHEMA.views.iter().map(describe).collect()
 });

@@ -184,8 +184,8 @@ impl Pool {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<(Description, Duration), QueryError> {
         match self.perform(Task::Describe(sql.into(), known.into()), &[], Some(snapshot)).await? {
-            (Outcome::Described(parameters, long_quantities, took), Some(Rows { schema, .. })) => {
-                Ok((Description { schema, parameters, long_quantities }, took))
+            (Outcome::Described(parameters, long_quantities, reads, took), Some(Rows { schema, .. })) => {
+                Ok((Description { schema, parameters, long_quantities, reads }, took))
             }
             _ => Err(unexpected()),
         }
@@ -379,6 +379,8 @@ impl Host<'_> {
                 Request::Done(outcome) => return Ok(outcome.map(|outcome| (outcome, rows))),
                 Request::Tables => pipes.send(&self.snapshot()?.tables(), None).await?,
                 Request::Table(name) => pipes.send(&self.snapshot()?.table(&name), None).await?,
+                Request::Views => pipes.send(&self.snapshot()?.views(), None).await?,
+                Request::View(name) => pipes.send(&self.snapshot()?.view(&name), None).await?,
                 Request::Sampling(scan, need, row_budget) => {
                     pipes.send(&self.snapshot()?.sampling(&scan, &need, row_budget).await, None).await?;
                 }

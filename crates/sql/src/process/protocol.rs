@@ -19,7 +19,7 @@ use datafusion::arrow::{
     ipc::{reader::StreamDecoder, writer::StreamEncoder},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc, time::Duration};
 
 /// The exit status of a worker process that has reached the memory limit of its job.
 pub const OUT_OF_MEMORY: i32 = 77;
@@ -67,7 +67,7 @@ pub enum Outcome {
     Diagnosed(crate::refusal::Diagnosis),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
-    Described(Vec<Option<baton_pg_catalog::Type>>, std::collections::BTreeSet<usize>, Duration),
+    Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, BTreeSet<String>, Duration),
     Filtered(Filter),
     Valued(Expr),
     /// The frame has the result. `None` says that the query is not one of the catalog.
@@ -84,6 +84,10 @@ pub enum Request {
     Tables,
     /// `Option<Arc<TableSpec>>`
     Table(String),
+    /// `Vec<Arc<ViewSpec>>`
+    Views,
+    /// `Option<Arc<ViewSpec>>`
+    View(String),
     /// [`RowsAnswer`]
     Scan(TableScan),
     /// [`RowsAnswer`], with the first share. An answer without rows says that all have been sent.

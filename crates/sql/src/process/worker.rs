@@ -8,7 +8,7 @@ use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
 use async_trait::async_trait;
 use baton_types::{
     DimensionClasses, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
-    ThreadUsage,
+    ThreadUsage, ViewSpec,
     sample::{Need, Sampling},
     scan::{Classified, Demand, Dimension},
 };
@@ -101,7 +101,10 @@ async fn perform(
         Task::Describe(sql, known) => {
             let description = engine.describe(&sql, &known, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());
-            (Outcome::Described(description.parameters, description.long_quantities, took()), Some(schema))
+            (
+                Outcome::Described(description.parameters, description.long_quantities, description.reads, took()),
+                Some(schema),
+            )
         }
         Task::Value(text, table) => (Outcome::Valued(engine.value(&text, &table)?), None),
         Task::AskCatalog(question) => {
@@ -198,6 +201,14 @@ impl Snapshot for BrokerSnapshot {
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
         self.ask(Request::Table(name.into())).0
+    }
+
+    fn views(&self) -> Vec<Arc<ViewSpec>> {
+        self.ask(Request::Views).0
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<ViewSpec>> {
+        self.ask(Request::View(name.into())).0
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {

@@ -19,6 +19,7 @@ use std::{
 };
 
 const ALLOWED: Options = Options {
+    may_stream: false,
     time_zone: None,
     plan_cache: true,
     estimate: true,

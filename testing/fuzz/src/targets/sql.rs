@@ -108,6 +108,7 @@ impl Target for Queries {
         let sql = str::from_utf8(input)?;
         let time_zone = baton_sql::parse_zone(if input.len().is_multiple_of(4) { "America/New_York" } else { "UTC" });
         let options = Options {
+            may_stream: false,
             time_zone: time_zone.expect("it exists"),
             plan_cache: input.len().is_multiple_of(3),
             estimate: input.len().is_multiple_of(5),

@@ -1,0 +1,88 @@
+//! SQL that changes something, on `/v1/sql` and on Druid's route. Its answer is one row that says what was done.
+
+use super::{
+    guard::Known,
+    idempotency::{self, KeyedRequest},
+};
+use crate::{
+    ApiError, Code, Query, Service,
+    buffer::off_network_thread,
+    statements::{Change, Changed, Statement, is_change},
+};
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use axum::{extract::FromRequestParts, http::request::Parts};
+use baton_broker::{Answer, AsOf};
+use baton_catalog::Catalog;
+use baton_sql::{Parameter, Rows};
+use baton_types::{Env, SystemEnv, Version};
+use serde_json::json;
+use std::sync::Arc;
+
+/// Answers the text of `query`, be it a query or a change. It came in a request with these `parts` and this `body`.
+pub async fn answer(
+    service: &Arc<Service>,
+    (parts, body): (Parts, &[u8]),
+    query: &Query<'_>,
+    parameters: &[Parameter],
+) -> Result<Answer<Rows>, ApiError> {
+    if off_network_thread(query.text.len(), || is_change(query.text)) {
+        // Boxed, so that the future of a query stays small.
+        return Box::pin(change(service, (parts, body), query, parameters)).await;
+    }
+    service.sql(query, parameters).await
+}
+
+async fn change(
+    service: &Arc<Service>,
+    (mut parts, body): (Parts, &[u8]),
+    whole: &Query<'_>,
+    parameters: &[Parameter],
+) -> Result<Answer<Rows>, ApiError> {
+    let (change, text) = off_network_thread(whole.text.len(), || Change::read(whole.text))?;
+    let by = Known::from_request_parts(&mut parts, service).await?;
+    let keyed = KeyedRequest::of(&parts, body, &by)?;
+    let receipt = |Changed { rows, note, .. }: &Changed| {
+        Some(keyed.as_ref()?.receipt(&json!({"rows": rows, "note": note}), idempotency::sender(&by)))
+    };
+    let query = Query { text: text.unwrap_or_default(), lease: None, ..*whole };
+    let statement = Statement { service, change: &change, query, parameters, receipt: &receipt };
+    let changed = match earlier_outcome(service, keyed.as_ref(), &by.caller.catalog).await {
+        Some(outcome) => outcome,
+        None => match statement.run(&by.caller).await {
+            // Another copy of the request may have been committed since we looked.
+            Err(error) if keyed.is_some() && error.code != Code::OutcomeUnknown => {
+                earlier_outcome(service, keyed.as_ref(), &*service.broker.head().await?).await.unwrap_or(Err(error))
+            }
+            outcome => outcome,
+        },
+    };
+    let Changed { rows, version, stale, note } = changed?;
+    let columns: [(_, ArrayRef); 4] = [
+        ("statement", Arc::new(StringArray::from(vec![change.action.tag()]))),
+        ("rows", Arc::new(Int64Array::from(vec![rows as i64]))),
+        ("version", Arc::new(Int64Array::from(vec![version.map(|it| it.0 as i64)]))),
+        ("note", Arc::new(StringArray::from(vec![note]))),
+    ];
+    let row = RecordBatch::try_from_iter(columns)?;
+    let as_of = AsOf {
+        now: SystemEnv.now(),
+        catalog: by.caller.catalog.clone(),
+        tables: Vec::new(),
+        filtered_tables: Vec::new(),
+    };
+    Ok(Answer { value: Rows::exact(row.schema(), vec![row]), missing: Vec::new(), stale, as_of, stats: None })
+}
+
+/// What the first copy of a repeated request has done, if `catalog` has its receipt.
+async fn earlier_outcome(
+    service: &Service,
+    keyed: Option<&KeyedRequest>,
+    catalog: &Catalog,
+) -> Option<Result<Changed, ApiError>> {
+    Some(keyed?.stored_reply(service, catalog).await?.map(|reply| Changed {
+        rows: reply["rows"].as_u64().unwrap_or_default(),
+        version: reply["version"].as_u64().map(Version),
+        note: reply["note"].as_str().map(String::from),
+        stale: Vec::new(),
+    }))
+}

@@ -1,0 +1,55 @@
+//! The records that long queries have in the catalog, which keep their versions readable.
+
+use crate::{ApiError, Caller, Code, Query, Service};
+use baton_broker::{Lease, QueryOptions};
+use baton_catalog::{Op, QueryOp, QueryOwner};
+use baton_sql::Parameter;
+use baton_types::{Env, QueryId, SystemEnv};
+use baton_wire::CallError;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
+pub const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
+pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The error for a lease whose commit has failed. Its only conflict is that other queries have taken the last room.
+pub fn refusal(error: ApiError) -> ApiError {
+    if error.code == Code::Conflict { Code::Overloaded.because(error.message) } else { error }
+}
+
+impl Service {
+    /// A lease on the version that `caller` was authenticated in, and the op that must be committed before it is used.
+    pub(crate) async fn prepare_lease(
+        &self,
+        query: Query<'_>,
+        parameters: &[Parameter],
+        caller: &mut Caller,
+    ) -> Result<(Arc<Lease>, Op), ApiError> {
+        let (arrived, id, by) = (Instant::now(), query.options.id, query.by);
+        // A lease cannot move to a fresher version, so the wait for one comes first. The query itself reports any error.
+        if query.options.max_lag.is_some() {
+            let id = QueryId(SystemEnv.random());
+            let options = QueryOptions { id, only_waits: true, allow_stale: false, is_logged: false, ..query.options };
+            _ = self.sql(&Query { options, ..query }, parameters).await;
+            *caller = self.identify(by).await?;
+        }
+        let (catalog, owner) =
+            (caller.catalog.clone(), QueryOwner { token: by.log_tag(), rights: caller.rights_tag() });
+        catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
+        let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
+        Ok((Lease::new(arrived, id, catalog, !caller.has_row_filter()), op))
+    }
+}
+
+/// Commits `op`, retrying for up to [`OUTCOME_TIMEOUT`]. If a query's end cannot be committed, its lease lapses, and
+/// the query counts as failed.
+pub async fn commit(service: &Service, id: QueryId, op: QueryOp) {
+    let give_up = Instant::now() + OUTCOME_TIMEOUT;
+    while Instant::now() < give_up {
+        match service.broker.propose(Op::Query(id, op.clone())).await {
+            Ok(_) | Err(CallError::Refused(_)) => return,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}

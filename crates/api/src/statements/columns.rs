@@ -1,0 +1,111 @@
+//! How the columns of a result become those of a table.
+
+use super::invalid;
+use crate::ApiError;
+use arrow_array::{
+    ArrayRef, RecordBatch,
+    cast::AsArray,
+    types::{Float64Type, Int64Type},
+};
+use arrow_schema::Schema;
+use baton_decode::MAX_EXACT_WHOLE;
+use baton_sql::repeated;
+use baton_types::{Column, ColumnType, TIME, TableSpec, Value, scan::Expr, shaping::DeclaredColumn};
+use serde_json::json;
+use std::{collections::BTreeSet, sync::Arc};
+
+/// The time of all rows of a table whose query gives them none.
+const FIXED_TIME: &str = "TIMESTAMP '1970-01-01T00:00:00.000Z'";
+
+/// A result's columns, of which the first get these `names`.
+pub fn of_result(result: &Schema, names: &[String]) -> Result<Vec<Column>, ApiError> {
+    let fields = result.fields();
+    if names.len() > fields.len() {
+        return Err(invalid(format!("{} columns are named, but the query has {}", names.len(), fields.len())));
+    }
+    let names = names.iter().chain(fields.iter().map(|field| field.name()).skip(names.len()));
+    let columns: Vec<_> =
+        names.zip(fields).map(|(name, it)| Column { name: name.clone(), kind: ColumnType::of_field(it) }).collect();
+    let mut seen = BTreeSet::new();
+    if let Some(column) = columns.iter().find(|column| !seen.insert(&column.name)) {
+        return Err(invalid(format!("two columns are called {}; give them different names", column.name)));
+    }
+    Ok(columns)
+}
+
+/// The table file for a result. Its formulas are not compiled.
+pub fn new_table(name: &str, result: &[Column]) -> Result<TableSpec, ApiError> {
+    let mut columns: Vec<_> = result.iter().map(|column| json!(column)).collect();
+    if result.iter().all(|column| column.name != TIME) {
+        columns.push(json!({"name": TIME, "type": ColumnType::Timestamp, "as": FIXED_TIME}));
+    }
+    Ok(TableSpec::from_json(&json!({"name": name, "columns": columns}).to_string())?.succeeding(None)?)
+}
+
+/// The columns of an `INSERT`'s result, under the names of the table's columns that they go to.
+pub fn inserted(result: &Schema, names: &[String], table: &TableSpec) -> Result<Vec<Column>, ApiError> {
+    let count = result.fields().len();
+    let first: Vec<_> = table.columns.queryable().map(|column| column.name.clone()).take(count).collect();
+    let names = if names.is_empty() { &first } else { names };
+    if names.len() < count {
+        return Err(invalid(format!("the query has {count} columns, but only {} are to be filled", names.len())));
+    }
+    of_result(result, names)
+}
+
+/// Turns a result's rows into a table's stored columns.
+pub struct Mapping {
+    /// For each column of the result, the table's.
+    targets: Vec<DeclaredColumn>,
+    /// The columns that are left out, and whose `as` is a constant.
+    constants: Vec<(DeclaredColumn, Value)>,
+}
+
+impl Mapping {
+    pub fn new(result: &[Column], table: &TableSpec) -> Result<Self, ApiError> {
+        let target = |Column { name, .. }: &Column| {
+            table.columns.find(name).cloned().ok_or_else(|| invalid(format!("{} has no column {name}", table.name)))
+        };
+        let targets = result.iter().map(target).collect::<Result<Vec<_>, _>>()?;
+        let mut constants = Vec::new();
+        for column in table.columns.queryable().filter(|column| !targets.contains(column)) {
+            let name = &column.name;
+            match table.formulas.iter().find(|it| it.column.as_ref() == Some(name)).map(|it| &it.value) {
+                Some(Expr::Literal(value, kind)) if *kind == column.kind => {
+                    constants.push((column.clone(), value.clone()))
+                }
+                None if name != TIME => {}
+                None => return Err(invalid(format!("every row needs a time; give the column {TIME}"))),
+                Some(_) => {
+                    return Err(invalid(format!("give the column {name} too, since INSERT does not compute its `as`")));
+                }
+            }
+        }
+        Ok(Self { targets, constants })
+    }
+
+    pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
+        let mut stored = Vec::new();
+        for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {
+            stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to)?));
+        }
+        for (to, value) in &self.constants {
+            stored.push((to.stored_name(), repeated(value, to.kind, rows.num_rows())?));
+        }
+        Ok(RecordBatch::try_from_iter(stored)?)
+    }
+}
+
+/// Gives the values the column's type, if that changes none of them.
+fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn) -> Result<ArrayRef, ApiError> {
+    let longs = || values.as_primitive::<Int64Type>();
+    let is_exact = |long: i64| long.unsigned_abs() <= MAX_EXACT_WHOLE;
+    match (from, to.kind) {
+        _ if from == to.kind => Ok(values.clone()),
+        _ if values.null_count() == values.len() => Ok(repeated(&Value::Null, to.kind, values.len())?),
+        (ColumnType::Long, ColumnType::Double) if longs().iter().flatten().all(is_exact) => {
+            Ok(Arc::new(longs().unary::<_, Float64Type>(|long| long as f64)))
+        }
+        _ => Err(invalid(format!("the column {} is a {}, but the query gives a {from}; cast it", to.name, to.kind))),
+    }
+}

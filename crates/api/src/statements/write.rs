@@ -1,0 +1,148 @@
+//! `CREATE TABLE ... AS` and `INSERT`: a stream of rows becomes a load.
+
+use super::{
+    Changed, Statement,
+    columns::{self, Mapping},
+};
+use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Service, buffer, stream::RowStream};
+use arrow_array::RecordBatch;
+use baton_broker::{Broker, QueryOptions};
+use baton_catalog::{Op, RelationOp, Table, TableOp};
+use baton_sql::Rows;
+use baton_types::{Env, LoadId, SystemEnv, dedupe::Dedupe};
+use baton_wire::CallError;
+use std::{convert::Infallible, sync::Arc, time::Duration};
+use tokio::{sync::oneshot, task::JoinSet, time::sleep};
+
+/// How many files one statement writes at a time. Each takes a core.
+const FILES_AT_ONCE: usize = 3;
+/// How often a load shows that it is alive, since its query may give no rows for longer than `--load-timeout`.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A load that is aborted when this is dropped, unless it has ended by then.
+struct OpenLoad {
+    id: LoadId,
+    table: Arc<Table>,
+    _until_dropped: oneshot::Sender<Infallible>,
+}
+
+/// The error of a step before the last commit. Whatever became of that step, no row has been added.
+fn without_effect(error: CallError) -> ApiError {
+    match ApiError::from(error) {
+        ApiError { code: Code::OutcomeUnknown, message, .. } => {
+            Code::Unavailable.because(message.replace(MAY_YET_HAPPEN, "; nothing was changed, so try again"))
+        }
+        other => other,
+    }
+}
+
+impl OpenLoad {
+    async fn begin(service: &Arc<Service>, op: impl FnOnce(LoadId) -> Op) -> Result<Self, ApiError> {
+        let (id, broker) = (LoadId(SystemEnv.random()), service.broker.clone());
+        let (op, (to_statement, begun), (until_dropped, dropped)) = (op(id), oneshot::channel(), oneshot::channel());
+        // A task of its own cleans up, at whichever point the statement is cancelled.
+        tokio::spawn(async move {
+            let find = async || Ok(broker.head().await?.tables.values().find(|it| it.loads.contains_key(&id)).cloned());
+            let begin = async {
+                broker.propose(op).await.map_err(without_effect)?;
+                find().await
+            };
+            _ = to_statement.send(begin.await);
+            _ = dropped.await;
+            if let Ok(Some(table)) = find().await {
+                broker.abandon_load(&table, id).await;
+            }
+        });
+        let table: Result<_, ApiError> = begun.await.unwrap_or(Ok(None));
+        let table = table?.ok_or_else(|| Code::Conflict.because("the table was dropped or changed meanwhile"))?;
+        Ok(Self { id, table, _until_dropped: until_dropped })
+    }
+
+    /// Writes a whole result as files of the load. Returns how many rows and how many files those are.
+    async fn stage_all(
+        &self,
+        broker: &Arc<Broker>,
+        mapping: &Mapping,
+        first: RecordBatch,
+        rest: &mut RowStream,
+    ) -> Result<(u64, u64), ApiError> {
+        let (mut next, mut staging, mut rows, mut files) = (Some(first), JoinSet::new(), 0, 0);
+        loop {
+            while next.is_some() && staging.len() < FILES_AT_ONCE {
+                let (mut batches, mut held, mut bytes) = (Vec::new(), Vec::new(), 0);
+                while let Some(batch) = next.take_if(|_| bytes as u64 <= broker.staged_row_bytes()) {
+                    let batch = mapping.apply(&batch)?;
+                    let batch_bytes = Rows::exact(batch.schema(), vec![batch.clone()]).bytes();
+                    held.push(buffer::wait_for_room(batch_bytes).await?);
+                    (bytes, rows) = (bytes + batch_bytes, rows + batch.num_rows() as u64);
+                    batches.push(batch);
+                    next = rest.next().await?;
+                }
+                let (broker, table, id) = (broker.clone(), self.table.clone(), self.id);
+                staging.spawn(async move {
+                    let _until_staged = held;
+                    broker.stage_rows(&table, id, batches).await.map_err(without_effect)
+                });
+            }
+            let Some(staged) = staging.join_next().await else { return Ok((rows, files)) };
+            files += staged.map_err(|panic| Code::Internal.because(panic))??;
+        }
+    }
+
+    /// Returns once the load has ended.
+    async fn keep_alive(&self, service: &Service) -> ApiError {
+        loop {
+            sleep(KEEP_ALIVE_INTERVAL).await;
+            let nothing = Op::Table(self.table.id, TableOp::Stage { load: self.id, files: Vec::new() });
+            if let Err(refusal @ CallError::Refused(_)) = service.broker.propose(nothing).await {
+                return refusal.into();
+            }
+        }
+    }
+}
+
+impl Statement<'_> {
+    pub(super) async fn create_table(&self, caller: &Caller) -> Result<Changed, ApiError> {
+        caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
+        let (first, rest) = self.open_result().await?;
+        let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
+        let spec =
+            self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
+        let mapping = Mapping::new(&columns, &spec)?;
+        let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
+        self.load(caller, OpenLoad::begin(self.service, begin).await?, &mapping, first, rest).await
+    }
+
+    pub(super) async fn insert(&self, caller: &Caller, table: &Table) -> Result<Changed, ApiError> {
+        let begin = |load| Op::Table(table.id, TableOp::BeginLoad { load, replace: None });
+        // From here on, a change of the table's columns aborts the load.
+        let load = OpenLoad::begin(self.service, begin).await?;
+        let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
+        let mapping = Mapping::new(&columns::inserted(first.schema_ref(), &self.change.columns, spec)?, spec)?;
+        self.load(caller, load, &mapping, first, rest).await
+    }
+
+    async fn open_result(&self) -> Result<(RecordBatch, RowStream), ApiError> {
+        let time_limit = self.query.own_timeout.unwrap_or(QueryOptions::LONGEST_LEASED);
+        let mut rows = RowStream::open(self.service, &self.query, self.parameters, time_limit).await?;
+        Ok((rows.first().await?, rows))
+    }
+
+    /// Stages all rows, and finishes the load.
+    async fn load(
+        &self,
+        caller: &Caller,
+        load: OpenLoad,
+        mapping: &Mapping,
+        first: RecordBatch,
+        mut rest: RowStream,
+    ) -> Result<Changed, ApiError> {
+        let (rows, files) = tokio::select! {
+            staged = load.stage_all(&self.service.broker, mapping, first, &mut rest) => staged?,
+            refusal = load.keep_alive(self.service) => return Err(refusal),
+        };
+        let note = load.table.spec.dedupe.as_ref().map(|_| Dedupe::NOTE_FOR_LOADS.into());
+        let finish = Op::Table(load.table.id, TableOp::FinishLoad { load: load.id, files });
+        self.commit(caller, finish, Changed { rows, version: None, stale: rest.into_stale(), note }).await
+    }
+}

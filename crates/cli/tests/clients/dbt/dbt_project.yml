@@ -1,0 +1,4 @@
+name: visits
+profile: baton
+flags:
+  send_anonymous_usage_stats: false

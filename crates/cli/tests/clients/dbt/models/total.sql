@@ -1,0 +1,1 @@
+select sum(countries.visits) as visits from {{ ref('countries') }}

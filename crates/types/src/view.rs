@@ -1,0 +1,26 @@
+//! A view: a query that has a name.
+
+use crate::Column;
+use arrow_schema::Schema;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The names in a view's text are looked up anew by each query that reads it, with the rights of that query's user.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ViewSpec {
+    pub name: String,
+    pub sql: String,
+    /// The result's columns when the view was made. It keeps their names, but a type follows the tables below.
+    pub columns: Vec<Column>,
+    /// The users' tables and views that `sql` itself names.
+    pub reads: BTreeSet<String>,
+}
+
+impl ViewSpec {
+    /// The longest chain of views that read one another. Each level takes a share of the planner's stack.
+    pub const MAX_DEPTH: usize = 32;
+
+    pub fn arrow_schema(&self) -> Schema {
+        Schema::new(self.columns.iter().map(|column| column.kind.field(&column.name)).collect::<Vec<_>>())
+    }
+}
