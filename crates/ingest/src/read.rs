@@ -28,7 +28,7 @@ use baton_wire::Ingestion;
 use bytes::Bytes;
 use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
-    sync::{Semaphore, mpsc},
+    sync::{Mutex, Semaphore, mpsc},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
@@ -58,11 +58,8 @@ const UNWATCHED_AFTER: Duration = Duration::from_secs(5);
 const EXPECTED_GROWTH: usize = 2;
 /// A record in Kafka is charged for one row, but may hold many. With up to this many columns, [`ENCODING_COPIES`] covers them.
 const NARROW_COLUMNS: usize = 64;
-/// While memory is full, a partition looks for room this often. A handoff frees some every few tens of milliseconds. With
-/// a longer pause that room would lie unused, or always go to the partition that has just read, which starves the others.
-const SHORTEST_ROOM_PAUSE: Duration = Duration::from_millis(20);
-/// Each look visits all of the node's partitions, so the pause grows with their number.
-const ROOM_PAUSE_PER_PARTITION: Duration = Duration::from_millis(1);
+/// While memory is full, the first partition in line looks for room this often. A handoff frees some every few tens of milliseconds.
+const ROOM_PAUSE: Duration = Duration::from_millis(20);
 
 /// A checkpoint that has been encoded, and not yet written or committed.
 pub struct UnsavedCheckpoint<'a> {
@@ -100,11 +97,20 @@ pub struct Checkpointer {
     packer: Arc<Packer>,
     id_reader: Arc<IdReader>,
     parsers: Arc<Semaphore>,
+    /// Partitions get room in the order in which they asked. Otherwise it would go to whichever has just freed some.
+    line_for_room: Mutex<()>,
 }
 
 impl Checkpointer {
     pub fn new(context: Arc<Context>, source: Arc<LogSource>, packer: Arc<Packer>, id_reader: Arc<IdReader>) -> Self {
-        Self { context, source, packer, id_reader, parsers: Arc::new(Semaphore::new(PARSERS)) }
+        Self {
+            context,
+            source,
+            packer,
+            id_reader,
+            parsers: Arc::new(Semaphore::new(PARSERS)),
+            line_for_room: Mutex::default(),
+        }
     }
 
     /// Sends checkpoints from `tail.saved` on to `made`, until reading cannot go on from where it is.
@@ -195,15 +201,10 @@ impl Checkpointer {
                 }
                 tick = self.next_tick();
             }
-            if !self.context.make_room() {
-                if has_some {
-                    break;
-                }
-                let why = "the ingester's memory is full, until what it holds is sealed and handed to servers";
-                state.status.lock().reading = Some(Ingestion::Full(why.into()));
-                let partitions = self.context.partitions.read().len() as u32;
-                sleep((ROOM_PAUSE_PER_PARTITION * partitions).clamp(SHORTEST_ROOM_PAUSE, RETRY_PAUSE)).await;
-                continue;
+            if !has_some {
+                self.wait_for_room(state).await;
+            } else if !self.context.make_room() {
+                break;
             }
             if let Some(end) = self.end_of_rest(state, cursor, tick).filter(|end| Instant::now() < *end) {
                 sleep_until(end).await;
@@ -252,6 +253,18 @@ impl Checkpointer {
             }
         }
         Ok(())
+    }
+
+    /// Returns when there is memory to read into, and every partition that waited for it before this one has gone on.
+    async fn wait_for_room(&self, state: &PartitionState) {
+        if !self.context.make_room() {
+            let why = "the ingester's memory is full, until what it holds is sealed and handed to servers";
+            state.status.lock().reading = Some(Ingestion::Full(why.into()));
+        }
+        let _first_in_line = self.line_for_room.lock().await;
+        while !self.context.make_room() {
+            sleep(ROOM_PAUSE).await;
+        }
     }
 
     /// When a thin partition that has caught up fetches again, if this node has many. The built-in log would answer each of
