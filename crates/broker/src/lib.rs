@@ -467,14 +467,13 @@ impl Broker {
         let _within_quota = quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
         let account = quota.map(|quota| quota.account);
         let options = QueryOptions { is_long, account, allow_partial: options.allow_partial && !is_long, ..options };
+        let began_at = lease.and_then(|lease| lease.began_at);
+        let now = began_at.unwrap_or_else(|| self.env.now());
+        // A query that was taken over had arrived at another broker.
+        let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
+        let arrived = lease.map_or(arrived, |lease| lease.arrived);
+        let check = Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options, is_current));
         let run = async {
-            let began_at = lease.and_then(|lease| lease.began_at);
-            let now = began_at.unwrap_or_else(|| self.env.now());
-            // A query that was taken over had arrived at another broker.
-            let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
-            let arrived = lease.map_or(arrived, |lease| lease.arrived);
-            let check =
-                Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options, is_current));
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
             loop {
@@ -529,7 +528,10 @@ impl Broker {
         tokio::select! {
             biased;
             outcome = timeout_at(deadline, cpu_usage::charged_to(options.account, run)) => {
-                outcome.unwrap_or(Err(QueryError::Deadline))
+                match outcome {
+                    Err(_) | Ok(Err(QueryError::Deadline)) => Err(check.out_of_time()),
+                    Ok(outcome) => outcome,
+                }
             }
             error = must_stop => Err(error),
         }

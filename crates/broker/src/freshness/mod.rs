@@ -149,6 +149,9 @@ pub(crate) struct Check {
     is_current: bool,
     /// Until when it may wait to learn more.
     give_up: Instant,
+    /// From when on it waits with the time that was meant for its reads, and the table that has taken some of that.
+    reads_time_from: Instant,
+    overdue: Mutex<Option<(String, Duration)>>,
     /// Whether the query can start again on a newer version, and whether it must.
     may_restart: bool,
     must_restart: AtomicBool,
@@ -164,6 +167,8 @@ impl Check {
             max_lag: options.max_lag,
             is_current,
             give_up: Instant::now() + CATCH_UP_TIME.min(spare_time),
+            reads_time_from: Instant::now() + CATCH_UP_TIME.min(options.timeout / 4),
+            overdue: Mutex::default(),
             may_restart: !options.is_long,
             must_restart: AtomicBool::new(false),
             stale: Mutex::default(),
@@ -176,7 +181,12 @@ impl Check {
         if self.is_current && broker.freshness.reaches(pinned, table, needed).is_ok() {
             return Ok(());
         }
-        let Some(reason) = Box::pin(self.resolve(broker, pinned, table, needed)).await? else { return Ok(()) };
+        let began = Instant::now();
+        let resolved = Box::pin(self.resolve(broker, pinned, table, needed)).await;
+        if self.max_lag.is_some() && (began..Instant::now()).contains(&self.reads_time_from) {
+            *self.overdue.lock() = Some((table.spec.name.clone(), self.arrived.elapsed()));
+        }
+        let Some(reason) = resolved? else { return Ok(()) };
         let fresh_to = broker.freshness.progress(table, |progress| progress.fresh_to(pinned.version)).flatten();
         let lag = fresh_to.map(|at| self.arrived - at.instant);
         let stale = Stale { table: table.spec.name.clone(), fresh_to: fresh_to.map_or(0, |at| at.wall), lag, reason };
@@ -236,6 +246,16 @@ impl Check {
                 () = sleep_until(until) => {}
             }
         }
+    }
+
+    /// The error of a query whose time is up. If it spent its reads' time to avoid a refusal as stale, that refusal stands.
+    pub fn out_of_time(&self) -> QueryError {
+        let Some((table, waited)) = self.overdue.lock().take() else { return QueryError::Deadline };
+        QueryError::Stale(format!(
+            "the query waited {} ms until the table {table:?} was within its limit on the lag, which left too little time to \
+             read it; allow more lag, or raise the timeout",
+            waited.as_millis()
+        ))
     }
 
     /// Ends a run of the query. Returns the stale tables that it read, or `None` if it must start again on a newer version.
