@@ -1,4 +1,4 @@
-//! Spreads one bucket's objects over several test S3 servers, by their names. Each machine of a large run has its own router.
+//! Spreads one bucket's objects over several S3 servers, by their names. Each machine of a large run has its own router.
 //!
 //! Requests pass unchanged, so their signatures hold. Listings and deletions of several objects go to every server.
 
@@ -101,12 +101,17 @@ impl Routes {
     }
 }
 
-/// The servers take any key as the token from which to go on. So the merged page ends where the shortest of theirs does.
+/// The test server and MinIO go on from a token that another of their kind gave. So the merged page ends where the shortest
+/// of theirs does, and has that one's token.
 fn merge_listings<'a>(pages: impl Iterator<Item = &'a Bytes>) -> Result<String, Error> {
     let pages = pages.map(|page| str::from_utf8(page)).collect::<Result<Vec<_>, _>>()?;
-    let last = pages.iter().flat_map(|page| elements(page, "NextContinuationToken")).min();
+    let end_of = |page: &&'a str| {
+        let last = elements(page, "Key").into_iter().chain(elements(page, "Prefix")).max();
+        last.zip(elements(page, "NextContinuationToken").pop())
+    };
+    let (last, token) = pages.iter().filter_map(end_of).min().unzip();
     let mut merged = format!("<ListBucketResult><IsTruncated>{}</IsTruncated>", last.is_some());
-    merged.extend(last.map(|last| format!("<NextContinuationToken>{last}</NextContinuationToken>")));
+    merged.extend(token.map(|token| format!("<NextContinuationToken>{token}</NextContinuationToken>")));
     for (tag, name_tag) in [("Contents", "Key"), ("CommonPrefixes", "Prefix")] {
         let entries = pages.iter().flat_map(|page| elements(page, tag));
         let by_name: BTreeMap<_, _> = entries.map(|entry| (elements(entry, name_tag).pop(), entry)).collect();
