@@ -125,9 +125,10 @@ A second reader compared them. These are weaker than before:
 | `import/tests/loads.rs` | A failed preview can pass for a rejected row | Unwrap it |
 | The OpenAPI schema of an append's reply | It requires no field | A schema for each form |
 
-Two tests of the simulation fail since 4783417 or earlier. 22d6da0 loosened them, and a second reader judged both weaker. They are as strict as before again, **and still fail:**
+Two tests of the simulation failed at dfc6888. 22d6da0 had loosened them, a second reader judged both weaker, and they were restored. They pass since these changes:
 
-- **Outages of the catalog.** Since 4f6fd60 half of its seeds have 24 partitions. In 849950 a partition saves only every 1 to 4 s while it catches up, and an event is about a second late.
-  The turns for fetching (`turn_to_fetch` in `ingest/src/read.rs`) are a suspect. In 849901 a query waits 1.2 s for its first scan, and passes its deadline of 2 s.
-- **Shared refreshes.** No promise breaks. With no families under row filters, the 100 seeds from 3955000 never have an answer with both cells and a deletion. The next 300 have four.
-  The dashboards' client should bring that about on purpose.
+- **Seed 849950, an event about a second later than promise 3 allows.** We had suspected the turns for fetching, but the seed reads Kafka, which takes none. Its ingester's
+  memory was full, and each of 24 partitions looked for room at its own pace, so one went 4 s without a turn. Partitions now wait in one line. That changes the run, so the seed's passing proves little by itself.
+- **Seed 849901, a query past its deadline of 2 s.** It had waited 1.2 s for a version within its `max_lag` of 1 s, and its cold rows took over a second. With a quarter of its timeout to wait
+  it would have been refused as stale, which the checker allows. It now gets that refusal, with the reason, where it was told to narrow itself. **It is no faster:** only the error is another.
+- **No answer with both cells and a deletion in 100 seeds.** A client now erases some of a panel's rows between its refreshes. The first 50 seeds of the three ranges have 22, 30 and 5 such answers.

@@ -40,6 +40,9 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use world::{Dice, Weather, World, ms};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// No run needs nearly so long.
 const LONGEST_RUN: Duration = ms(1_200_000);
 
@@ -127,7 +130,7 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     world.start(admin::keep_skipping(cluster.clone()));
     let phases = async {
         let storm = async {
-            tokio::join!(biased; faults::inflict(cluster), outages::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster))
+            tokio::join!(biased; faults::inflict(cluster), outages::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster), dashboards::keep_erasing(cluster))
         };
         sleep(ms(world.dice.below(4_000))).await;
         _ = timeout(cluster.scenario.storm, storm).await;

@@ -217,7 +217,18 @@ impl Cluster {
         if probe.is_some() && dice.chance(0.5) {
             sleep(ms(dice.spread(100, 15_000))).await;
         }
-        self.alter(TableOp::Delete { interval, filter, probe }).await?;
+        self.commit_deletion(TableOp::Delete { interval, filter, probe }).await
+    }
+
+    /// Deletes a key's rows straight after their probe, so that cached results can be corrected.
+    pub(super) async fn erase(&self, key: i64, interval: Interval) -> Option<()> {
+        let table = self.table().id;
+        let probe = self.on_broker(|broker| async move { broker.probe(table, interval, &key_is(key)).await }).await?;
+        self.commit_deletion(TableOp::Delete { interval, filter: key_is(key), probe }).await
+    }
+
+    async fn commit_deletion(&self, deletion: TableOp) -> Option<()> {
+        self.alter(deletion).await?;
         let version = self.table().tombstones.last()?.version;
         let table = self.table().id;
         self.on_broker(|broker| async move { broker.finish_probe(table, version).await }).await?.map(drop)

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     cluster::Cluster,
+    scenario::Change,
     world::{Dice, ms},
 };
 use baton_broker::QueryOptions;
@@ -18,6 +19,7 @@ use std::{ops::Bound, sync::Arc};
 use tokio::time::sleep;
 
 const VIEWERS: usize = 5;
+const REFRESHES_BETWEEN_ERASURES: usize = 12;
 /// Half of the rows have a value below this.
 const MIDDLE_VALUE: i64 = 1 << 39;
 
@@ -131,5 +133,25 @@ pub async fn keep_watching(cluster: &Arc<Cluster>) {
         let options = QueryOptions { timeout, allow_partial, ..QueryOptions::new(QueryId(dice.word())) };
         let delay = if dice.chance(0.05) { dice.spread(100, 8_000) as Millis } else { 0 };
         world.start(ask(cluster.clone(), Shape::Panel(seat.0), None, seat.1.at(world.now() - delay), options));
+    }
+}
+
+/// Erases a few of a panel's rows between two of its refreshes, in the seeds that have deletions. The second refresh then needs
+/// both its family's cells and a correction, which chance alone seldom brings about. Runs until it is dropped.
+pub async fn keep_erasing(cluster: &Arc<Cluster>) {
+    let (world, dice) = (&cluster.world, &cluster.world.dice);
+    if !cluster.scenario.dashboards || !cluster.scenario.changes.contains(&Change::Delete) || dice.chance(0.5) {
+        return;
+    }
+    let panel = Shape::Panel(Panel { chart: Chart::Totals, keys: 1, is_restricted: false });
+    let window = Window { length: 40 * MINUTE, start_step: SECOND, end_step: SECOND, behind: 0 };
+    loop {
+        for _ in 0..REFRESHES_BETWEEN_ERASURES {
+            let options = QueryOptions::new(QueryId(dice.word()));
+            world.start(ask(cluster.clone(), panel, None, window.at(world.now()), options));
+            sleep(dice.duration(100, 1_000)).await;
+        }
+        let from = world.now() - dice.spread(3_000, 10_000) as Millis;
+        cluster.erase(0, Interval::new(from, from + 2 * SECOND)).await;
     }
 }
