@@ -74,8 +74,34 @@ Each is one run, with deep storage in memory. The survivor read 2.9 GB, so on an
 - `scripts/plant-bugs` has seven bugs for these seeds, and each is caught within 64. At first one that ignores spilled ids went unnoticed, since the simulation's windows were too small to spill. Half of its ingesters now have almost no memory for ids.
 - An independent check found that the repeat of a routed append got a 400 once `dedupe` had been removed, and that a move to Kafka silently forgot the window. The first is answered now, and the second refused.
 
+## When Kafka gains partitions
+
+Ids used to stay with their partition, so a topic that grew let repeats through for one window. Kafka's partitioners take a hash modulo the count, so nearly every id moves, also between
+old partitions. And each producer hears of the change up to five minutes late, so both routings are in use at once. These options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Work out each id's new partition | Java's producer, librdkafka and Sarama use three different hashes, of a key that we do not keep |
+| Give every partition a copy of all windows, once | It misses what producers with the old routing send later, and both copies of a backlog. Memory grows with the number of ingesters |
+| Let one ingester lead the whole table meanwhile | It would need all windows, and the whole stream's CPU |
+| Take turns through the catalog | Forty partitions would each commit every few seconds |
+| **Ask the other leaders about each checkpoint's ids** | Chosen. It needs no further copy of any window, and only partitions that do hold the same id take turns |
+
+[testing/models/rerouting.py](../testing/models/rerouting.py) has the four rules, and finds a double count without any one of them. A first design checked the answering leaders' epochs. But a node that
+restarts keeps its epoch, while a commit of its earlier self may still be on its way. Hence the tokens.
+
+A partition must not get ahead of the news, either. Each fetch says how many partitions its log had, and the catalog refuses the checkpoint until the table has as many. **That also mends restores.**
+A restored catalog used to read a parent's backlog, and forget its ids, in the 15 s before the coordinator added its heirs again. A restore from before `dedupe` was removed and added again routed by another key than the log's events had,
+so a table now keeps its key for good.
+
+### What cannot be mended
+
+- **A new topic whose events are older than the other partitions' windows.** Take two histories that differ only in whether an id was stored before the horizon. Once that id is forgotten, and since it need not be a stored column,
+  their states are equal, yet one must drop the new topic's copy and the other keep it. Only keeping every id for ever would do. The catalog sees that a partition's first ids are that old, and the table's `problem` says so.
+- **A producer that changes its routing with no change of the topic,** or more than ten minutes after one, or in a backlog from before the table. Kafka records no such moment, so only comparing for ever would do,
+  which multiplies the look-ups by the number of partitions. This is a producer that does not route, and the sample reports it.
+
 ## Not done
 
 - The simulation damages no file of ids. `input_repeated_events_count_twice.py` removes them all, before and after their handoff.
-- After a restore of a catalog from before partitions were added, a parent that reads more than `within` of backlog before the coordinator has added them again forgets ids that they need.
-- Ids do not follow a table to a further topic, or to a topic's new partitions.
+- A rerouting looks each id up in every partition. With hundreds of partitions and millions of events a second, that needs a filter of each ingester's ids first.

@@ -281,6 +281,11 @@ pub enum TableOp {
         epoch: Epoch,
         change: crate::IdChange,
     },
+    /// Raises [`crate::SharedWindow::from`] in the rerouting that dates from `since`, or without `from` ends that.
+    AdvanceRerouting {
+        since: Millis,
+        from: Option<Millis>,
+    },
 }
 
 /// Why an op changed nothing.

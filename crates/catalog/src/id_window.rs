@@ -4,7 +4,7 @@
 //! from `saved` knows the same ids, whatever has happened to the rows or to earlier leaders.
 
 use crate::{
-    DroppedRows, Refusal, Table,
+    Comparison, DroppedRows, Refusal, SharedWindow, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -24,7 +24,7 @@ pub struct IdWindow {
     pub clock: Millis,
     /// Ids from before this time are forgotten. It never goes back, even if `within` is lengthened.
     pub horizon: Millis,
-    /// The files have every id from this time on. It is the horizon, but stands still while there are `heirs`.
+    /// The files have every id from this time on. It is the horizon, but waits for `heirs` and for `shared`.
     pub kept_from: Millis,
     pub end: IdMark,
     /// In the order of their ids' numbers, without gaps.
@@ -33,6 +33,8 @@ pub struct IdWindow {
     pub heirs: Vec<Partition>,
     /// Whether this partition is such an heir. No checkpoint commits meanwhile.
     pub awaits_ids: bool,
+    /// `None` unless the table has a [`crate::Rerouting`].
+    pub shared: Option<SharedWindow>,
     /// Rises with each change that moves neither an offset nor the epoch.
     pub revision: u64,
 }
@@ -86,6 +88,10 @@ pub struct CheckpointIds {
     pub clock: Millis,
     /// The lowest of the stored ids, with their times, for [`crate::RoutingCheck`].
     pub sample: Vec<(EventId, Millis)>,
+    /// How many partitions its log had at least, once the records had been fetched.
+    pub log_partitions: u32,
+    /// `None` unless the table has a [`crate::Rerouting`].
+    pub compared: Option<Comparison>,
 }
 
 /// A change that a partition's leader makes to windows between checkpoints.
@@ -95,6 +101,8 @@ pub enum IdChange {
     Merge { inputs: Vec<FileId>, output: FileRef },
     /// Gives an heir the ids that are routed to it now. The sender has saved every event that was routed without the heir.
     Bequeath { heir: Partition, files: Vec<NewIds> },
+    /// Sets [`SharedWindow::token`], if it still is the `former` one.
+    Token { former: Option<u64>, token: u64 },
 }
 
 impl IdWindow {
@@ -110,6 +118,7 @@ impl IdWindow {
             files: Vec::new(),
             heirs: Vec::new(),
             awaits_ids: false,
+            shared: None,
             revision: 0,
         }
     }
@@ -125,10 +134,10 @@ impl IdWindow {
         Ok(())
     }
 
-    fn expire(&mut self, step: &mut Step) {
+    pub(crate) fn expire(&mut self, step: &mut Step) {
         self.horizon = self.horizon.max(self.clock.saturating_sub(self.within));
         if self.heirs.is_empty() {
-            self.kept_from = self.horizon;
+            self.kept_from = self.kept_from.max(self.shared.map_or(self.horizon, |it| it.from.min(self.horizon)));
         }
         let expired = self.files.iter().take_while(|it| it.newest < self.kept_from).count();
         step.retired.extend(self.files.drain(..expired).map(|it| it.file));
@@ -170,6 +179,7 @@ impl Table {
         offsets: &Offsets,
         step: &mut Step,
     ) -> Result<(), Refusal> {
+        self.admit_ids(partition, ids, offsets.start, step)?;
         let tail = Arc::make_mut(&mut self.tails[partition.0 as usize]);
         let window = tail.ids.as_deref_mut().filter(|window| !window.awaits_ids);
         let window = window.ok_or_else(|| Refusal::Stale("the partition has not inherited its ids yet".into()))?;
@@ -185,6 +195,7 @@ impl Table {
     /// partitions. `secret` is a random number that no client sees.
     pub(crate) fn fit_id_windows(&mut self, secret: u64, step: &mut Step) {
         let wanted = self.spec.dedupe.as_ref().map(|it| it.within.0);
+        self.rerouting = wanted.and(self.rerouting);
         if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {
             return;
         }
@@ -195,7 +206,8 @@ impl Table {
             return;
         };
         let drawn = (IdKey(secret, self.id.0), Routing { first_partitions: self.tails.len() as u32 });
-        let (key, routing) = self.tails[0].ids.as_ref().map_or(drawn, |first| (first.key, first.routing));
+        let (key, routing) = *self.id_routing.get_or_insert(drawn);
+        let shared_from = self.tails[0].ids.as_ref().and_then(|first| first.shared).map_or(0, |it| it.from);
         for number in 0..self.tails.len() {
             if let Some(window) = &mut Arc::make_mut(&mut self.tails[number]).ids {
                 window.within = within;
@@ -203,7 +215,7 @@ impl Table {
                 continue;
             }
             let (partition, mut window) = (Partition(number as u32), IdWindow::new(key, routing, within));
-            // Kafka's producers route as they like, so nothing says which ids a new partition of a topic gets.
+            window.shared = self.rerouting.map(|_| SharedWindow { from: shared_from, token: None });
             if self.spec.source.kafka.is_none()
                 && partition.0 >= routing.first_partitions
                 && let Some(parent) = &mut Arc::make_mut(&mut self.tails[routing.parent_of(partition).0 as usize]).ids
@@ -227,6 +239,11 @@ impl Table {
         let window = self.revised_window(partition)?;
         match change {
             IdChange::Merge { inputs, output } => window.merge(&inputs, output, step),
+            IdChange::Token { former, token } => {
+                let shared = window.shared.as_mut().filter(|it| it.token == former);
+                shared.ok_or_else(|| Refusal::Stale("the partition has another token".into()))?.token = Some(token);
+                Ok(())
+            }
             IdChange::Bequeath { heir, files } => {
                 require!(window.heirs.contains(&heir), Stale, "partition {heir} has its ids");
                 window.heirs.retain(|it| *it != heir);

@@ -23,12 +23,18 @@ pub struct RoutingCheck {
     sample: OrdMap<EventId, (Partition, Millis)>,
     /// The last two partitions that stored the same id, and when the second was committed.
     finding: Option<(Partition, Partition, Millis)>,
+    /// The last new partition whose first events were older than the others' ids, and when they were committed.
+    unchecked: Option<(Partition, Millis)>,
 }
 
 impl RoutingCheck {
     /// The sample keeps this many ids, and up to twice as many. If one event in a hundred has a stray repeat, the chance
     /// that none of them shows it is under 1% in each window.
     pub const SAMPLED_IDS: usize = 512;
+
+    pub(crate) fn note_unchecked(&mut self, partition: Partition, now: Millis) {
+        self.unchecked = Some((partition, now));
+    }
 
     /// `window` is the partition's from before the checkpoint that has stored `ids`.
     pub(crate) fn add(&mut self, partition: Partition, ids: &[(EventId, Millis)], window: &IdWindow, now: Millis) {
@@ -52,7 +58,14 @@ impl Table {
     /// What operators should know of how producers defeat the table's `dedupe`.
     pub fn dedupe_problems(&self, now: Millis) -> Vec<String> {
         let Some(within) = self.spec.dedupe.as_ref().map(|it| it.within.0) else { return Vec::new() };
-        let finding = self.routing_check.finding.filter(|(.., at)| now.saturating_sub(*at) < within.max(SHOWN_FOR));
+        let is_shown = |at: Millis| now.saturating_sub(at) < within.max(SHOWN_FOR);
+        let unchecked = self.routing_check.unchecked.filter(|(_, at)| is_shown(*at)).map(|(partition, _)| {
+            format!(
+                "partition {partition} came with events from before the other partitions' dedupe windows, so any that \
+                 those had stored count twice"
+            )
+        });
+        let finding = self.routing_check.finding.filter(|(.., at)| is_shown(*at));
         let unrouted = finding.map(|(one, other, _)| {
             let columns: Vec<_> = self.spec.id_columns().iter().map(|it| &*it.name).collect();
             let remedy = match self.spec.source.kafka {
@@ -75,6 +88,6 @@ impl Table {
                 time::format(clock)
             )
         });
-        unrouted.into_iter().chain(ahead).collect()
+        unrouted.into_iter().chain(unchecked).chain(ahead).collect()
     }
 }

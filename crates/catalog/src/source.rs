@@ -131,6 +131,17 @@ impl Table {
         self.tails_of(topic).count() as u32
     }
 
+    /// Whether it has `count` partitions of the log that one of them is read from, or will never get more of that log.
+    pub(crate) fn has_partitions_of_log(&self, partition: Partition, count: u32) -> bool {
+        let Some(LogPartition::Kafka { topic, .. }) = &self.tails[partition.0 as usize].source else {
+            let has_moved = self.spec.source.kafka.is_some() && self.builtin_partitions().is_some();
+            return has_moved || count as usize <= self.tails.len();
+        };
+        let is_of_topic =
+            |tail: &&Arc<Tail>| matches!(&tail.source, Some(LogPartition::Kafka { topic: its, .. }) if its == topic);
+        count as usize <= self.tails.iter().filter(is_of_topic).count()
+    }
+
     /// How many partitions it has in the built-in log. They are its first.
     pub fn builtin_partitions(&self) -> Option<u32> {
         let former = self.tails.iter().take_while(|tail| tail.source == Some(LogPartition::Builtin)).count() as u32;
@@ -144,12 +155,15 @@ impl Table {
         }
     }
 
-    pub(crate) fn add_topic_partitions(&mut self, topic: String, count: u32) -> Result<(), Refusal> {
+    pub(crate) fn add_topic_partitions(&mut self, topic: String, count: u32, step: &Step) -> Result<(), Refusal> {
         let is_read = self.spec.source.kafka.is_some() && self.spec.topics().contains(&topic);
         require!(is_read, Stale, "the table does not read the topic {topic}");
         let new = self.partitions_of(&topic)..count;
         let all = self.tails.len() + new.len();
         require!(all <= TableSpec::MAX_PARTITIONS as usize, Invalid, "{all} partitions are too many");
+        if !new.is_empty() && (new.start > 0 || self.has_ids_to_repeat()) {
+            self.begin_rerouting(step);
+        }
         self.pin_partitions();
         for partition in new {
             let start = self.spec.start_offsets.get(&topic).and_then(|starts| starts.get(partition as usize));

@@ -1,8 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, RoutingCheck,
-    SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, Rerouting,
+    RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
     removal::{FormerReading, Removal},
@@ -10,6 +10,7 @@ use crate::{
 use baton_types::{
     Content, FileId, FileRef, Format, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta,
     TableId, TableSpec, Version,
+    dedupe::{IdKey, Routing},
     format::{Since0_3, Since0_3_1, Since0_4},
     sample::ValueRanges,
 };
@@ -57,6 +58,11 @@ pub struct Table {
     pub duplicates: u64,
     #[serde(with = "Since0_4")]
     pub(crate) routing_check: RoutingCheck,
+    #[serde(with = "Since0_4")]
+    pub rerouting: Option<Rerouting>,
+    /// It outlasts `dedupe`, so that a restored catalog routes as the events in the built-in log were routed.
+    #[serde(with = "Since0_4")]
+    pub(crate) id_routing: Option<(IdKey, Routing)>,
     /// The files with the newest of the `rejected`, oldest first.
     pub rejects: Vector<KeptRejects>,
     /// The files with the `rejected` records that can still be replayed, oldest first.
@@ -143,6 +149,8 @@ impl Table {
             filtered: 0,
             duplicates: 0,
             routing_check: RoutingCheck::default(),
+            rerouting: None,
+            id_routing: None,
             earlier_definitions: Vec::new(),
             rejects: Vector::new(),
             record_files: Vector::new(),
@@ -262,6 +270,10 @@ impl Table {
                 self.grow(spec.source.builtin_partitions().unwrap_or(0));
                 self.spec = spec;
                 self.declared_at = step.version;
+                let gains_topic = self.spec.topics().iter().any(|topic| !before.topics().contains(topic));
+                if gains_topic && before.source.kafka.is_some() {
+                    self.begin_rerouting(step);
+                }
                 // Days that are due may still list what tuning has dropped since.
                 let ends_tuned = before.keep.tuned && !self.spec.keep.tuned && step.format >= Format::V0_3_1;
                 self.apply_ages(&before, ends_tuned || self.summaries_to_keep() != list, step)
@@ -273,10 +285,13 @@ impl Table {
             TableOp::Partitions(count) => {
                 require!(count <= TableSpec::MAX_PARTITIONS, Invalid, "{count} partitions are too many");
                 require!(self.has_plain_partitions(), Stale, "the table's source has changed");
+                if (1..count as usize).contains(&self.tails.len()) {
+                    self.begin_rerouting(step);
+                }
                 self.grow(count);
                 Ok(())
             }
-            TableOp::TopicPartitions { topic, count } => self.add_topic_partitions(topic, count),
+            TableOp::TopicPartitions { topic, count } => self.add_topic_partitions(topic, count, step),
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
@@ -290,6 +305,7 @@ impl Table {
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::RecordRun(run) => self.record_run(run),
             TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
+            TableOp::AdvanceRerouting { since, from } => self.advance_rerouting(since, from, step),
             TableOp::Identify { partitions, log } => self.identify(&partitions, log),
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),

@@ -723,6 +723,10 @@ impl Table {
         // What was read before the skip must not be committed after it.
         tail.epoch.0 = tail.epoch.0.saturating_add(1);
         tail.record(Skip { at: step.at, from, to: resume });
+        if is_another_topic {
+            // It may have fewer partitions.
+            self.begin_rerouting(step);
+        }
         Ok(())
     }
 }

@@ -29,6 +29,8 @@ pub struct Config {
     pub garbage_grace: Duration,
     /// How long the built-in log keeps the events of a table that a restore has undone.
     pub release_after: Duration,
+    /// How long Kafka's producers may take to hear of new partitions. It is twice their default `metadata.max.age.ms`.
+    pub rerouting_grace: Duration,
     /// How long a replacement can be undone.
     pub rollback_window: Duration,
     /// How long, in measured time, the rows that expiry has hidden can be brought back.
@@ -60,6 +62,7 @@ impl Config {
             release_delay: Duration::from_secs(5),
             garbage_grace: Duration::from_secs(600),
             release_after: Duration::from_secs(120),
+            rerouting_grace: Duration::from_secs(600),
             rollback_window: Duration::from_secs(3_600),
             expiry_undo: Duration::from_secs(24 * 3_600),
             cold_scrub_period: Duration::from_secs(90 * 24 * 3_600),

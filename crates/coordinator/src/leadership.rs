@@ -158,6 +158,10 @@ impl Leadership {
         })
     }
 
+    pub fn leaders(&self, table: baton_types::TableId) -> (u32, Vec<String>) {
+        partitions::leaders(&self.term.catalog(), table)
+    }
+
     /// Commits an ingester's progress in one partition.
     pub async fn save(&self, Save { table, partition, op }: Save) -> Result<Arc<Tail>, CallError> {
         match &op {

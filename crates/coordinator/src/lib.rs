@@ -66,7 +66,7 @@ use baton_storage::Store;
 use baton_types::{Env, EnvExt};
 use baton_wire::{
     CallError, CannotStart, GetCatalog, GetFormat, GetProblems, GetStatus, Handler, Heartbeat, IsInUse, Leader,
-    MarkStorage, Ping, Propose, Report, Request, Save, Transport, WatchTailChanges, WatchTails, answer,
+    ListLeaders, MarkStorage, Ping, Propose, Report, Request, Save, Transport, WatchTailChanges, WatchTails, answer,
 };
 use bytes::Bytes;
 use condemned::Garbage;
@@ -162,6 +162,7 @@ impl Handler for Coordinator {
             Request::WatchTailChanges(WatchTailChanges(watch)) => {
                 answer::<WatchTailChanges>(self.leadership()?.watch_tail_changes(watch).await?)
             }
+            Request::ListLeaders(ListLeaders(table)) => answer::<ListLeaders>(self.leadership()?.leaders(table)),
             Request::Save(save) => answer::<Save>(self.leadership()?.save(save).await?),
             Request::Propose(proposal) => answer::<Propose>(self.leadership()?.propose(proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(self.leadership()?.status().await?),

@@ -15,7 +15,7 @@
 //! answer, pressure, probe, bundle ► pack ───────────────┘
 //! ```
 //!
-//! In `dedupe`, `upkeep` and `reader` lie to the left of `repair`, and the other modules to the right of `partition`.
+//! In `dedupe`, `upkeep`, `answer`, `reader` and `compare` lie to the left of `repair`, and the others to the right of `partition`.
 
 mod answer;
 mod bundle;
@@ -52,13 +52,13 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, Format};
 use baton_wire::{
-    Assignments, CallError, CopyTail, CopyUnsaved, Handler, Leader, Ping, Reach, Report, Request, Transport,
-    WatchTailChanges, WatchTails, answer,
+    Assignments, CallError, CompareIds, CopyTail, CopyUnsaved, Handler, Leader, Ping, Reach, Report, Request,
+    Transport, WatchTailChanges, WatchTails, answer,
 };
 use bytes::Bytes;
 use config::RETRY_PAUSE;
 use context::Context;
-use dedupe::{reader::IdReader, upkeep::IdKeeper};
+use dedupe::{compare::IdComparer, reader::IdReader, upkeep::IdKeeper};
 use follow::Follower;
 use lead::PartitionLeader;
 use pack::Packer;
@@ -105,13 +105,14 @@ impl Ingester {
             move || report(&context, prober.reach(), &*deep)
         };
         let Config { coordinators, node, .. } = &context.config;
-        let coordinator = Leader::start(&env, transport, coordinators.clone(), node.clone(), make_report);
+        let coordinator = Leader::start(&env, transport.clone(), coordinators.clone(), node.clone(), make_report);
 
         let source = Arc::new(LogSource::new(log));
         let packer = Arc::new(Packer::new(context.clone()));
         let saver = Arc::new(Saver::new(context.clone(), coordinator.clone(), packer.clone()));
         let repairer = Arc::new(Repairer::new(context.clone(), source.clone(), saver.clone()));
-        let id_reader = Arc::new(IdReader { context: context.clone(), repairer: repairer.clone() });
+        let comparer = IdComparer::new(coordinator.clone(), transport);
+        let id_reader = Arc::new(IdReader { context: context.clone(), repairer: repairer.clone(), comparer });
         let ingester = Arc::new(Self {
             responder: Responder { context: context.clone(), pool, exchange: exchange.clone() },
             partition_leader: PartitionLeader {
@@ -248,6 +249,9 @@ impl Handler for Ingester {
             Request::RunScan(scan) => self.responder.run_scan(scan).await,
             Request::CopyTail(copy) => answer::<CopyTail>(self.responder.copy_tail(copy).await?),
             Request::CopyUnsaved(copy) => answer::<CopyUnsaved>(self.responder.copy_unsaved(copy).await),
+            Request::CompareIds(question) => {
+                answer::<CompareIds>(self.partition_leader.id_keeper.reader.answer(question).await)
+            }
             other => self.exchange.handle(other).await,
         }
     }

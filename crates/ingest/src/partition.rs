@@ -1,7 +1,7 @@
 //! The state of one partition that this node leads or follows, which all the partition's tasks share.
 
 use crate::{
-    dedupe::window::HeldIds,
+    dedupe::{claims::Claims, window::HeldIds},
     held::{HeldTail, WriteKind},
     memory::HeldBytes,
 };
@@ -41,6 +41,8 @@ pub struct PartitionState {
     pub status: Mutex<PartitionStatus>,
     /// The ids in memory, while this node leads a partition of a table with `dedupe`. It is locked before `held`.
     pub ids: Arc<tokio::sync::Mutex<Option<HeldIds>>>,
+    /// The ids that it may be about to store, during a rerouting.
+    pub claims: Mutex<Claims>,
     /// The rows before this offset are to be sealed now, to free their memory.
     pub seal_until: watch::Sender<Offset>,
     /// The files that the scrub has last chosen to check in deep storage.
@@ -132,6 +134,7 @@ impl PartitionState {
             held,
             status: Mutex::default(),
             ids: Arc::default(),
+            claims: Mutex::default(),
             seal_until: watch::Sender::default(),
             to_check,
             log_unwatched: Notify::new(),

@@ -173,6 +173,8 @@ pub struct Fetched {
     pub log_start: Offset,
     /// How far the partition reaches, as far as the reader knows.
     pub end: Offset,
+    /// How many partitions its records may have been routed over, as the log said after they were fetched.
+    pub log_partitions: u32,
     /// On what evidence the reader holds that the log goes on from its place.
     pub evidence: Evidence,
 }

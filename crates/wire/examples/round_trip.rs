@@ -23,6 +23,7 @@ impl Handler for Node {
         let Request::AppendLog(call) = request else { return Err(request.misdirected()) };
         let batches = vec![Bytes::from_static(&FILLER[..call.table.0 as usize])];
         answer::<FetchLog>(LogReply::Batches {
+            routed_over: 0,
             times: Vec::new(),
             log: Default::default(),
             writer: Default::default(),

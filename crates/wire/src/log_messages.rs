@@ -102,6 +102,9 @@ pub enum LogReply {
         /// When each batch was appended. It is empty if all are from before format 9, and otherwise has 0 for those.
         #[serde(with = "Since0_4")]
         times: Vec<Millis>,
+        /// The most partitions that an [`AppendRouted`] for this table has been routed over.
+        #[serde(with = "Since0_4")]
+        routed_over: u32,
     },
     /// The log does not have the offset that was asked for. Reading could go on at `resume`.
     Lost { log: LogIdentity, reason: String, resume: Offset },

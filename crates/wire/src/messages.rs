@@ -1,6 +1,6 @@
 //! Every request that one node can send to another.
 
-use crate::{AlikeTails, AssignmentChanges, WatchTailChanges};
+use crate::{AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, WatchTailChanges};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
@@ -111,6 +111,9 @@ requests! {
     KeepLookup -> ();
     // To the coordinator
     WatchTailChanges -> AssignmentChanges;
+    ListLeaders -> (u32, Vec<String>);
+    // To ingesters
+    CompareIds -> ComparedIds;
     // To brokers
     LendWindow -> Option<LentWindow>;
 }

@@ -39,6 +39,7 @@ impl Handler for Node {
             Request::FetchLog(FetchLog { from, .. }) => {
                 let batches = vec![filler(from.0)];
                 answer::<FetchLog>(LogReply::Batches {
+                    routed_over: 0,
                     times: Vec::new(),
                     log: LogIdentity(0),
                     writer: LogIdentity(0),

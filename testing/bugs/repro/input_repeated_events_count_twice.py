@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """An event that its producer sends again counts twice. Usage: input_repeated_events_count_twice.py [SCENARIO...]
 
-Promises: DD1 to DD8.
+Promises: DD1 to DD9.
 Cause: only offsets were counted once.
 Right: with `dedupe`, it counts once, whatever happens between the two.
 """
+from datetime import datetime
 from glob import glob
 
 from _durable import *
@@ -148,4 +149,76 @@ def kafka():
         promised(until(lambda: "does not route" in problem(c)), f"a producer that does not route is told {problem(c)!r}")
 
 
-run(lambda: [globals()[name]() for name in sys.argv[1:] or ["meaning", "damage", "memory", "kafka"]])
+def rerouted():
+    from confluent_kafka import Producer, admin
+    with Cluster(*SMALL) as c:
+        server = Kafka(c)
+        server.create("t", 2)
+        source = {"kafka": server.address}
+        table = c.create("t", {"n": "long"}, dedupe=DEDUPE, source=source)
+        grow = lambda count: server.admin.create_partitions([admin.NewPartitions("t", count)])["t"].result()
+
+        def produce(rows, partitions, topic="t", **more):
+            producer = Producer(server.config)
+            need(until(lambda: len(producer.list_topics(topic, 10).topics[topic].partitions) >= partitions), "no new partitions")
+            for row in rows:
+                producer.produce(topic, json.dumps(row).encode(), partition=row["n"] % partitions, **more)
+            need(producer.flush(30) == 0, "Kafka did not take the events")
+
+        produce(events(0, 3_000), 2)
+        expect(c, 3_000, 0, "at first")
+        back_up(c)
+        grow(3)
+        produce(events(0, 4_000), 3)
+        expect(c, 4_000, 3_000, "after a topic has gained a partition")
+        # Both copies wait in Kafka, from a producer that has heard of the new partitions and from one that has not.
+        restart(c, "ingester", "coordinator", meanwhile=lambda: [grow(7), *(produce(events(4_000, 5_000), it) for it in (7, 3))])
+        expect(c, 9_000, 8_000, "after a topic has gained partitions during an outage")
+        need(restore(c).returncode == 0, "no restore")
+        need(until(lambda: c.call("/v1/status")[0] == 200), "the restored cluster does not answer")
+        expect(c, 9_000, 8_000, "after a restore from before the topic grew")
+
+        for topic in "next", "old":
+            server.create(topic, 2)
+        need(update(c, table, source={**source, "topics": ["t", "next"]})[0] == 200, "no update")
+        need(update(c, table, source={**source, "topic": "next"})[0] == 200, "no update")
+        restart(c, "ingester")
+        produce(events(8_000, 2_000), 2, "next")
+        expect(c, 10_000, 9_000, "after a move to another topic")
+        promised(c.rows("SELECT SUM(n) FROM t") == [[sum(range(10_000))]], "other rows than the repeats were dropped")
+        promised(until(lambda: not problem(c)), f"the table has the problem {problem(c)}")
+        produce(events(20_000, 2), 2, "old", timestamp=now_ms() - 3 * HOUR)
+        need(update(c, table, source={**source, "topics": ["next", "old"]})[0] == 200, "no update")
+        promised(until(lambda: "from before the other" in problem(c)), f"after a topic of old events, the table says {problem(c)!r}")
+
+
+def restored():
+    with Cluster(*SMALL) as c:
+        table = c.create("t", {"n": "long"}, dedupe={**DEDUPE, "within": "6s"}, source={"partitions": 1})
+        send(c, events(0, 1))
+        expect(c, 1, 0, "at first")
+        back_up(c)
+        logged = [send(c, events(1, 300))]
+        need(update(c, table, source={"partitions": 2})[0] == 200, "no update")
+        logged.append(send(c, events(1, 300)))
+        first, second = (datetime.fromisoformat(it["logged_at"]) for it in logged)
+        need((second - first).total_seconds() < 6, "the repeats were sent too late")
+        time.sleep(6.1)
+        send(c, events(301, 300))
+        expect(c, 601, 300, "before the restore")
+        need(restore(c).returncode == 0, "no restore")
+        need(until(lambda: c.call("/v1/status")[0] == 200), "the restored cluster does not answer")
+        expect(c, 601, 300, "after a restore from before a partition was added")
+
+        table = c.create("u", {"n": "long"}, dedupe=DEDUPE, source={"partitions": 3})
+        sh(f"rm -r {c.dir}/backup")
+        back_up(c)
+        need(update(c, table, dedupe=None)[0] == update(c, table)[0] == 200, "no update")
+        send(c, events(0, 300), "u")
+        need(restore(c).returncode == 0, "no restore")
+        need(until(lambda: c.call("/v1/status")[0] == 200), "the restored cluster does not answer")
+        send(c, events(0, 300), "u")
+        expect(c, 300, 300, "after a restore from before dedupe was removed and added again", "u")
+
+
+run(lambda: [globals()[name]() for name in sys.argv[1:] or ["meaning", "damage", "memory", "kafka", "rerouted", "restored"]])

@@ -259,6 +259,7 @@ impl Scenario {
             rollback_window: dice.duration(3_000, 30_000),
             expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
+            rerouting_grace: ms(10_000),
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)
         };

@@ -110,8 +110,9 @@ fn exactly_the_repeats_within_the_window_are_dropped() {
     for (first, seeds) in [(FIRST_ROLL_UP_SEED + FIRST_BUSY_SEED, 50), (FIRST_SHAPED_SEED, 50)] {
         assert_promises_hold(first + FIRST_DEDUPE_SEED..first + FIRST_DEDUPE_SEED + seeds, &must_happen, 1);
     }
-    let must_happen =
-        [&must_happen[..], &["ops: ids handed to new partitions", "windows reported as spilled"]].concat();
+    let rarer =
+        ["ops: ids handed to new partitions", "windows reported as spilled", "repeats of other partitions dropped"];
+    let must_happen = [&must_happen[..], &rarer].concat();
     assert_promises_hold(FIRST_DEDUPE_SEED..FIRST_DEDUPE_SEED + 200, &must_happen, 20);
 }
 

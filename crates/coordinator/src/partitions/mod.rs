@@ -1,6 +1,7 @@
 //! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
 
 mod balance;
+mod rerouting;
 mod stalls;
 mod survey;
 mod topics;
@@ -21,8 +22,9 @@ use baton_wire::{
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rerouting::Reroutings;
 use std::{
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -75,11 +77,13 @@ pub(crate) async fn assign(term: Arc<Term>, caught_up: Arc<CaughtUp>) {
 
 /// Gives tables the partitions that their Kafka topics have gained.
 pub(crate) async fn discover(term: Arc<Term>) {
+    let mut reroutings = Reroutings::default();
     loop {
         let catalog = term.catalog();
         term.problems.lock().retain(|(table, _), _| catalog.tables.contains_key(table));
         let on_kafka = catalog.tables.values().filter(|table| table.spec.source.kafka.is_some());
         join_all(on_kafka.map(|table| recount(&term, table))).await;
+        reroutings.advance(&term).await;
         sleep(DISCOVER_EVERY).await;
     }
 }
@@ -170,6 +174,13 @@ fn regain(table: &Table, count: u32) -> Option<TableOp> {
     let mut spec = TableSpec::clone(&table.spec);
     spec.source.partitions = Some(count);
     Some(TableOp::UpdateIfUnchanged { spec: spec.into(), declared_at: table.declared_at })
+}
+
+/// See [`baton_wire::ListLeaders`].
+pub(crate) fn leaders(catalog: &Catalog, table: TableId) -> (u32, Vec<String>) {
+    let tails = catalog.tables.get(&table).map_or(&[][..], |table| &table.tails);
+    let leaders: BTreeSet<_> = tails.iter().filter_map(|tail| tail.leader).collect();
+    (tails.len() as u32, leaders.iter().filter_map(|id| Some(catalog.nodes.get(id)?.address.clone())).collect())
 }
 
 /// What each ingester was told last, so that it is not woken by commits about other partitions.

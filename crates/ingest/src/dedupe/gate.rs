@@ -1,7 +1,7 @@
 //! Decides which rows are repeats when they are first read, and takes the same decisions when they are read again.
 
 use super::{list::IdList, queue::IdQueue, window::HeldIds};
-use baton_catalog::{CheckpointIds, DroppedRows, IdFile, IdWindow, NewIds, RoutingCheck};
+use baton_catalog::{CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, NewIds, RoutingCheck};
 use baton_decode::RowGate;
 use baton_log::Fetched;
 use baton_types::{
@@ -43,11 +43,27 @@ pub fn encode(list: &IdList) -> Option<(NewIds, Bytes)> {
     Some((NewIds { file, ids: list.count(), oldest, newest }, bytes))
 }
 
+/// Those of a checkpoint's ids that other partitions have stored, in ascending order.
+pub struct StoredElsewhere {
+    pub comparison: Comparison,
+    pub ids: Vec<(EventId, Millis)>,
+}
+
+impl StoredElsewhere {
+    /// Partitions are read at their own pace, so the copy that was saved first may have been logged later.
+    fn has(&self, id: EventId, now: Millis, within: Millis) -> bool {
+        let earliest = self.ids.get(self.ids.partition_point(|it| *it < (id, now - within)));
+        earliest.is_some_and(|it| *it <= (id, now + within))
+    }
+}
+
 /// The gate of a checkpoint's rows.
 pub struct Deduplicator {
     held: LockedIds,
     /// Those of the spilled ids that the checkpoint's records have.
     spilled: IdQueue,
+    elsewhere: Option<StoredElsewhere>,
+    log_partitions: u32,
     pub key: IdKey,
     within: Millis,
     horizon: Millis,
@@ -63,6 +79,7 @@ impl Deduplicator {
     pub(super) fn new(
         held: LockedIds,
         spilled: IdQueue,
+        elsewhere: Option<StoredElsewhere>,
         window: &IdWindow,
         now: Millis,
         fetches: &VecDeque<Fetched>,
@@ -71,7 +88,21 @@ impl Deduplicator {
         let ids_in_window = window.files.first().map_or(0, |first| window.end.ids - first.numbers.start);
         let clock = LogClock { now, ahead: fetches.iter().flat_map(|it| &it.times).copied().collect() };
         let (stored, dropped) = Default::default();
-        Self { held, spilled, key, within, horizon, ids_in_window, clock, stored, rows: 0, dropped }
+        let log_partitions = fetches.iter().map(|it| it.log_partitions).max().unwrap_or(0);
+        Self {
+            held,
+            spilled,
+            elsewhere,
+            log_partitions,
+            key,
+            within,
+            horizon,
+            ids_in_window,
+            clock,
+            stored,
+            rows: 0,
+            dropped,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -88,7 +119,9 @@ impl Deduplicator {
         let highest = u64::MAX / one_in.max(1);
         let sample = self.stored.iter().filter(|(id, _)| id.high <= highest).take(2 * RoutingCheck::SAMPLED_IDS);
         let (dropped, clock) = (DroppedRows::new(self.dropped), self.clock.advance_to(end));
-        (CheckpointIds { stored, dropped, clock, sample: sample.collect() }.into(), bytes.unwrap_or_default())
+        let (log_partitions, compared) = (self.log_partitions, self.elsewhere.map(|it| it.comparison));
+        let ids = CheckpointIds { stored, dropped, clock, sample: sample.collect(), log_partitions, compared };
+        (ids.into(), bytes.unwrap_or_default())
     }
 }
 
@@ -103,7 +136,8 @@ impl RowGate for Deduplicator {
         let Some(id) = id else { return true };
         let now = self.clock.advance_to(offset.next());
         let since = self.horizon.max(now - self.within);
-        if self.held.queue.has(id, since) || self.spilled.has(id, since) {
+        let is_elsewhere = self.elsewhere.as_ref().is_some_and(|it| it.has(id, now, self.within));
+        if is_elsewhere || self.held.queue.has(id, since) || self.spilled.has(id, since) {
             match self.dropped.last_mut() {
                 Some(run) if run.end == row => run.end += 1,
                 _ => self.dropped.push(row..row + 1),

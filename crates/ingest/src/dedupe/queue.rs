@@ -294,13 +294,47 @@ impl IdQueue {
         false
     }
 
-    /// Where a block's ids are. It may have lost some at either end since it was entered in the index.
+    /// Every entry with one of these ids and a number below `end`.
+    pub fn find_all(&self, ids: &[EventId], end: u64) -> Vec<(EventId, Millis)> {
+        let mut found = Vec::new();
+        for group in ids.chunks(4 * PREFETCH_DISTANCE) {
+            self.prefetch(&Vec::from_iter(group.iter().copied().map(Some)));
+            for &id in group.iter().filter(|id| self.has(**id, Millis::MIN)) {
+                let mut goes_on = true;
+                let buckets = (0..).map(|attempt| &self.index.buckets[self.index.bucket_of(id, attempt)]);
+                let buckets = buckets.take_while(|bucket| std::mem::replace(&mut goes_on, bucket.is_full()));
+                let near = buckets.flat_map(|bucket| bucket.blocks_for(id)).flat_map(|block| self.positions_of(block));
+                found
+                    .extend(near.filter(|position| self.numbers.start + position < end && self.id_at(*position) == id));
+            }
+        }
+        found.sort_unstable();
+        let with_times = |positions: &[u64]| {
+            let times = self.chunks[(positions[0] / CHUNK_IDS) as usize].with_times(|it| Vec::from_iter(it.iter()));
+            Vec::from_iter(positions.iter().map(|it| (self.id_at(*it), times[(it % CHUNK_IDS) as usize])))
+        };
+        found.chunk_by(|one, next| one / CHUNK_IDS == next / CHUNK_IDS).flat_map(with_times).collect()
+    }
+
+    fn id_at(&self, position: u64) -> EventId {
+        let (chunk, at) = (&self.chunks[(position / CHUNK_IDS) as usize], (position % CHUNK_IDS) as usize);
+        join(chunk.heads[at], &chunk.rests[at])
+    }
+
+    /// How far a block's ids are from the front of the queue.
     #[inline]
-    fn parts_of(&self, block: u16) -> impl Iterator<Item = (&Chunk, Range<usize>)> {
-        let [mut from, to] = [0, 1].map(|next| {
+    fn positions_of(&self, block: u16) -> Range<u64> {
+        let [from, to] = [0, 1].map(|next| {
             let number = self.index.start + ((u64::from(block) + next) << self.index.block_bits);
             number.clamp(self.numbers.start, self.numbers.end) - self.numbers.start
         });
+        from..to
+    }
+
+    /// Where a block's ids are. It may have lost some at either end since it was entered in the index.
+    #[inline]
+    fn parts_of(&self, block: u16) -> impl Iterator<Item = (&Chunk, Range<usize>)> {
+        let Range { start: mut from, end: to } = self.positions_of(block);
         std::iter::from_fn(move || {
             let (chunk, first) = ((from < to).then(|| &self.chunks[(from / CHUNK_IDS) as usize])?, from % CHUNK_IDS);
             let length = (to - from).min(CHUNK_IDS - first);

@@ -2,6 +2,8 @@
 //! checkpoint. No event is saved while an id that it could repeat is out of reach.
 
 use super::{
+    claims::Claim,
+    compare::IdComparer,
     gate::{Deduplicator, LockedIds},
     list::IdList,
     queue::IdQueue,
@@ -22,7 +24,7 @@ use baton_types::{
     EnvExt, Millis, Reservation,
     dedupe::{EventId, IdKey},
 };
-use baton_wire::Ingestion;
+use baton_wire::{ClaimRank, Ingestion};
 use futures::{StreamExt, stream};
 use std::{collections::VecDeque, sync::Arc};
 use tokio::{
@@ -50,11 +52,14 @@ pub enum IdError {
 pub struct IdReader {
     pub context: Arc<Context>,
     pub repairer: Arc<Repairer>,
+    pub comparer: IdComparer,
 }
 
 impl IdReader {
     /// Makes the partition's ids in memory those of `window`, from which it is about to read on.
     pub async fn hold(&self, state: &PartitionState, window: Option<&IdWindow>) -> Result<(), IdError> {
+        state.claims.lock().abandon_all();
+        self.comparer.forget_leaders(state.table);
         let mut held = state.ids.lock().await;
         if held
             .as_mut()
@@ -91,17 +96,24 @@ impl IdReader {
     }
 
     /// The gate for a checkpoint of the `fetches`, before which the partition's time is `now`. `their_ids` is called only
-    /// if some of the window is spilled.
+    /// if some of the window is spilled, or during a rerouting.
     pub async fn deduplicator<F: Future<Output = Vec<EventId>>>(
         &self,
         state: &PartitionState,
         now: Millis,
         fetches: &VecDeque<Fetched>,
-        their_ids: impl FnOnce(IdKey) -> F,
+        their_ids: impl Fn(IdKey) -> F,
     ) -> Result<Deduplicator, IdError> {
+        let shared_key = state.held.borrow().tail.ids.as_ref().and_then(|window| window.shared.and(Some(window.key)));
+        let mut elsewhere = None;
+        if let Some(key) = shared_key {
+            let (start, rank) = (fetches[0].offsets.start, ClaimRank(self.context.env.now(), state.partition));
+            let claim = Claim { start, ids: their_ids(key).await.into(), rank, abandoned_at: None };
+            elsewhere = Some(self.comparer.compare(state, claim).await);
+        }
         let locked = self.lock(state).await.filter(|(held, window)| !held.has_spilled_needlessly(window));
         let (held, window) = locked.ok_or(IdError::Changed)?;
-        let spilled = &window.files[..window.files.partition_point(|file| held.has_spilled(file))];
+        let spilled = held.spilled_files(&window);
         let mut found = IdQueue::default();
         if !spilled.is_empty() {
             state.status.lock().spilled_at = Some(Instant::now());
@@ -119,11 +131,11 @@ impl IdReader {
             metrics::counter!("baton_ingest_spilled_id_files_read_total").increment(spilled.len() as u64);
         }
         state.status.lock().lost_ids = None;
-        Ok(Deduplicator::new(held, found, &window, now, fetches))
+        Ok(Deduplicator::new(held, found, elsewhere, &window, now, fetches))
     }
 
     /// Fetches the files, and gives each to `add` in their order, off the network's threads.
-    async fn fold<T: Send + 'static>(
+    pub(super) async fn fold<T: Send + 'static>(
         &self,
         state: &PartitionState,
         key: IdKey,

@@ -1,12 +1,17 @@
 //! What a leader does for its partition's files of ids between checkpoints: it merges them, writes damaged ones again, and
 //! hands ids on to new partitions.
 
-use super::{gate, list::IdList, reader::IdReader};
+use super::{
+    claims::Claims,
+    gate,
+    list::IdList,
+    reader::{IdError, IdReader},
+};
 use crate::{
     config::Config, context::Context, held::WriteKind, pack::UnwrittenFile, partition::PartitionState, policy::Packing,
     save::Saver, source::LogSource,
 };
-use baton_catalog::{IdChange, IdFile, IdWindow, NewIds, TableOp, Tail};
+use baton_catalog::{IdChange, IdFile, IdWindow, NewIds, SharedWindow, TableOp, Tail};
 use baton_log::{AppendOptions, RoutedRecords};
 use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId};
 use baton_wire::RoutedReply;
@@ -40,7 +45,38 @@ impl IdKeeper {
     /// Does whatever is due, until it is cancelled at the end of `epoch`. Any change of `dedupe` ends that.
     pub async fn run(&self, state: &PartitionState, epoch: Epoch) {
         if state.held.borrow().tail.ids.is_some() {
-            tokio::join!(self.keep_merging(state, epoch), self.serve_heirs(state, epoch), self.scrub(state));
+            tokio::join!(
+                self.keep_merging(state, epoch),
+                self.serve_heirs(state, epoch),
+                self.scrub(state),
+                self.keep_answering(state, epoch)
+            );
+        }
+    }
+
+    /// Keeps the partition able to answer the others during a rerouting. That begins and ends with an epoch.
+    async fn keep_answering(&self, state: &PartitionState, epoch: Epoch) {
+        *state.claims.lock() = Claims::default();
+        loop {
+            let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
+            let Some(SharedWindow { token: former, .. }) = tail.ids.as_ref().and_then(|it| it.shared) else { return };
+            let needs_token = {
+                let mut claims = state.claims.lock();
+                claims.settle(tail.saved);
+                former.is_none() || claims.token != former || claims.are_a_burden()
+            };
+            if needs_token {
+                let token = self.context.env.random();
+                *state.claims.lock() = Claims { token: Some(token), ..Claims::default() };
+                let is_over = |now: &IdWindow| now.shared.is_none_or(|it| it.token != former);
+                _ = self.commit(state, epoch, IdChange::Token { former, token }, is_over).await;
+            }
+            // Any other partition holds its ids in order to read.
+            let is_idle = tail.stop.is_some() || !tail.log_partition(&spec, state.partition).is_read_by(&spec);
+            if is_idle && let Err(error @ IdError::Lost(..)) = self.reader.hold(state, tail.ids.as_deref()).await {
+                state.status.lock().note_lost_ids(error.to_string());
+            }
+            sleep(POLL_INTERVAL).await;
         }
     }
 

@@ -64,7 +64,11 @@ impl HeldIds {
         self.count_bytes();
     }
 
-    pub fn has_spilled(&self, file: &IdFile) -> bool {
+    pub fn spilled_files<'a>(&self, window: &'a IdWindow) -> &'a [IdFile] {
+        &window.files[..window.files.partition_point(|file| self.has_spilled(file))]
+    }
+
+    fn has_spilled(&self, file: &IdFile) -> bool {
         file.numbers.start < self.spilled_before
     }
 

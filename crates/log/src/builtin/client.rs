@@ -120,26 +120,26 @@ struct BuiltinReader {
 #[async_trait]
 impl Reader for BuiltinReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
-        let (log, writer, mut next, batches, end, batch_times) = match self
-            .client
-            .call(self.next.clone(), TIMEOUT)
-            .await?
-        {
-            LogReply::Batches { log, writer, first, batches, end, times } => (log, writer, first, batches, end, times),
-            LogReply::Lost { log, reason, resume } => {
-                return Err(LogError::Lost {
-                    reason,
-                    resume,
-                    log,
-                    bookmarks: self.bookmarks.clone(),
-                    is_expired: false,
-                });
-            }
-            LogReply::Diverged { log, reason, start, writers } => {
-                let position = ReadPosition { log, next: self.next.from, start: Offset(0), bookmarks: &self.bookmarks };
-                return Err(bookmarks::common_prefix(&position, start, &writers).into_loss(&reason, &position));
-            }
-        };
+        let (log, writer, mut next, batches, end, batch_times, log_partitions) =
+            match self.client.call(self.next.clone(), TIMEOUT).await? {
+                LogReply::Batches { log, writer, first, batches, end, times, routed_over } => {
+                    (log, writer, first, batches, end, times, routed_over)
+                }
+                LogReply::Lost { log, reason, resume } => {
+                    return Err(LogError::Lost {
+                        reason,
+                        resume,
+                        log,
+                        bookmarks: self.bookmarks.clone(),
+                        is_expired: false,
+                    });
+                }
+                LogReply::Diverged { log, reason, start, writers } => {
+                    let position =
+                        ReadPosition { log, next: self.next.from, start: Offset(0), bookmarks: &self.bookmarks };
+                    return Err(bookmarks::common_prefix(&position, start, &writers).into_loss(&reason, &position));
+                }
+            };
         let from = self.next.from;
         let mut records = Vec::new();
         // The first batch may start before `from`, but a start after it would leave records out.
@@ -174,6 +174,7 @@ impl Reader for BuiltinReader {
             valueless: Vec::new(),
             bookmark,
             end,
+            log_partitions,
             evidence: Evidence::Records,
         })
     }

@@ -303,6 +303,7 @@ impl LogNode {
                 Ok(located) => break (log, end, located),
             }
         };
+        let routed_over = self.disk.index.lock().routed_over.get(&table).copied().unwrap_or(0);
         // The reply has as many whole batches as fit one fetch. If not even the first does, it has an excerpt from that.
         let (mut bytes, mut records) = (0, 0);
         let fitting = located.iter().take_while(|stored| {
@@ -323,7 +324,15 @@ impl LogNode {
                     let excerpt =
                         format::excerpt(&batch, from.0 - stored.batch.first.0, FETCH_RECORDS as u64, FETCH_BYTES);
                     let times = times_of(&located);
-                    return Ok(LogReply::Batches { log, writer, first: from, batches: vec![excerpt], end, times });
+                    return Ok(LogReply::Batches {
+                        log,
+                        writer,
+                        first: from,
+                        batches: vec![excerpt],
+                        end,
+                        times,
+                        routed_over,
+                    });
                 }
                 Some(batch) => batches.push(batch),
                 None if batches.is_empty() => {
@@ -345,6 +354,7 @@ impl LogNode {
             times: times_of(&located[..batches.len()]),
             batches,
             end,
+            routed_over,
         })
     }
 

@@ -322,7 +322,7 @@ impl ReaderTask {
                 let topic = self.confirm(Duration::ZERO).await?;
                 if self.at.partition.0 >= topic.partitions() && self.at.next == Offset(0) {
                     // The partition has no events until it is added to the topic.
-                    return Ok(self.hand_on(topic.identity, Arrived::default(), Offsets::default(), Evidence::None));
+                    return Ok(self.hand_on(&topic, Arrived::default(), Offsets::default(), Evidence::None));
                 }
                 self.open(topic).await?
             }
@@ -338,8 +338,8 @@ impl ReaderTask {
         let is_idle = is_empty && interruption.is_none() && !has_reconnected;
         let is_check_due = is_idle && session.last_heard.elapsed() >= IDLE_CHECK_AFTER;
         let age = if is_idle && !is_check_due { IDLE_DESCRIPTION_AGE } else { Duration::ZERO };
-        let log = match self.confirm(age).await {
-            Ok(topic) => topic.identity,
+        let topic = match self.confirm(age).await {
+            Ok(topic) => topic,
             Err(error) => {
                 self.session = Some(session);
                 return Err(error);
@@ -356,7 +356,8 @@ impl ReaderTask {
         }
 
         let held = session.consumer.held();
-        let fetched = self.hand_on(log, arrived, held.start..held.end.max(session.end), session.evidence);
+        let fetched = self.hand_on(&topic, arrived, held.start..held.end.max(session.end), session.evidence);
+        let log = topic.identity;
         // The leader had more at the last check, and none of it has come since.
         let is_stuck = is_check_due && self.at.next < session.end && !self.at.topic.is_throttled(self.at.partition);
         if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
@@ -391,7 +392,7 @@ impl ReaderTask {
     }
 
     /// Moves the reader's position past what has arrived, and returns that as a fetch.
-    fn hand_on(&mut self, log: LogIdentity, arrived: Arrived, held: Offsets, evidence: Evidence) -> Fetched {
+    fn hand_on(&mut self, topic: &Description, arrived: Arrived, held: Offsets, evidence: Evidence) -> Fetched {
         let mut payloads = Bytes::from(arrived.payloads);
         let mut records = Vec::with_capacity(arrived.ends.len());
         let mut payload_start = 0;
@@ -406,7 +407,8 @@ impl ReaderTask {
         let offsets = self.at.next..arrived.next;
         self.at.next = arrived.next;
         Fetched {
-            log,
+            log: topic.identity,
+            log_partitions: topic.partitions(),
             offsets,
             records,
             times: arrived.times,

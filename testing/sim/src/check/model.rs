@@ -134,7 +134,7 @@ impl Model {
                         let draw = drawer.draw_of_row(offset, position);
                         if row.time < checkpoint.accepted_from.min(self.accepted_from) {
                             self.too_old += 1;
-                        } else if !self.repeats.drops(checkpoint.partition, row) {
+                        } else if !self.repeats.drops(checkpoint, row) {
                             self.rows
                                 .push(life(Row { extra: row.extra.filter(|_| self.has_extra), draw, ..*row }, None));
                         }
@@ -145,6 +145,8 @@ impl Model {
             TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
                 files.iter().for_each(|file| self.repeats.pass(*heir, file.newest));
             }
+            TableOp::Partitions(count) => self.repeats.find_partitions(*count),
+            TableOp::AdvanceRerouting { from: None, .. } => self.repeats.end_rerouting(),
             TableOp::Skip { partition, resume, .. } => {
                 // Our offsets leap over a gap, and stay where they are when the log's go back.
                 let (saved, shift) = (self.saved(*partition, version), self.shift(*partition, version));

@@ -73,11 +73,11 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     let (counted, dropped) = (cluster.table().duplicates, model.repeats.dropped);
     ensure!(counted == dropped, ACCOUNTED, "{counted} rows count as duplicates, not {dropped}");
     if cluster.scenario.dedupes {
-        cluster
-            .world
-            .tally
-            .lock()
-            .extend([("repeats dropped", dropped), ("late repeats kept", model.repeats.kept_as_late)]);
+        cluster.world.tally.lock().extend([
+            ("repeats dropped", dropped),
+            ("late repeats kept", model.repeats.kept_as_late),
+            ("repeats of other partitions dropped", model.repeats.dropped_for_another_partition),
+        ]);
     }
     skips_only_what_was_lost(cluster, &history, &commits)?;
     misses_nothing_after_a_divergence(cluster, &history, &model)?;

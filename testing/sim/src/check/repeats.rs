@@ -1,8 +1,11 @@
 //! Which rows a table with `dedupe` drops. It knows ids by their values, and nothing of hashes, files or leaders.
 
 use crate::clients::events::Row;
+use baton_catalog::Checkpoint;
 use baton_types::{Millis, Partition, TableSpec, dedupe::Routing};
 use std::collections::BTreeMap;
+
+type TenantAndId = (Option<i64>, i64);
 
 #[derive(Clone, Copy, Default)]
 struct PartitionTime {
@@ -21,7 +24,13 @@ pub struct Repeats {
     times: BTreeMap<Partition, PartitionTime>,
     /// By partition of Kafka, tenant and id.
     stored_at: BTreeMap<(Option<Partition>, Option<i64>, i64), Millis>,
+    /// Every copy that was stored.
+    copies: BTreeMap<TenantAndId, Vec<(Partition, Millis)>>,
+    topic_partitions: u32,
+    /// During a rerouting, the partitions' times at its start.
+    rerouted_at: Option<BTreeMap<Partition, PartitionTime>>,
     pub dropped: u64,
+    pub dropped_for_another_partition: u64,
     pub kept_as_late: u64,
 }
 
@@ -30,7 +39,7 @@ impl Repeats {
         self.within = spec.dedupe.as_ref().map(|it| it.within.0);
         self.by_tenant = spec.tenant.is_some();
         if self.within.is_none() {
-            *self = Self { dropped: self.dropped, kept_as_late: self.kept_as_late, ..Self::default() };
+            (self.routing, self.times, self.stored_at, self.copies, self.rerouted_at) = Default::default();
             return;
         }
         self.times.clone().into_keys().for_each(|partition| self.pass(partition, 0));
@@ -43,6 +52,17 @@ impl Repeats {
         }
     }
 
+    pub fn find_partitions(&mut self, count: u32) {
+        if (1..count).contains(&self.topic_partitions) && self.within.is_some() {
+            self.rerouted_at.get_or_insert_with(|| self.times.clone());
+        }
+        self.topic_partitions = self.topic_partitions.max(count);
+    }
+
+    pub fn end_rerouting(&mut self) {
+        self.rerouted_at = None;
+    }
+
     /// Takes note of a timestamp in the partition's log.
     pub fn pass(&mut self, partition: Partition, timestamp: Millis) {
         if let Some(within) = self.within {
@@ -53,13 +73,28 @@ impl Repeats {
     }
 
     /// Whether a row of the record that was last [passed](Self::pass) is dropped. If not, it counts as stored.
-    pub fn drops(&mut self, partition: Partition, row: &Row) -> bool {
+    pub fn drops(&mut self, checkpoint: &Checkpoint, row: &Row) -> bool {
+        let partition = checkpoint.partition;
         let (Some(id), Some(time)) = (row.id, self.times.get(&partition)) else { return false };
         let id = (self.routing.is_none().then_some(partition), self.by_tenant.then_some(row.key), id);
         if self.stored_at.get(&id).is_some_and(|then| *then >= time.forgotten_before) {
             self.dropped += 1;
             return true;
         }
+        let copies = self.copies.entry((id.1, id.2)).or_default();
+        if let (Some(at_start), Some(within)) = (&self.rerouted_at, self.within) {
+            let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
+            let is_original = |&(other, then): &(Partition, Millis)| {
+                let kept_from = at_start.get(&other).map_or(0, |it| it.forgotten_before).max(from);
+                other != partition && then >= kept_from && (time.now - then).abs() <= within
+            };
+            if copies.iter().any(is_original) {
+                self.dropped += 1;
+                self.dropped_for_another_partition += 1;
+                return true;
+            }
+        }
+        copies.push((partition, time.now));
         self.kept_as_late += u64::from(self.stored_at.insert(id, time.now).is_some());
         false
     }

@@ -171,6 +171,7 @@ impl Reader for KafkaReader {
             sleep(ms(100)).await;
         }
         self.client.reach().await?;
+        let log_partitions = kafka.0.lock().len() as u32;
         let lane = &mut kafka.0.lock()[lane];
         let kept = lane.kept.clone();
         let position = ReadPosition { log: IDENTITY, next: self.from, start: self.start, bookmarks: &self.bookmarks };
@@ -201,6 +202,7 @@ impl Reader for KafkaReader {
             valueless: Vec::new(),
             bookmark,
             end: kept.end,
+            log_partitions,
             evidence,
         })
     }

@@ -1,0 +1,71 @@
+//! The ids that a partition may be about to store, which no other partition stores meanwhile. See `compare.rs`.
+
+use baton_types::{Offset, dedupe::EventId};
+use baton_wire::ClaimRank;
+use std::{cmp::Ordering, sync::Arc, time::Duration};
+use tokio::time::Instant;
+
+/// An abandoned claim that holds another partition up is given up after this long. Most are saved anew before.
+const ABANDONED_PATIENCE: Duration = Duration::from_secs(3);
+/// They are given up too when there are more than this many, which bounds their memory.
+const MOST_ABANDONED: usize = 8;
+
+/// The ids of a checkpoint that starts at `start`, in ascending order.
+#[derive(Clone)]
+pub struct Claim {
+    pub start: Offset,
+    pub ids: Arc<[EventId]>,
+    pub rank: ClaimRank,
+    /// When the checkpoint was thrown away. Its commit may still be on its way.
+    pub abandoned_at: Option<Instant>,
+}
+
+impl Claim {
+    pub fn has_any(&self, ascending: &[EventId]) -> bool {
+        let (mut own, mut other) = (0, 0);
+        while let (Some(one), Some(another)) = (self.ids.get(own), ascending.get(other)) {
+            let order = one.cmp(another);
+            if order == Ordering::Equal {
+                return true;
+            }
+            own += usize::from(order == Ordering::Less);
+            other += usize::from(order == Ordering::Greater);
+        }
+        false
+    }
+}
+
+/// Invariant: it has a claim for every checkpoint of its partition that could still commit under `token`.
+#[derive(Default)]
+pub struct Claims {
+    pub token: Option<u64>,
+    pub list: Vec<Claim>,
+    /// Whether another partition has had to wait for an abandoned claim.
+    pub is_in_the_way: bool,
+}
+
+impl Claims {
+    /// Drops the claims whose checkpoints have been committed, or never can be.
+    pub fn settle(&mut self, saved: Offset) {
+        self.list.retain(|claim| claim.start >= saved);
+        self.is_in_the_way &= self.abandoned().count() > 0;
+    }
+
+    pub fn withdraw(&mut self, claim: &Claim) {
+        self.list.retain(|it| !Arc::ptr_eq(&it.ids, &claim.ids));
+    }
+
+    pub fn abandon_all(&mut self) {
+        self.list.iter_mut().for_each(|claim| _ = claim.abandoned_at.get_or_insert(Instant::now()));
+    }
+
+    /// Whether the claims should be given up. That takes a new token, which voids all partitions' checkpoints on their way.
+    pub fn are_a_burden(&self) -> bool {
+        self.abandoned().count() > MOST_ABANDONED
+            || self.is_in_the_way && self.abandoned().any(|at| at.elapsed() > ABANDONED_PATIENCE)
+    }
+
+    fn abandoned(&self) -> impl Iterator<Item = Instant> {
+        self.list.iter().filter_map(|claim| claim.abandoned_at)
+    }
+}
