@@ -25,8 +25,10 @@ use baton_types::{
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
 /// stay in the processor's cache.
-const BATCH_ROWS: usize = 128;
+const BATCH_ROWS: usize = RowBuffer::ROWS;
 const BATCH_BYTES: usize = 1 << 20;
+/// Further into a record, the processor fetches ahead by itself.
+const PREFETCHED_BYTES: usize = 1 << 10;
 
 /// One record to decode, with what is known of it besides its payload.
 #[derive(Clone, Copy)]
@@ -292,6 +294,9 @@ impl Table {
             self.stage.clear();
             let mut bytes = 0;
             for (position, record) in records.iter().enumerate().skip(first) {
+                // The records were fetched up to a second ago, by another thread.
+                let later = records.get(position + 2).map_or(&[][..], |it| it.payload);
+                (0..later.len().min(PREFETCHED_BYTES)).step_by(64).for_each(|at| baton_segment::prefetch(later, at));
                 let allowance = Allowance::of(record_bytes.unwrap_or(record.payload.len()), self.inputs.len());
                 self.stage_record(record, allowance, |to| decode(position, to));
                 bytes += record.payload.len();
@@ -360,11 +365,11 @@ impl Table {
     }
 
     /// Accepts all the rows of the staged record at `position`, or none, unless the stage spares the readable ones. They
-    /// are to be appended to `rows`.
+    /// are to be appended to those that are `stored`.
     #[inline(never)]
     fn accept(
         &mut self,
-        rows: &Rows,
+        stored: &mut Rows,
         position: usize,
         record: &Record,
         mut gate: Option<&mut (dyn RowGate + '_)>,
@@ -393,7 +398,7 @@ impl Table {
                 checked.clone()?;
             }
         }
-        rows.make_room(to.rows() + staged.len()).map_err(Rejection::new)?;
+        stored.make_room(to.rows() + staged.len()).map_err(Rejection::new)?;
         let value_of = |cell| match cell {
             Cell::Null | Cell::Fault(_) => RowValue::Null,
             Cell::Long(long) => RowValue::Long(long),
@@ -409,6 +414,9 @@ impl Table {
             rows += 1;
             if gate.as_mut().is_some_and(|gate| !gate.admits(record.offset, self.ids.get(row).copied().flatten())) {
                 continue;
+            }
+            if to.rows() == RowBuffer::ROWS {
+                stored.append(to, &stage.scratch);
             }
             for (input, cell) in stage.cells_of(row) {
                 if let Some(field) = self.fields[*input] {

@@ -15,6 +15,22 @@ pub enum Fault {
 
 pub type Step<T> = Result<T, Fault>;
 
+/// A bit for each quote, backslash or control character. Most strings end within so many bytes, so the loop around this is
+/// predictable.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+fn stops_among(bytes: &[u8; 32]) -> u32 {
+    use std::arch::x86_64::*;
+    // SAFETY: each load takes 16 of the bytes, and SSE2 is part of x86-64.
+    let half = |at: usize| unsafe {
+        let bytes = _mm_loadu_si128(bytes[at..].as_ptr().cast());
+        let equal = |byte: u8| _mm_cmpeq_epi8(bytes, _mm_set1_epi8(byte as i8));
+        let is_control = _mm_cmpeq_epi8(bytes, _mm_min_epu8(bytes, _mm_set1_epi8(0x1f)));
+        _mm_movemask_epi8(_mm_or_si128(_mm_or_si128(equal(b'"'), equal(b'\\')), is_control)) as u32
+    };
+    half(0) | half(16) << 16
+}
+
 /// A read position in a record.
 #[derive(Clone, Copy)]
 pub struct Cursor<'a> {
@@ -141,6 +157,14 @@ impl Cursor<'_> {
     /// Moves to the next quote, backslash or control character, or to the end.
     #[inline(always)]
     fn skip_plain(&mut self) {
+        #[cfg(target_arch = "x86_64")]
+        while let Some(bytes) = self.record[self.at..].first_chunk() {
+            let stops = stops_among(bytes);
+            self.at += stops.trailing_zeros() as usize;
+            if stops != 0 {
+                return;
+            }
+        }
         while let Some(bytes) = self.record[self.at..].first_chunk() {
             let word = u64::from_le_bytes(*bytes);
             // The lowest byte that is below `limit` gets its top bit set.

@@ -34,8 +34,21 @@ pub struct JsonDecoder {
 struct Lead {
     /// The bytes to compare. They match nothing if `len` is 0, as it is for a name that is too long to cache.
     bytes: Head,
+    /// The same for the end of a record, where a head could only be read backwards without a copy.
+    ending: Head,
     len: usize,
     place: Place,
+}
+
+impl Lead {
+    /// Whether the record, which is long enough, has these bytes from `at` on.
+    #[inline(always)]
+    fn is_at(&self, record: &[u8], at: usize) -> bool {
+        match record[..at + self.len].last_chunk::<{ Head::BYTES }>().filter(|_| record.len() < at + Head::BYTES) {
+            Some(ending) => self.ending.equals(Head::ending(ending, self.len)),
+            None => self.bytes.equals(Head::of(&record[at..], self.len)),
+        }
+    }
 }
 
 impl Decoder for JsonDecoder {
@@ -187,10 +200,14 @@ impl JsonDecoder {
         for position in 0.. {
             let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);
             let known = leads.get(position).filter(|it| (1..=rest.len()).contains(&it.len));
-            let member = match known.filter(|it| it.bytes.equals(Head::of(rest, it.len))) {
+            let member = match known.filter(|it| it.is_at(cursor.record, start)) {
                 Some(known) => {
                     cursor.at += known.len;
                     known.place
+                }
+                None if position > 0 && rest.first() == Some(&b'}') => {
+                    cursor.at += 1;
+                    break;
                 }
                 None => match learn(cursor, to, place, &mut leads, position, &mut self.folded_name, &mut has_stand_ins)
                 {
@@ -256,7 +273,9 @@ fn learn(
     *has_stand_ins |= found.is_none();
     // A member that may stand in is not cached, so that the cached ones need no check for it.
     let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES && found.is_some()).unwrap_or(0);
-    let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, place };
+    let mut ending = [0; Head::BYTES];
+    ending[Head::BYTES - len..].copy_from_slice(&cursor.record[start..start + len]);
+    let lead = Lead { bytes: Head::of(&cursor.record[start..], len), ending: Head::ending(&ending, len), len, place };
     match leads.get_mut(position) {
         Some(old) => *old = lead,
         None => leads.extend((!object.keeps_all && position < TableSpec::MAX_COLUMNS).then_some(lead)),

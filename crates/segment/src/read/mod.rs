@@ -123,6 +123,19 @@ impl Segment {
         Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
     }
 
+    /// Checks that every byte is as it was written. That suffices for a file of the catalog, which either Baton has written
+    /// or has had [`Self::verify`] when it came in.
+    pub fn verify_checksums(&self) -> Result<()> {
+        for section in self.sections() {
+            for entry in &section.entry.columns {
+                section.column(&entry.name)?;
+                let is_unread = |extent: &Extent| *extent != entry.blocks && Some(*extent) != entry.dictionary;
+                entry.extents().filter(is_unread).try_for_each(|extent| section.body.fetch(extent).map(drop))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Checks every column, dictionary, index and Bloom filter. Checksums that have passed before may not be computed
     /// again.
     pub fn verify(&self) -> Result<()> {

@@ -1,17 +1,20 @@
 //! Brings one column of all the rows into memory, with one sorted dictionary.
 
-use super::{Cells, LABEL, Rows, SourceSection, Words};
-use crate::{BLOCK, Block, Column, Error, Kind, Result, double};
+use super::{
+    Cells, LABEL, Rows, SourceSection, Words,
+    runs::{MergedRuns, SortedRuns},
+};
+use crate::{BLOCK, Block, Column, Error, Kind, Lane, Result};
 use baton_types::{Interval, TIME};
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::Range};
 
 /// One column's value in every row. The rows from other segments come first, and then those that were pushed as events
 /// or batches.
 pub(crate) struct Loaded<'a> {
     pub keys: Keys,
-    words: Cow<'a, Words>,
-    /// For each code from 1, its number in `words`.
-    sorted: Vec<u32>,
+    bytes: Cow<'a, [u8]>,
+    /// For each code from 1, where its value is in `bytes`.
+    places: Vec<Range<usize>>,
 }
 
 pub(crate) enum Keys {
@@ -27,20 +30,26 @@ impl<'a> Loaded<'a> {
         let (sorted, mut ranks) = (words.sorted(), vec![0; words.len() + 1]);
         sorted.iter().zip(1..).for_each(|(&number, rank)| ranks[number as usize] = rank);
         codes.iter_mut().for_each(|code| *code = ranks[*code as usize]);
-        Self { keys: Keys::Codes(codes), words, sorted }
+        let places = sorted.iter().map(|&number| words.place_of(number)).collect();
+        let bytes = match words {
+            Cow::Borrowed(words) => words.bytes().into(),
+            Cow::Owned(words) => words.into_bytes().into(),
+        };
+        Self { keys: Keys::Codes(codes), bytes, places }
     }
 
     pub fn of_numbers(keys: impl Iterator<Item = Option<i64>>) -> Self {
         let (keys, valid) = keys.map(|key| (key.unwrap_or(0), key.is_some())).unzip();
-        Self { keys: Keys::Numbers { keys, valid: Some(valid) }, words: Cow::default(), sorted: Vec::new() }
+        Self { keys: Keys::Numbers { keys, valid: Some(valid) }, bytes: Cow::default(), places: Vec::new() }
     }
 
     pub fn distinct(&self) -> usize {
-        self.sorted.len()
+        self.places.len()
     }
 
+    #[inline]
     pub fn word(&self, code: u32) -> &[u8] {
-        self.words.get(self.sorted[code as usize - 1])
+        &self.bytes[self.places[code as usize - 1].clone()]
     }
 }
 
@@ -48,8 +57,7 @@ impl Rows {
     pub(crate) fn load(&self, field: usize) -> Result<Loaded<'_>> {
         match &self.cells[field] {
             Cells::Numbers { keys, valid } => {
-                let keys = self.load_numbers(field, keys, valid)?;
-                Ok(Loaded { keys, words: Cow::Owned(Words::default()), sorted: Vec::new() })
+                Ok(Loaded { keys: self.load_numbers(field, keys, valid)?, bytes: Cow::default(), places: Vec::new() })
             }
             Cells::Coded { codes, words } => self.load_codes(field, codes, words),
         }
@@ -64,76 +72,125 @@ impl Rows {
 
     pub(crate) fn load_times(&self) -> Result<Vec<i64>> {
         match self.load(self.position(TIME)?)?.keys {
-            Keys::Numbers { keys, valid: None } if keys.iter().all(|&time| Interval::ALL.contains(time)) => Ok(keys),
+            Keys::Numbers { keys, valid: None }
+                if keys.iter().fold(true, |all, &time| all & Interval::ALL.contains(time)) =>
+            {
+                Ok(keys)
+            }
             _ => Err(Error::Input(super::bad_time())),
         }
     }
 
     fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
-        let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::with_capacity(self.len()));
+        // `valid` ends with the last rows that may be null, so most columns never fill it.
+        let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::new());
         let mut buffer = [0; BLOCK];
         let (is_label, mut next_label) = (self.fields[field].name == LABEL, 0);
         for source in &self.source_sections {
             let (start, end) = (keys.len(), keys.len() + source.rows());
             if let Some(column) = self.source_column(source, field)? {
                 source.for_each_block(&column, |block, rows| {
-                    block.unpack(&mut buffer);
-                    extend(&mut keys, &buffer[..block.rows()], rows);
                     if block.has_nulls() {
                         let mask = block.valid();
-                        extend(&mut valid, &std::array::from_fn::<_, BLOCK, _>(|row| mask.contains(row)), rows);
+                        valid.resize(keys.len(), true);
+                        let flags = std::array::from_fn::<_, BLOCK, _>(|row| mask.contains(row));
+                        extend(&mut valid, &flags[..block.rows()], rows);
                     }
-                    valid.resize(keys.len(), true);
+                    block.unpack(&mut buffer);
+                    extend(&mut keys, &buffer[..block.rows()], rows);
                 });
                 if column.kind() == Kind::Double {
-                    keys[start..].iter_mut().for_each(|key| *key = double::key(column.double(*key)));
+                    column.unscale(&mut keys[start..]);
                 }
+            } else if !is_label {
+                valid.resize(start, true);
+                valid.resize(end, false);
             }
             keys.resize(end, 0);
-            valid.resize(end, is_label);
             if is_label {
                 keys[start..].iter_mut().for_each(|label| *label += next_label);
-                next_label = keys[start..].iter().max().unwrap_or(&next_label) + 1;
+                next_label = keys[start..].iter().copied().fold(next_label, i64::max) + 1;
             }
         }
         self.gaps[field].spread(own_keys, &mut keys);
-        self.gaps[field].spread(own_valid, &mut valid);
         keys.resize(self.len(), 0);
-        valid.resize(self.len(), false);
-        Ok(Keys::Numbers { keys, valid: (!valid.iter().fold(true, |all, it| all & it)).then_some(valid) })
+        let are_all_valid = |valid: &[bool]| valid.iter().fold(true, |all, it| all & it);
+        if own_valid.len() < self.own_rows || !are_all_valid(own_valid) {
+            valid.resize(self.source_rows, true);
+            self.gaps[field].spread(own_valid, &mut valid);
+            valid.resize(self.len(), false);
+        }
+        if are_all_valid(&valid) {
+            return Ok(Keys::Numbers { keys, valid: None });
+        }
+        valid.resize(self.len(), true);
+        Ok(Keys::Numbers { keys, valid: Some(valid) })
     }
 
     fn load_codes<'a>(&self, field: usize, own_codes: &[u32], own_words: &'a Words) -> Result<Loaded<'a>> {
-        let (mut codes, mut words) = (Vec::with_capacity(self.len()), Cow::Borrowed(own_words));
-        let (mut buffer, mut numbers) = ([0; BLOCK], Vec::new());
-        for source in &self.source_sections {
-            let start = codes.len();
-            if let Some(column) = self.source_column(source, field)? {
-                source.for_each_block(&column, |block, rows| {
-                    block.unpack_u32(0, &mut buffer);
-                    extend(&mut codes, &buffer[..block.rows()], rows);
-                });
-                let (dictionary, words) = (column.dictionary(), words.to_mut());
-                let mut used = vec![source.selection.is_none(); dictionary.len() + 1];
-                if source.selection.is_some() {
-                    codes[start..].iter().for_each(|&code| used[code as usize] = true);
-                }
-                numbers.clear();
-                numbers.push(0);
-                words.reserve(dictionary.len().min(source.rows()));
-                dictionary.try_for_each_chunk(dictionary.codes(), |first, ends, bytes| {
-                    let start = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
-                    let range = |i: usize| used[first as usize + i].then(|| start(i)..ends[i] as usize);
-                    words.intern_all(bytes, ends.len(), range, &mut numbers);
-                    self.check_output(words.value_bytes())
-                })?;
-                codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
-            }
-            codes.resize(start + source.rows(), 0);
+        let mut spread = Vec::with_capacity(self.own_rows);
+        self.gaps[field].spread(own_codes, &mut spread);
+        spread.resize(self.own_rows, 0);
+        let own = Loaded::of_words(Cow::Borrowed(own_words), spread);
+        if self.source_sections.is_empty() {
+            return Ok(own);
         }
-        self.gaps[field].spread(own_codes, &mut codes);
-        codes.resize(self.len(), 0);
-        Ok(Loaded::of_words(words, codes))
+        // Each source's rows first get codes in its own run of values. `parts` has the rows and values up to each one's end.
+        let (mut codes, mut runs, mut parts) = (Vec::with_capacity(self.len()), SortedRuns::new(), vec![(0, 0)]);
+        for source in &self.source_sections {
+            self.load_run(source, field, &mut codes, &mut runs)?;
+            parts.push((codes.len(), runs.len()));
+        }
+        let Keys::Codes(own_codes) = &own.keys else { unreachable!("it was made of words") };
+        codes.extend_from_slice(own_codes);
+        (1..=own.distinct() as u32).for_each(|code| runs.extend(own.word(code), &[own.word(code).len() as i64]));
+        runs.end_run();
+        parts.push((codes.len(), runs.len()));
+        let MergedRuns { bytes, places, mut ranks } = runs.merge();
+        for &[(start, before), (end, _)] in parts.array_windows() {
+            // The rank before the run has served its own run, and now stands for null.
+            let ranks = &mut ranks[before..];
+            ranks[0] = 0;
+            codes[start..end].iter_mut().for_each(|code| *code = ranks[*code as usize]);
+        }
+        Ok(Loaded { keys: Keys::Codes(codes), bytes: bytes.into(), places })
+    }
+
+    /// Adds the values that a source's rows have as one run, and appends each row's code within that run.
+    fn load_run(
+        &self,
+        source: &SourceSection,
+        field: usize,
+        codes: &mut Vec<u32>,
+        runs: &mut SortedRuns,
+    ) -> Result<()> {
+        let start = codes.len();
+        let Some(column) = self.source_column(source, field)? else {
+            codes.resize(start + source.rows(), 0);
+            return Ok(());
+        };
+        let (dictionary, mut buffer) = (column.dictionary(), [0; BLOCK]);
+        source.for_each_block(&column, |block, rows| {
+            block.unpack_u32(0, &mut buffer);
+            extend(codes, &buffer[..block.rows()], rows);
+        });
+        let renumbered = source.selection.as_ref().and_then(|_| renumbering(&codes[start..], dictionary.len()));
+        let mut used: Vec<i64> = match renumbered {
+            None => dictionary.codes().map(i64::from).collect(),
+            Some(Renumbering { used, numbers }) => {
+                codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
+                used.into_iter().map(i64::from).collect()
+            }
+        };
+        let mut bytes = Vec::new();
+        for chunk in used.chunks_mut(dictionary.values_per_chunk()) {
+            bytes.clear();
+            dictionary.gather(chunk, &mut bytes);
+            runs.extend(&bytes, chunk);
+            self.check_output(runs.value_bytes())?;
+        }
+        runs.end_run();
+        Ok(())
     }
 
     /// Copies a column of another segment and checks the copy, so that damage never gets a valid checksum in a new
@@ -147,6 +204,29 @@ impl Rows {
             column => Ok(column),
         }
     }
+}
+
+/// New codes without gaps, for those that occur.
+pub(crate) struct Renumbering {
+    /// The old codes that occur, without that of null.
+    pub used: Vec<u32>,
+    /// The new code of each old one.
+    pub numbers: Vec<u32>,
+}
+
+/// `None` if each of so many `distinct` values occurs.
+pub(crate) fn renumbering<T: Lane>(codes: &[T], distinct: usize) -> Option<Renumbering> {
+    let mut occurs = vec![false; distinct + 1];
+    for codes in codes.chunks(distinct.max(BLOCK)) {
+        codes.iter().for_each(|&code| occurs[code.into() as usize] = true);
+        if occurs[1..].iter().fold(true, |all, it| all & it) {
+            return None;
+        }
+    }
+    let used: Vec<_> = (1..=distinct as u32).filter(|&code| occurs[code as usize]).collect();
+    let mut numbers = vec![0; distinct + 1];
+    used.iter().zip(1..).for_each(|(&code, number)| numbers[code as usize] = number);
+    Some(Renumbering { used, numbers })
 }
 
 impl SourceSection {

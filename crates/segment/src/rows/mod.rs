@@ -4,10 +4,11 @@
 mod arrow;
 mod digest;
 mod load;
+mod runs;
 mod values;
 mod words;
 
-pub(crate) use load::{Keys, Loaded};
+pub(crate) use load::{Keys, Loaded, Renumbering, renumbering};
 pub use values::{RowBuffer, RowValue};
 pub use words::Head;
 pub(crate) use words::Words;

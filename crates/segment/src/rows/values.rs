@@ -15,28 +15,31 @@ pub enum RowValue {
     Text(Range<u32>),
 }
 
-/// A few hundred rows on their way into [`Rows`]. They are appended a column at a time, which keeps one dictionary in
+/// Some rows on their way into [`Rows`]. They are appended a column at a time, which keeps one dictionary in
 /// the processor's cache, and lets the cache misses of its lookups overlap.
 pub struct RowBuffer {
-    /// By field: its values that are not null, in the order of their rows.
-    columns: Vec<Vec<Entry>>,
+    /// By field, once it has had a value.
+    columns: Vec<Option<Box<BufferedColumn>>>,
     /// The fields that have been given values. A wide table may have few in each row.
     filled: Vec<usize>,
     /// By row: its record's offset, and its position among that record's rows.
     origins: Vec<(Offset, u64)>,
 }
 
-#[derive(Clone, Copy)]
-struct Entry {
-    row: u32,
-    /// A number's key, or where a text starts.
-    key: i64,
-    text_end: u32,
+#[derive(Clone)]
+struct BufferedColumn {
+    /// A number's key, or where a text starts and, in the upper half, where it ends.
+    keys: [i64; RowBuffer::ROWS],
+    has_value: [bool; RowBuffer::ROWS],
+    is_filled: bool,
 }
 
 impl RowBuffer {
+    /// The most rows that it holds.
+    pub const ROWS: usize = 128;
+
     pub fn for_rows(rows: &Rows) -> Self {
-        Self { columns: vec![Vec::new(); rows.fields.len()], filled: Vec::new(), origins: Vec::new() }
+        Self { columns: vec![None; rows.fields.len()], filled: Vec::new(), origins: Vec::new() }
     }
 
     #[inline]
@@ -49,19 +52,32 @@ impl RowBuffer {
     /// ended.
     #[inline(always)]
     pub fn set(&mut self, field: usize, value: RowValue) {
-        let (row, column) = (self.origins.len() as u32, &mut self.columns[field]);
-        match column.last() {
-            None => self.filled.push(field),
-            Some(last) if last.row == row => drop(column.pop()),
-            Some(_) => {}
-        }
-        let (key, text_end) = match value {
-            RowValue::Null => return,
-            RowValue::Long(long) => (long, 0),
-            RowValue::Double(value) => (double::key(value), 0),
-            RowValue::Text(range) => (range.start.into(), range.end),
+        let column = match &mut self.columns[field] {
+            Some(column) if column.is_filled => column,
+            unfilled => Self::begin_column(unfilled, field, &mut self.filled),
         };
-        column.push(Entry { row, key, text_end });
+        let row = self.origins.len();
+        column.has_value[row] = !matches!(value, RowValue::Null);
+        column.keys[row] = match value {
+            RowValue::Null => 0,
+            RowValue::Long(long) => long,
+            RowValue::Double(value) => double::key(value),
+            RowValue::Text(range) => i64::from(range.end) << u32::BITS | i64::from(range.start),
+        };
+    }
+
+    #[cold]
+    fn begin_column<'a>(
+        column: &'a mut Option<Box<BufferedColumn>>,
+        field: usize,
+        filled: &mut Vec<usize>,
+    ) -> &'a mut BufferedColumn {
+        filled.push(field);
+        let empty =
+            || BufferedColumn { keys: [0; Self::ROWS], has_value: [false; Self::ROWS], is_filled: false }.into();
+        let column = column.get_or_insert_with(empty);
+        column.is_filled = true;
+        column
     }
 
     /// Ends the row that is being added, which is the one at `position` among those of the record at `offset`.
@@ -75,22 +91,28 @@ impl Rows {
     /// Takes the buffer's rows, for which there must be [room](Self::make_room).
     pub fn append(&mut self, buffer: &mut RowBuffer, texts: &[u8]) {
         for field in buffer.filled.drain(..) {
-            let column = &mut buffer.columns[field];
-            let mut rest = &column[..];
-            while let (Some(first), Some(last)) = (rest.first(), rest.last()) {
-                let has_no_gap = (last.row - first.row) as usize + 1 == rest.len();
-                let run = || rest.iter().zip(first.row..).take_while(|(entry, row)| entry.row == *row).count();
-                let (run, later) = rest.split_at(if has_no_gap { rest.len() } else { run() });
-                match self.cells_from(field, first.row as usize) {
+            let column = buffer.columns[field].as_mut().expect("it has had a value");
+            let (has_value, mut first) = (&mut column.has_value[..buffer.origins.len()], 0);
+            while let Some(skipped) = has_value[first..].iter().position(|&has| has) {
+                first += skipped;
+                let has_no_gap = first == 0 && has_value.iter().fold(true, |all, has| all & has);
+                let length = if has_no_gap {
+                    has_value.len()
+                } else {
+                    has_value[first..].iter().take_while(|has| **has).count()
+                };
+                let run = &column.keys[first..first + length];
+                match self.cells_from(field, first) {
                     Cells::Coded { codes, words } => {
-                        let range = |i: usize| Some(run[i].key as usize..run[i].text_end as usize);
+                        let range = |i: usize| Some(run[i] as u32 as usize..(run[i] as u64 >> u32::BITS) as usize);
                         words.intern_all(texts, run.len(), range, codes);
                     }
-                    numbers => numbers.extend_keys(run.iter().map(|entry| entry.key)),
+                    numbers => numbers.extend_keys(run.iter().copied()),
                 }
-                rest = later;
+                first += length;
             }
-            column.clear();
+            has_value.fill(false);
+            column.is_filled = false;
         }
         if let Some(field) = self.offset_field {
             self.cells_from(field, 0).extend_keys(buffer.origins.iter().map(|(offset, _)| offset.0 as i64));

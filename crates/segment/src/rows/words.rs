@@ -1,9 +1,9 @@
 //! The distinct values of a coded column, numbered from 1 as they arrive.
 
+use crate::{format::word, write::sort::radix_sort};
 use arrow_array::{Array, Int32Array, StringArray};
 use std::{
     hash::{BuildHasher, Hasher},
-    hint::black_box,
     ops::Range,
 };
 
@@ -13,7 +13,7 @@ const SMALL_TABLE_SLOTS: usize = 1 << 16;
 /// The first 32 bytes of a value, padded with zeros. Most values are hashed and compared by it alone, with no branch
 /// on their length.
 #[derive(Clone, Copy, Default)]
-pub struct Head([u128; 2]);
+pub struct Head([u64; 4]);
 
 impl Head {
     pub const BYTES: usize = 32;
@@ -21,25 +21,61 @@ impl Head {
     /// The head of the value that is the first `len` of `bytes`. This is faster if `bytes` goes on after the value.
     #[inline(always)]
     pub fn of(bytes: &[u8], len: usize) -> Self {
-        static MASKS: [[u8; Head::BYTES]; 2] = [[0xff; Head::BYTES], [0; Head::BYTES]];
         let len = len.min(Self::BYTES);
-        let Some(bytes) = bytes.first_chunk::<{ Self::BYTES }>() else { return Self::of_short(&bytes[..len]) };
-        let half = |bytes: &[u8], i: usize| u128::from_le_bytes(bytes.as_chunks().0[i]);
-        let mask = &MASKS.as_flattened()[Self::BYTES - len..][..Self::BYTES];
-        Self([half(bytes, 0) & half(mask, 0), half(bytes, 1) & half(mask, 1)])
+        let padded;
+        let bytes = match bytes.first_chunk::<{ Self::BYTES }>() {
+            Some(bytes) => bytes,
+            None => {
+                padded = Self::padded(bytes);
+                &padded
+            }
+        };
+        Self::masked(bytes, 2 * Self::BYTES - len)
     }
 
-    #[cold]
-    fn of_short(value: &[u8]) -> Self {
-        let mut padded = [0; Self::BYTES];
-        padded[..value.len()].copy_from_slice(value);
-        Self::of(&padded, Self::BYTES)
+    /// The last `len` of these bytes, after zeros.
+    #[inline(always)]
+    pub fn ending(bytes: &[u8; Self::BYTES], len: usize) -> Self {
+        Self::masked(bytes, len.min(Self::BYTES))
     }
 
     #[inline(always)]
-    pub fn equals(self, other: Self) -> bool {
-        self.0 == other.0
+    fn masked(bytes: &[u8; Self::BYTES], mask_at: usize) -> Self {
+        static MASKS: [[u8; Head::BYTES]; 3] = [[0; Head::BYTES], [0xff; Head::BYTES], [0; Head::BYTES]];
+        let mask = &MASKS.as_flattened()[mask_at..][..Self::BYTES];
+        let part = |at| word(bytes, at) & word(mask, at);
+        Self([part(0), part(8), part(16), part(24)])
     }
+
+    #[cold]
+    fn padded(bytes: &[u8]) -> [u8; Self::BYTES] {
+        let mut padded = [0; Self::BYTES];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        padded
+    }
+
+    /// Comparing the arrays would go through memory, and wait there for each of their words.
+    #[inline(always)]
+    pub fn equals(self, Self([e, f, g, h]): Self) -> bool {
+        let Self([a, b, c, d]) = self;
+        (a ^ e) | (b ^ f) | (c ^ g) | (d ^ h) == 0
+    }
+
+    /// Numbers that order as the bytes do.
+    #[inline(always)]
+    pub(super) fn ordered(self) -> [u64; 4] {
+        let Self([a, b, c, d]) = self;
+        [a.swap_bytes(), b.swap_bytes(), c.swap_bytes(), d.swap_bytes()]
+    }
+}
+
+/// How many bytes all the values start with.
+pub(super) fn shared_prefix<'a>(values: impl Iterator<Item = &'a [u8]>) -> usize {
+    let shared = values.reduce(|shared, value| match shared.is_empty() || value.starts_with(shared) {
+        true => shared,
+        false => &shared[..shared.iter().zip(value).take_while(|(a, b)| a == b).count()],
+    });
+    shared.map_or(0, <[u8]>::len)
 }
 
 /// An entry of the hash table. It is empty if `code` is 0.
@@ -53,7 +89,7 @@ struct Slot {
 /// lookups can overlap: see [`Self::intern_all`].
 #[derive(Clone)]
 pub struct Words {
-    /// The values, and then [`Head::BYTES`] zeros.
+    /// The values, and then at least [`Head::BYTES`] zeros.
     bytes: Vec<u8>,
     /// Where each code's value ends, from code 0.
     ends: Vec<usize>,
@@ -103,9 +139,19 @@ impl Words {
         if wanted > self.slots.len() {
             // A small table grows fourfold, which saves two thirds of the rehashing and takes little memory.
             let slots = wanted.next_power_of_two().max((4 * self.slots.len()).min(SMALL_TABLE_SLOTS));
-            let old = std::mem::replace(&mut self.slots, vec![Slot::default(); slots]);
-            old.into_iter().filter(|slot| slot.code != 0).for_each(|slot| self.place(slot));
+            self.grow_to(slots);
         }
+    }
+
+    #[cold]
+    fn grow_to(&mut self, slots: usize) {
+        let (mut old, mut used) = (std::mem::replace(&mut self.slots, vec![Slot::default(); slots]), 0);
+        // Which slots are in use is unpredictable, so they are moved to the front without a branch.
+        for at in 0..old.len() {
+            old[used] = old[at];
+            used += usize::from(old[used].code != 0);
+        }
+        old[..used].iter().for_each(|&slot| self.place(slot));
     }
 
     #[inline]
@@ -119,7 +165,7 @@ impl Words {
 
     #[inline]
     pub fn get(&self, code: u32) -> &[u8] {
-        &self.bytes[self.ends[code as usize - 1]..self.ends[code as usize]]
+        &self.bytes[self.place_of(code)]
     }
 
     #[inline(always)]
@@ -127,10 +173,10 @@ impl Words {
         if range.len() > Head::BYTES {
             return self.hasher.hash_one(&buffer[range]) as u32;
         }
-        let Head([first, second]) = Head::of(&buffer[range.start..], range.len());
+        let Head([a, b, c, d]) = Head::of(&buffer[range.start..], range.len());
         let mut hasher = self.hasher.build_hasher();
-        hasher.write_u128(first);
-        hasher.write_u128(second);
+        hasher.write_u128(u128::from(b) << u64::BITS | u128::from(a));
+        hasher.write_u128(u128::from(d) << u64::BITS | u128::from(c));
         hasher.finish() as u32
     }
 
@@ -160,11 +206,12 @@ impl Words {
             for i in group.clone() {
                 hashes[i % GROUP] = range(i).map_or(0, |range| self.hash(buffer, range));
             }
-            if self.len() > 4_096 {
+            if self.len() > 1_024 {
                 // Touch what the look-ups will need. These loads do not wait for each other, as the look-ups' would.
-                let codes = hashes.map(|hash| self.slots[hash as usize & (self.slots.len() - 1)].code);
-                let ends = codes.map(|code| self.ends[code as usize]);
-                black_box(ends.map(|end| self.bytes[end.saturating_sub(8)]));
+                for hash in hashes {
+                    let code = self.slots[hash as usize & (self.slots.len() - 1)].code;
+                    crate::prefetch(&self.bytes, self.ends[code as usize].saturating_sub(8));
+                }
             }
             for i in group {
                 to.push(range(i).map_or(0, |range| self.find_or_add(hashes[i % GROUP], buffer, range)));
@@ -195,7 +242,7 @@ impl Words {
         loop {
             let slot = self.slots[at & (self.slots.len() - 1)];
             if slot.code == 0 {
-                return self.add(hash, value);
+                return self.add(hash, head, value);
             }
             if slot.hash == hash {
                 let (start, end) = (self.ends[slot.code as usize - 1], self.ends[slot.code as usize]);
@@ -210,36 +257,68 @@ impl Words {
         }
     }
 
-    #[inline(never)]
-    fn add(&mut self, hash: u32, value: &[u8]) -> u32 {
+    #[inline(always)]
+    fn add(&mut self, hash: u32, head: Head, value: &[u8]) -> u32 {
         self.reserve(1);
-        self.bytes.truncate(self.bytes.len() - Head::BYTES);
-        self.bytes.extend_from_slice(value);
-        self.ends.push(self.bytes.len());
+        let start = self.value_bytes();
+        self.bytes.truncate(start);
+        // A copy of a fixed size needs no call.
+        if value.len() <= Head::BYTES {
+            head.0.iter().for_each(|part| self.bytes.extend_from_slice(&part.to_le_bytes()));
+        } else {
+            self.bytes.extend_from_slice(value);
+        }
+        self.ends.push(start + value.len());
         self.bytes.extend_from_slice(&[0; Head::BYTES]);
         let code = self.len() as u32;
         self.place(Slot { hash, code });
         code
     }
 
+    /// The values, end to end.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+
+    #[inline]
+    pub fn place_of(&self, code: u32) -> Range<usize> {
+        self.ends[code as usize - 1]..self.ends[code as usize]
+    }
+
     /// The codes, in the order of their values.
     pub fn sorted(&self) -> Vec<u32> {
-        let codes = 1..self.ends.len() as u32;
-        let shared = codes.clone().map(|code| self.get(code)).reduce(|shared, value| match value.starts_with(shared) {
-            true => shared,
-            false => &shared[..shared.iter().zip(value).take_while(|(a, b)| a == b).count()],
-        });
-        let shared = shared.map_or(0, <[u8]>::len);
-        // Sort by the first twelve bytes that can differ, with the code below them, and then settle the ties.
-        let key = |code: u32| {
-            let (start, end) = (self.ends[code as usize - 1] + shared, self.ends[code as usize]);
-            Head::of(&self.bytes[start..], (end - start).min(12)).0[0].swap_bytes() | u128::from(code)
-        };
-        let mut keys: Vec<_> = codes.map(key).collect();
-        keys.sort_unstable();
-        for ties in keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).filter(|ties| ties.len() > 1) {
-            ties.sort_unstable_by_key(|&key| self.get(key as u32));
+        /// Values that still tie after so many rounds are compared, which bounds the work on hostile ones.
+        const ROUNDS: u32 = 8;
+        let mut codes: Vec<_> = (1..self.ends.len() as u32).collect();
+        self.sort(&mut codes, ROUNDS);
+        codes
+    }
+
+    /// Sorts by the first few bytes that differ, with the code below them in one number, and then settles the ties.
+    fn sort(&self, codes: &mut [u32], rounds: u32) {
+        const FEW: usize = 8;
+        if codes.len() <= FEW || rounds == 0 {
+            return codes.sort_unstable_by_key(|&code| self.get(code));
         }
-        keys.iter().map(|&key| key as u32).collect()
+        let (shared, code_bits) = (shared_prefix(codes.iter().map(|&code| self.get(code))), self.len().ilog2() + 1);
+        let key = |&code: &u32| {
+            let Range { start, end } = self.place_of(code);
+            let [first, ..] = Head::of(&self.bytes[start + shared..], end - start - shared).ordered();
+            first >> code_bits << code_bits | u64::from(code)
+        };
+        let mut keys: Vec<_> = codes.iter().map(key).collect();
+        radix_sort(&mut keys, code_bits..u64::BITS);
+        codes.iter_mut().zip(&keys).for_each(|(code, key)| *code = (key & ((1 << code_bits) - 1)) as u32);
+        let mut rest = codes;
+        for ties in keys.chunk_by(|a, b| a >> code_bits == b >> code_bits) {
+            let ties = rest.split_off_mut(..ties.len()).expect("there is a code for each key");
+            if ties.len() > 1 {
+                self.sort(ties, rounds - 1);
+            }
+        }
     }
 }

@@ -5,6 +5,7 @@
 //! Anything but the plain form is slower to read, so it must save enough.
 //! journal/compression.md has the measurements behind the thresholds.
 
+use super::sort::bounds_of;
 use crate::{
     Compression, Mask, double,
     format::{BLOCK, BlockEntry, EXCEPTIONS_HEADER_BYTES, Line, MASK_BYTES, NO_DECIMALS},
@@ -46,11 +47,18 @@ pub struct BlockWriter {
     are_doubles: bool,
     stored: Vec<i64>,
     table: TableBuilder,
+    packing: [Vec<u64>; 2],
 }
 
 impl BlockWriter {
     pub fn new(compression: Compression, are_doubles: bool) -> Self {
-        Self { compression, are_doubles, stored: Vec::new(), table: TableBuilder::default() }
+        Self {
+            compression,
+            are_doubles,
+            stored: Vec::new(),
+            table: TableBuilder::default(),
+            packing: Default::default(),
+        }
     }
 
     /// Appends one block, and returns its entry, whose `at` the caller must set. `valid` is `None` if no row is null.
@@ -68,10 +76,7 @@ impl BlockWriter {
 
     /// Null rows must have the least key.
     fn write_filled(&mut self, keys: &[i64], valid: Option<&Mask>, to: &mut Vec<u8>) -> BlockEntry {
-        let (min, max) = vectorized(
-            #[inline(always)]
-            || keys.iter().fold((i64::MAX, i64::MIN), |(min, max), &key| (min.min(key), max.max(key))),
-        );
+        let (min, max) = bounds_of(keys);
         let mut entry = BlockEntry { min, max, at: 0, packed: 0, width: width_for(max.abs_diff(min)), flags: 0 };
         let chosen = self.choose_rows(keys, valid, entry);
         entry.flags = chosen.map_or(0, |(flags, _)| flags);
@@ -101,7 +106,7 @@ impl BlockWriter {
                 return exceptions.write(stored, entry, to);
             }
         }
-        pack(stored.iter().map(|key| key.abs_diff(min)), entry.width, to);
+        pack_above(stored, min, entry.width, &mut self.packing, to);
         entry
     }
 
@@ -130,6 +135,40 @@ impl BlockWriter {
         let (bytes, flags, rows) = sized.min_by_key(|candidate| candidate.0)?;
         (bytes <= limit).then_some((flags, rows))
     }
+}
+
+/// Packs the keys' distances from `min`. Vector instructions join neighbours until they fill most of a word, which leaves
+/// [`pack`] a fraction of its steps.
+fn pack_above(keys: &[i64], min: i64, mut width: u8, [joined, spare]: &mut [Vec<u64>; 2], to: &mut Vec<u8>) {
+    /// [`pack`] holds up to seven bits of the values before in its word.
+    const WIDEST: u8 = 56;
+    if width == 0 {
+        return;
+    }
+    let end = to.len() + bytes_for(keys.len(), width);
+    let (mut joined, mut spare) = (joined, spare);
+    [&mut joined, &mut spare].into_iter().for_each(|buffer| buffer.resize(buffer.len().max(keys.len() + 1), 0));
+    let mut count = keys.len();
+    vectorized(
+        #[inline(always)]
+        || {
+            for (distance, key) in joined.iter_mut().zip(keys) {
+                *distance = key.wrapping_sub(min) as u64;
+            }
+            while 2 * width <= WIDEST {
+                let shift = width;
+                joined[count] = 0;
+                count = count.div_ceil(2);
+                for (both, [first, second]) in spare[..count].iter_mut().zip(joined.as_chunks().0) {
+                    *both = first | second << shift;
+                }
+                std::mem::swap(&mut joined, &mut spare);
+                width *= 2;
+            }
+        },
+    );
+    pack(joined[..count].iter().copied(), width, to);
+    to.truncate(end);
 }
 
 fn run_starts(keys: &[i64]) -> Mask {

@@ -1,12 +1,13 @@
 //! Encodes one column of one section.
 
-use super::{SegmentBuilder, block::BlockWriter, index};
+use super::{SegmentBuilder, block::BlockWriter, index, sort::bounds_of};
 use crate::{
-    Compression, Field, Fingerprint, Kind, Mask, block_filters, bloom, dictionary, double,
+    Compression, Field, Fingerprint, Kind, Lane, Mask, block_filters, bloom, dictionary, double,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent},
-    rows::{Keys, Loaded},
+    rows::{Keys, Loaded, Renumbering, renumbering},
 };
 use baton_types::{DRAW, sample::DrawGenerator};
+use std::{hint::select_unpredictable, ops::Range};
 
 /// What a column gets for finding its values.
 #[derive(Clone, Copy, PartialEq)]
@@ -26,15 +27,15 @@ pub fn column(
     compression: Compression,
     file: &mut SegmentBuilder,
 ) -> Option<ColumnEntry> {
-    let (mut decimals, mut dictionary, mut expanded_bytes) = (None, None, 0);
-    let (has_filters, mut block_filters) = (indexing == Indexing::ForTenants && rows.len() >= index::LEAST_ROWS, None);
-    let (keys, valid) = match &loaded.keys {
+    let has_filters = indexing == Indexing::ForTenants && rows.len() >= index::LEAST_ROWS;
+    let (indexed, mut block_filters) = (indexing != Indexing::None, None);
+    match &loaded.keys {
         Keys::Numbers { keys, valid } => {
             let valid = valid.as_ref().map(|valid| pick(valid, rows)).filter(|valid| valid.contains(&false));
-            let mut keys = pick(keys, rows);
+            let (mut keys, mut decimals) = (pick(keys, rows), None);
             if let Some(valid) = &valid {
                 let some = keys[valid.iter().position(|&valid| valid)?];
-                keys.iter_mut().zip(valid).for_each(|(key, &valid)| *key = if valid { *key } else { some });
+                keys.iter_mut().zip(valid).for_each(|(key, &valid)| *key = select_unpredictable(valid, *key, some));
             }
             if field.kind == Kind::Double && !(compression == Compression::Full && double::has_rare_digits(&keys)) {
                 decimals = double::scale(&mut keys);
@@ -42,57 +43,60 @@ pub fn column(
             if has_filters && field.kind == Kind::Long {
                 let is_valid = |row: usize| valid.as_ref().is_none_or(|valid| valid[row]);
                 let value = |row| is_valid(row).then(|| Fingerprint::of_long(keys[row]));
-                let (min, max) = keys.iter().fold((keys[0], keys[0]), |(min, max), &key| (min.min(key), max.max(key)));
+                let (min, max) = bounds_of(&keys);
                 let distinct = max.abs_diff(min).saturating_add(1) as usize;
                 block_filters = Some(file.extent(|to| block_filters::write(rows.len(), distinct, value, to)));
             }
-            (keys, valid)
+            Some(ColumnEntry { block_filters, ..self::keys(field, keys, valid, decimals, indexed, compression, file) })
         }
         Keys::Codes(codes) => {
-            let mut keys: Vec<_> = rows.iter().map(|&row| i64::from(codes[row as usize])).collect();
-            let used = renumber(&mut keys, loaded.distinct());
-            if used.is_empty() {
+            let mut keys = pick(codes, rows);
+            let values: Vec<_> = renumber(&mut keys, loaded.distinct()).iter().map(|&code| loaded.word(code)).collect();
+            if values.is_empty() {
                 return None;
             }
-            let values: Vec<_> = used.iter().map(|&code| loaded.word(code)).collect();
+            let mut expanded_bytes = 0;
             let write =
                 |to: &mut _| expanded_bytes = dictionary::write(&values, field.kind, rows.len(), compression, to);
-            dictionary = Some(file.extent(write));
+            let dictionary = Some(file.extent(write));
             file.expanded_bytes += expanded_bytes;
             if has_filters {
                 let of_codes: Vec<_> = values.iter().map(|value| Fingerprint::of_bytes(value)).collect();
                 let value = |row: usize| (keys[row] as usize).checked_sub(1).map(|position| of_codes[position]);
                 block_filters = Some(file.extent(|to| block_filters::write(rows.len(), values.len(), value, to)));
             }
-            (keys, None)
+            let entry = self::keys(field, keys, None, None, indexed, compression, file);
+            Some(ColumnEntry { dictionary, expanded_bytes, block_filters, ..entry })
         }
-    };
-    let entry = self::keys(field, keys, valid, decimals, indexing != Indexing::None, compression, file);
-    Some(ColumnEntry { dictionary, expanded_bytes, block_filters, ..entry })
+    }
 }
 
 /// Appends all of a column but its dictionary. `valid` is `None` if no row is null, or if the column is coded.
-pub fn keys(
+pub fn keys<T: Lane>(
     field: &Field,
-    keys: Vec<i64>,
+    keys: Vec<T>,
     valid: Option<Vec<bool>>,
     decimals: Option<u8>,
     indexed: bool,
     compression: Compression,
     file: &mut SegmentBuilder,
 ) -> ColumnEntry {
-    let constant = Some(keys[0]).filter(|first| valid.is_none() && keys.iter().all(|key| key == first));
+    let constant = Some(keys[0].into()).filter(|&first| valid.is_none() && keys.iter().all(|&key| key.into() == first));
     let mut head_checksum = None;
     let blocks = file.extent(|to| {
         if constant.is_none() {
             let writer = BlockWriter::new(compression, field.kind == Kind::Double && decimals.is_none());
-            head_checksum = write_blocks(writer, keys.chunks(BLOCK), valid.as_deref(), to);
+            let fill =
+                |rows: Range<usize>, block: &mut Vec<i64>| block.extend(keys[rows].iter().map(|&key| key.into()));
+            head_checksum = write_blocks(writer, keys.len(), fill, valid.as_deref(), to);
         }
     });
     let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
     let index = indexed.then(|| file.extent(|to| index::write(&keys, valid.as_deref(), to)));
     let may_be_ids = field.kind == Kind::Long && compression == Compression::Full;
-    let bloom_filter = may_be_ids.then(|| write_bloom_filter(keys, valid.as_deref(), file)).flatten();
+    let bloom_filter = may_be_ids
+        .then(|| write_bloom_filter(keys.into_iter().map(T::into).collect(), valid.as_deref(), file))
+        .flatten();
     let Field { name, kind } = field.clone();
     ColumnEntry {
         name,
@@ -112,9 +116,9 @@ pub fn keys(
 /// Appends a column of draws for `rows` rows to the file. It holds only one block of them at a time, since a tiny
 /// segment can have millions of rows.
 pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut SegmentBuilder) -> ColumnEntry {
-    let block = |first: usize| Vec::from_iter((first..rows.min(first + BLOCK)).map(|row| drawer.draw(row as u64)));
+    let fill = |rows: Range<usize>, block: &mut Vec<i64>| block.extend(rows.map(|row| drawer.draw(row as u64)));
     let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
-    let blocks = file.extent(|to| head_checksum = write_blocks(writer, (0..rows).step_by(BLOCK).map(block), None, to));
+    let blocks = file.extent(|to| head_checksum = write_blocks(writer, rows, fill, None, to));
     ColumnEntry {
         name: DRAW.to_owned(),
         kind: Kind::Long,
@@ -142,33 +146,32 @@ fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
 }
 
 /// Closes the gaps between the codes that occur, and lists their old numbers.
-pub fn renumber(codes: &mut [i64], distinct: usize) -> Vec<u32> {
-    let mut numbers = vec![0; distinct + 1];
-    codes.iter().for_each(|&code| numbers[code as usize] = 1);
-    let used: Vec<_> = (1..=distinct as u32).filter(|&code| numbers[code as usize] != 0).collect();
-    if used.len() < distinct {
-        numbers[0] = 0;
-        used.iter().zip(1u32..).for_each(|(&code, number)| numbers[code as usize] = number);
-        codes.iter_mut().for_each(|code| *code = numbers[*code as usize].into());
-    }
+pub fn renumber<T: Lane + From<u32>>(codes: &mut [T], distinct: usize) -> Vec<u32> {
+    let Some(Renumbering { used, numbers }) = renumbering(codes, distinct) else {
+        return (1..distinct as u32 + 1).collect();
+    };
+    codes.iter_mut().for_each(|code| *code = numbers[(*code).into() as usize].into());
     used
 }
 
 /// Appends a column's directory and blocks. Returns the checksum of the head, if the column is long enough to have
-/// pages.
+/// pages. `fill` appends the keys of some rows.
 fn write_blocks(
     mut writer: BlockWriter,
-    keys_by_block: impl ExactSizeIterator<Item = impl AsRef<[i64]>>,
+    rows: usize,
+    fill: impl Fn(Range<usize>, &mut Vec<i64>),
     valid: Option<&[bool]>,
     to: &mut Vec<u8>,
 ) -> Option<u64> {
-    let (start, blocks) = (to.len(), keys_by_block.len());
+    let (start, blocks) = (to.len(), rows.div_ceil(BLOCK));
     let has_pages = blocks >= format::LEAST_PAGED_BLOCKS;
     let head_bytes = if has_pages { format::head_bytes(blocks) } else { blocks * BlockEntry::BYTES };
     to.resize(start + head_bytes, 0);
     let mut page_start = to.len();
-    for (i, keys) in keys_by_block.enumerate() {
-        let keys = keys.as_ref();
+    let keys = &mut Vec::new();
+    for i in 0..blocks {
+        keys.clear();
+        fill(i * BLOCK..rows.min((i + 1) * BLOCK), keys);
         let at = (to.len() - start) as u32;
         let valid = valid.map(|valid| Mask::of(&valid[i * BLOCK..][..keys.len()], |valid| valid));
         let entry = writer.write(keys, valid.filter(|valid| *valid != Mask::first(keys.len())).as_ref(), to);

@@ -6,7 +6,7 @@ mod copy;
 mod encode;
 mod index;
 pub(crate) mod paths;
-mod sort;
+pub(crate) mod sort;
 mod split;
 
 pub use split::{Split, bucket_rows};
@@ -49,7 +49,9 @@ impl Rows {
         for name in &self.sort_by {
             sorter.by(&self.load(self.position(name)?)?.keys);
         }
-        sorter.refine(|row| times[row]);
+        if !times.is_sorted() {
+            sorter.by_numbers(&times, None);
+        }
         drop(times);
         let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::default()).collect();
         self.encode(&sorter.finish(), &cuts, None, &mut files)?;

@@ -238,3 +238,26 @@ fn a_tenants_rows_are_divided_by_their_own_number_alone() {
         }
     });
 }
+
+#[test]
+fn dictionaries_are_sorted_and_merged_however_alike_their_values_are() {
+    let columns = r#"[{"name": "__time", "type": "timestamp"}, {"name": "s", "type": "string"}]"#;
+    let spec = baton_types::TableSpec::from_json(&format!(r#"{{"name": "t", "columns": {columns}}}"#)).unwrap();
+    for_seeds(24, |random| {
+        // Values end in zeros, are each other's prefixes, and differ just before or after the bytes that are compared as numbers.
+        let (shared, parts) = ("p".repeat(random.random_range(0..20)), ["\0", "a", "é", "aaaaaaa", "\0\0\0\0\0\0\0\0"]);
+        let count = *[30, 700, 20_000].choose(random).unwrap();
+        let text = |_| {
+            let ending: String = (0..random.random_range(0..9)).map(|_| *parts.choose(random).unwrap()).collect();
+            if random.random_ratio(1, 20) { Value::Null } else { Value::String(format!("{shared}{ending}")) }
+        };
+        let rows: Vec<Row> = (0..count).map(text).zip(0..).map(|(text, time)| vec![Value::Long(time), text]).collect();
+        let write = |rows: Rows| rows.write(&Split::default()).unwrap().remove(0);
+        let mut parts = rows.chunks(random.random_range(count / 30..count));
+        let mut merged = model::gather(&spec, parts.next_back().unwrap());
+        parts.for_each(|part| merged.push_section(&write(model::gather(&spec, part)), 0, None).unwrap());
+        let merged = write(merged);
+        merged.verify().unwrap();
+        assert!(model::read(&spec, &merged) == rows);
+    });
+}
