@@ -27,6 +27,8 @@ const TICK: Duration = Duration::from_millis(100);
 const MOST_EVENTS_AT_ONCE: u64 = 5_000;
 /// A Kafka producer batches and compresses on one thread.
 const EVENTS_PER_S_A_PRODUCER: usize = 100_000;
+/// It sends a request for each partition, five at a time. With hundreds, some partitions wait for seconds.
+const PARTITIONS_A_PRODUCER: usize = 40;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args, Debug)]
@@ -112,6 +114,7 @@ impl Feed {
         let stream = ledger.streams.last().context("the ledger has no stream; run `baton bench plan` first")?;
         let (table, partitions) = (&ledger.table, Vec::from_iter(shard.of(0..stream.partitions())));
         let producers = (stream.events_per_s as usize / shard.count).div_ceil(EVENTS_PER_S_A_PRODUCER).max(1);
+        let producers = producers.max(partitions.len().div_ceil(PARTITIONS_A_PRODUCER));
         let servers = table.source.kafka.iter().cycle().take(producers);
         let feeder = Arc::new(Feeder {
             client: client.clone(),
@@ -148,6 +151,7 @@ impl Feed {
         }
         for kafka in &self.feeder.kafka {
             kafka.flush().await?;
+            self.feeder.behind.fetch_max(kafka.longest_delivery(), SeqCst);
         }
         self.ended.cancel();
         self.changes.join_next().await.transpose()?;

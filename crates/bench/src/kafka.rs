@@ -1,13 +1,20 @@
 //! Producing to Kafka.
 
 use anyhow::{Context, bail};
+use baton_types::Millis;
 use rdkafka::{
     ClientConfig, ClientContext, Message,
     admin::{AdminClient, AdminOptions, NewTopic, TopicReplication},
     error::{KafkaError, RDKafkaErrorCode},
     producer::{BaseRecord, DeliveryResult, Producer as _, ProducerContext, ThreadedProducer},
 };
-use std::{sync::OnceLock, time::Duration};
+use std::{
+    sync::{
+        OnceLock,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 const PAUSE: Duration = Duration::from_millis(5);
 
@@ -29,9 +36,12 @@ pub struct Producer {
     topic: String,
 }
 
-/// Keeps the first delivery that failed, or landed at another offset than the ledger says.
 #[derive(Default)]
-struct Deliveries(OnceLock<String>);
+struct Deliveries {
+    /// The first that failed, or landed at another offset than the ledger says.
+    problem: OnceLock<String>,
+    longest: AtomicI64,
+}
 
 impl ClientContext for Deliveries {}
 
@@ -39,13 +49,16 @@ impl ProducerContext for Deliveries {
     type DeliveryOpaque = usize;
 
     fn delivery(&self, result: &DeliveryResult<'_>, expected: usize) {
+        if let Some(queued) = result.as_ref().ok().and_then(|message| message.timestamp().to_millis()) {
+            self.longest.fetch_max(crate::now() - queued, Relaxed);
+        }
         let problem = match result {
             // Kafka does not say where a batch landed that it had got before.
             Ok(message) if message.offset() < 0 || message.offset() == expected as i64 => return,
             Ok(message) => format!("the event for offset {expected} landed at {}", message.offset()),
             Err((error, _)) => error.to_string(),
         };
-        self.0.get_or_init(|| problem);
+        self.problem.get_or_init(|| problem);
     }
 }
 
@@ -81,7 +94,12 @@ impl Producer {
         self.delivered_so_far()
     }
 
+    /// The longest that a record has been queued before Kafka had it.
+    pub fn longest_delivery(&self) -> Millis {
+        self.inner.context().longest.load(Relaxed)
+    }
+
     fn delivered_so_far(&self) -> anyhow::Result<()> {
-        self.inner.context().0.get().map_or(Ok(()), |problem| bail!("producing to Kafka: {problem}"))
+        self.inner.context().problem.get().map_or(Ok(()), |problem| bail!("producing to Kafka: {problem}"))
     }
 }
