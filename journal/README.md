@@ -89,7 +89,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [older formats](older-formats.md) | One migration in place of the roles' gates; what became of each upgrade script |
 | [upgrades](upgrades.md) | One format number and an encoding without tags, against four that have them (e4b3ad3); rolling back |
 | [deduplication](deduplication.md) | Counting an event once, though it is sent twice |
-| [keyed-tables](keyed-tables.md) | A design for rows that change, not yet built |
+| [keyed-tables](keyed-tables.md) | Rows that change: choosing the winner when reading |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |
 | [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |
 | [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |

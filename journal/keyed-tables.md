@@ -1,7 +1,5 @@
 # Tables with a key
 
-This is a design. Nothing of it is built or measured.
-
 ## The problem
 
 Campaigns change and conversions are corrected, but a table only grows, so a campaign that was deleted from its topic stays active. A table with a `key` should show one row for each key: that with the

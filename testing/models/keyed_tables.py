@@ -1,4 +1,4 @@
-"""The rules for tables with a key, which are not built yet: python3 -B testing/models/keyed_tables.py
+"""The rules for tables with a key: python3 -B testing/models/keyed_tables.py
 
 There is one key. Two readers are compared with its history: one chooses the winner among all files' rows, and one skips
 the rows that were marked as dead when others were saved. See journal/keyed-tables.md.

@@ -684,6 +684,7 @@ fn check_upload(
     let segment = Segment::from_bytes(bytes)?;
     segment.verify()?;
     segment.verify_declared_types(spec)?;
+    segment.verify_changes(spec)?;
     let table = Rows::new(spec);
     let known = |(name, kind)| table.fields().iter().any(|field| field.name == name && field.kind == kind);
     match segment.sections().iter().flat_map(|section| section.columns()).find(|column| !known(*column)) {

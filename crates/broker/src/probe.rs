@@ -50,7 +50,7 @@ impl Broker {
         }
         let deadline = Instant::now() + PROBE_TIMEOUT;
         let catalog = self.head().await.ok()?;
-        let table = catalog.tables.get(&table)?;
+        let table = catalog.tables.get(&table).filter(|it| it.keyed.is_none())?;
         let search = Search { broker: self, catalog: &catalog, table, interval, deadline };
         let unpurged = Arc::new(table.with_unpurged_rows());
         let matches = match (Search { table: &unpurged, ..search }).matching_minutes(filter).await {

@@ -14,7 +14,11 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_catalog::{PlannedSegment, Role, ScanPlan, Table, TailPiece};
 use baton_scan::Partial;
-use baton_types::{Interval, Intervals, QueryError, scan::Scan};
+use baton_types::{
+    Interval, Intervals, QueryError,
+    keyed::{History, KeyPiece},
+    scan::Scan,
+};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -58,6 +62,7 @@ where
 enum SlicePiece<'a> {
     Segment(PlannedSegment<'a>),
     Tail(TailPiece),
+    Keys(KeyPiece),
 }
 
 /// A piece of the plan, possibly limited to some of its time.
@@ -82,16 +87,31 @@ impl<'a> Slice<'a> {
         Self { spans, rows, source: SlicePiece::Tail(tail) }
     }
 
+    fn of_keys(keys: KeyPiece, table: &Table, history: &History) -> Self {
+        let rows = (table.rows_of_base(&keys.base) + history.changes_after(&keys.base)).max(1);
+        Self { spans: Intervals::all(), rows, source: SlicePiece::Keys(keys) }
+    }
+
     fn intervals(&mut self) -> &mut Intervals {
         match &mut self.source {
             SlicePiece::Segment(planned) => &mut planned.piece.intervals,
             SlicePiece::Tail(tail) => &mut tail.intervals,
+            SlicePiece::Keys(keys) => &mut keys.intervals,
         }
     }
 
-    /// Keeps the earlier half of its time and returns the later, unless it has just one millisecond.
+    /// Keeps the earlier half of its time and returns the later, unless it has just one millisecond. Keys are
+    /// halved by their share instead.
     /// Only for a scan of rows: a summary's buckets cannot be cut.
     fn split_off_later(&mut self) -> Option<Self> {
+        if let SlicePiece::Keys(keys) = &mut self.source {
+            let middle = Some(keys.share.start.midpoint(keys.share.end)).filter(|_| keys.share.len() > 1)?;
+            let later = SlicePiece::Keys(KeyPiece { share: middle..keys.share.end, ..keys.clone() });
+            keys.share.end = middle;
+            let later = Self { source: later, spans: self.spans.clone(), rows: self.rows.div_ceil(2) };
+            self.rows = (self.rows / 2).max(1);
+            return Some(later);
+        }
         let wanted = self.intervals().clone();
         let filled = wanted.intersect(&self.spans).hull();
         if filled.length() < 2 {
@@ -162,6 +182,9 @@ impl<'a> Rounds<'a> {
         let mut empty_plan = reader.plan(intervals);
         let mut pending: Vec<_> = std::mem::take(&mut empty_plan.segments).into_iter().map(Slice::of_segment).collect();
         pending.extend(std::mem::take(&mut empty_plan.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
+        if let Some(history) = &empty_plan.history {
+            pending.extend(empty_plan.keys.drain(..).map(|keys| Slice::of_keys(keys, table, history)));
+        }
         pending.reverse();
         lease.note_planned(rows(&pending));
         Self { broker, table, scan, options, lease, empty_plan, pending, trace: Mutex::default() }
@@ -289,6 +312,7 @@ impl<'a> Rounds<'a> {
             match slice.source.clone() {
                 SlicePiece::Segment(planned) => plan.segments.push(planned),
                 SlicePiece::Tail(tail) => plan.tails.push(tail),
+                SlicePiece::Keys(keys) => plan.keys.push(keys),
             }
         }
         // The rows are those of the pinned version, but the nodes to ask may have joined or moved since.

@@ -2,7 +2,11 @@
 
 use crate::{busy::Stripes, peers::DOWN_PENALTY};
 use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
-use baton_types::{Content, Intervals, NodeId, scan::Scan};
+use baton_types::{
+    Content, Intervals, NodeId,
+    keyed::{History, KeyPiece},
+    scan::Scan,
+};
 use baton_wire::{AlikeTails, Piece};
 use smallvec::SmallVec;
 use std::{
@@ -95,6 +99,13 @@ impl<'a> SubRequest<'a> {
         Self { segment: Some(segment), ..sub_request }
     }
 
+    /// It goes to the holders of its base's rows. Any of its keys may have a row at any time.
+    pub fn of_keys(piece: KeyPiece, table: &Table, history: &History) -> Self {
+        let holders = table.segments_of(&piece.base).next().map(|it| it.holders.clone()).unwrap_or_default();
+        let rows = table.rows_of_base(&piece.base) + history.changes_after(&piece.base);
+        Self::new(Piece::Keys(Box::new(piece)), None, rows, holders)
+    }
+
     /// One sub-request for each leader, unless its pieces differ in more than their partitions and offsets.
     pub fn of_tails(pieces: Vec<TailPiece>, table: &Table) -> Vec<Self> {
         let mut sub_requests = Vec::<Self>::new();
@@ -104,7 +115,7 @@ impl<'a> SubRequest<'a> {
             let positions = by_leader.entry((tail.leader, tail.follower.is_some())).or_default();
             let is_alike = |position: &&usize| match &sub_requests[**position].piece {
                 Piece::Tail(first) => first.intervals == piece.intervals && first.hidden == piece.hidden,
-                Piece::File(_) => false,
+                Piece::File(_) | Piece::Keys(_) => false,
             };
             match positions.iter().take(MAX_KINDS_OF_PIECES).find(is_alike) {
                 Some(&position) => {
@@ -159,6 +170,7 @@ impl<'a> SubRequest<'a> {
     pub fn file_bytes(&self) -> u64 {
         match &self.piece {
             Piece::File(piece) => piece.file.bytes,
+            Piece::Keys(piece) => piece.base.files().map(|file| file.bytes).sum(),
             Piece::Tail(_) => 0,
         }
     }
@@ -208,17 +220,27 @@ pub(crate) fn route<'a>(
             }
             continue;
         }
+        // Whoever answers for keys must apply their changes, so all scans prefer the same server for them.
+        let affinity = match &sub_request.piece {
+            Piece::Keys(piece) => stable_hash((table.id, piece.base.buckets.start)),
+            Piece::File(_) | Piece::Tail(_) => affinity,
+        };
         let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
             let (health_penalty, rows) = state(node);
             let staler = sub_request.first_is_fresher && position > 0;
             Some(((health_penalty?, staler, rows / ROWS_BEFORE_SPREADING, stable_hash((affinity, node))), node))
         });
         let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
-            let Piece::File(piece) = &sub_request.piece else { return None };
             // Every broker sends a file to the same server, which then fetches it once.
+            let rank = |node| match &sub_request.piece {
+                Piece::File(piece) => Some(stable_hash((piece.file.id, node))),
+                Piece::Keys(_) => Some(stable_hash((affinity, node))),
+                Piece::Tail(_) => None,
+            };
             let left = servers.iter().filter(|it| sub_request.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {
-                Some((state(node).0? + DOWN_PENALTY * u8::from(failed), stable_hash((piece.file.id, node)), node))
+                let rank = rank(node)?;
+                Some((state(node).0? + DOWN_PENALTY * u8::from(failed), rank, node))
             });
             ranked.min().map(|(.., node)| Target { node, read_through: true })
         });

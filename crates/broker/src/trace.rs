@@ -27,7 +27,7 @@ impl Stats {
         let (mut stats, mut nodes) = (Self::default(), BTreeSet::<NodeId>::new());
         for trace in traces {
             stats.rows_read += trace.read.raw + trace.read.summarised;
-            stats.pieces += trace.raw_files + trace.tails + trace.summaries.values().sum::<u64>();
+            stats.pieces += trace.raw_files + trace.tails + trace.key_ranges + trace.summaries.values().sum::<u64>();
             stats.partitioned_bytes += trace.run_bytes;
             stats.received_bytes += trace.received_bytes;
             stats.cpu_us += trace.read.cpu_us;
@@ -65,6 +65,7 @@ pub(crate) struct Trace {
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
+    key_ranges: u64,
     /// Of the `tails`, those that were found in this broker's mirror.
     mirrored: u64,
     received_bytes: u64,
@@ -78,6 +79,7 @@ impl Trace {
     pub fn planned(&mut self, plan: &ScanPlan) {
         self.gone = self.gone.union(&plan.gone);
         self.tails += plan.tails.len() as u64;
+        self.key_ranges += plan.keys.len() as u64;
         for segment in &plan.segments {
             match segment.summary() {
                 Some(section) => *self.summaries.entry((section.summary, section.level)).or_default() += 1,
@@ -144,6 +146,7 @@ impl Trace {
         self.received_bytes += step.received_bytes;
         if !step.nodes.is_empty() {
             (self.raw_files, self.tails, self.summaries) = (step.raw_files, step.tails, step.summaries.clone());
+            self.key_ranges = step.key_ranges;
         }
         for (position, &node) in step.nodes.iter().enumerate() {
             // `step.read` is the sum over all nodes, so it is added only once.
@@ -192,7 +195,10 @@ impl Trace {
         if !self.gone.is_empty() {
             lines.push(format!("rows gone: {}", self.gone));
         }
-        lines.push(format!("raw: {} files, {} tails", self.raw_files, self.tails));
+        lines.push(match self.key_ranges {
+            0 => format!("raw: {} files, {} tails", self.raw_files, self.tails),
+            ranges => format!("raw: the winners of {ranges} ranges of keys"),
+        });
         if self.mirrored > 0 {
             lines.push(format!("mirror: {} of the tails were read on this broker", self.mirrored));
         }

@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, Partition, QueryId,
-    SegmentMeta, SummaryId, TableId, TableSpec, Version, scan::Filter, shaping::Decoding,
+    SegmentMeta, SummaryId, TableId, TableSpec, Version, dedupe::IdKey, scan::Filter, shaping::Decoding,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -286,6 +286,7 @@ pub enum TableOp {
         since: Millis,
         from: Option<Millis>,
     },
+    Fold(crate::Fold),
 }
 
 /// Why an op changed nothing.
@@ -458,6 +459,7 @@ impl Catalog {
                 self.last_table = id;
                 let spec = crate::source::with_decoding(spec, self.format);
                 let mut table = Table::new(id, spec, self.version)?;
+                table.keyed = table.spec.has_key().then(|| crate::Keyed::new(IdKey(nonce, id.0)));
                 table.fit_id_windows(nonce, &mut self.step(retired));
                 self.tables.insert(id, Arc::new(table));
             }

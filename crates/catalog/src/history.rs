@@ -78,7 +78,7 @@ impl Table {
             let chunk = self.spec.chunk;
             require!(!interval.is_empty() && Interval::ALL.covers(interval), Invalid, "{interval} is not an interval");
             require!(
-                interval.from % chunk.0 == 0 && interval.to % chunk.0 == 0,
+                interval == Interval::ALL || interval.from % chunk.0 == 0 && interval.to % chunk.0 == 0,
                 Invalid,
                 "a replacement covers whole chunks; put both ends of {interval} on multiples of {chunk}"
             );
@@ -276,10 +276,16 @@ impl Table {
 
     /// Whether [`crate::TableOp::Tidy`] would change anything.
     pub fn is_untidy(&self, format: Format) -> bool {
+        if self.keyed.is_some() {
+            return self.is_untidy_with_key();
+        }
         !self.dead_segments().is_empty() || self.finished_tombstones(format).next().is_some()
     }
 
     pub(crate) fn tidy(&mut self, step: &mut Step) -> Result<(), Refusal> {
+        if self.keyed.is_some() {
+            return self.tidy_with_key(step);
+        }
         self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
         self.relist_freed_days(step);
         self.tidy_sampled_time();

@@ -78,8 +78,10 @@ impl Physical {
         }
 
         let ladder = declared.samples.extended_by(&choices.samples);
-        let layout = choices.fixed_layout(declared).extended_by(&choices.layout);
-        let sorts_by_tenant = choices.tenant(declared).is_some();
+        let (layout, sorts_by_tenant) = match declared.has_key() {
+            true => (TableSpec::layout_of_changes(), false),
+            false => (choices.fixed_layout(declared).extended_by(&choices.layout), choices.tenant(declared).is_some()),
+        };
         let spec = TableSpec { sorts_by_tenant, ..declared.with_layout(layout.clone()) };
         let is_declared = !declared.samples.is_empty();
         let kept = |sample: Summary| KeptSummary { id: sample.id(), definition: Arc::new(sample), is_declared };

@@ -4,6 +4,7 @@
 use crate::{SegmentEntry, Table, Tail, choose::Chooser, erasure::join_lists, table::Change, tombstone::Tombstone};
 use baton_types::{
     FileRef, HiddenRows, Intervals, Offsets, Partition, SegmentMeta, Summary, SummarySection, TableId, Version,
+    keyed::{History, KeyPiece},
     scan::Scan,
 };
 use serde::{Deserialize, Serialize};
@@ -74,6 +75,9 @@ impl PlannedSegment<'_> {
 pub struct ScanPlan<'a> {
     pub segments: Vec<PlannedSegment<'a>>,
     pub tails: Vec<TailPiece>,
+    /// A table with a key has only these pieces, which go with the `history`.
+    pub keys: Vec<KeyPiece>,
+    pub history: Option<Arc<History>>,
     /// The time whose raw rows are gone or were never all loaded, and for which nothing else can answer. If there is any,
     /// the pieces are no answer.
     pub gone: Intervals,
@@ -92,7 +96,7 @@ pub struct CatchUp {
 
 impl ScanPlan<'_> {
     pub fn len(&self) -> usize {
-        self.segments.len() + self.tails.len()
+        self.segments.len() + self.tails.len() + self.keys.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -166,6 +170,10 @@ impl Table {
         mut accepted: impl FnMut(&PlannedSegment) -> bool,
     ) -> Option<ScanPlan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
+        if let Some(history) = self.history() {
+            let keys = self.plan_keys(&history, &wanted);
+            return Some(ScanPlan { keys, history: Some(Arc::new(history)), ..ScanPlan::default() });
+        }
         let roots = self.timeline.children(None, wanted.hull()).filter(|segment| !segment.is_rolled_up());
         let chooser = Chooser::new(self, scan, wanted.hull(), &answers).with_subtraction(can_subtract);
         let segments = chooser.plan_while(roots, &wanted.intersect(&self.kept().into()), &mut accepted)?;

@@ -60,7 +60,12 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Ok(())
         }
         Op::Relation(op) => catalog.check_relation_op(op),
-        Op::CreateTable(spec) => spec.validate().map_err(invalid),
+        Op::CreateTable(spec) => {
+            require!(spec.deleted.is_some() == spec.deleted_filter.is_some(), Invalid, "deleted: it was not compiled");
+            let placed = |refusal| Refusal::Invalid(format!("deleted: {refusal}"));
+            spec.deleted_filter.as_deref().map_or(Ok(()), check_stored_filter).map_err(placed)?;
+            spec.validate().map_err(invalid)
+        }
         Op::Table(id, op) => catalog.tables.get(id).map_or(Ok(()), |table| check_table_op(catalog, table, op)),
         Op::User(_, UserOp::Create(_)) => {
             require!(catalog.users.len() < MOST_USERS, Invalid, "there are {MOST_USERS} users already");

@@ -31,7 +31,11 @@ pub(crate) fn file(SegmentMeta { file, decoded_bytes, spans, content, .. }: &Seg
 
 /// The least that the catalog needs of a definition. All else about it is for [`crate::rules`].
 pub(crate) fn spec(spec: &TableSpec) -> Result<(), Refusal> {
-    require!(spec.chunk.0 > 0 && spec.column(TIME).is_some(), Invalid, "the table has no chunks or no time");
+    require!(
+        spec.chunk.0 > 0 && (spec.column(TIME).is_some() || spec.has_key()),
+        Invalid,
+        "the table has no chunks or no time"
+    );
     let partitions = spec.source.builtin_partitions().unwrap_or(0);
     require!(partitions <= TableSpec::MAX_PARTITIONS, Invalid, "{partitions} partitions are too many");
     Ok(())
@@ -48,6 +52,7 @@ fn is_tiled(tail: &Tail) -> bool {
 
 fn table(table: &Table) -> Result<(), Refusal> {
     spec(&table.spec)?;
+    table.check_keyed()?;
     require!(!table.physical.layouts.is_empty(), Invalid, "the table has no layout");
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);

@@ -1,8 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Origin, Physical, RecordFile, Refusal, RequestKey, Rerouting,
-    RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Keyed, Origin, Physical, RecordFile, Refusal, RequestKey,
+    Rerouting, RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
     removal::{FormerReading, Removal},
@@ -36,6 +36,9 @@ pub struct Table {
     /// One tail for each partition, indexed by its number.
     pub tails: Vec<Arc<Tail>>,
     pub timeline: Timeline,
+    /// Set if the table has a key. Its files then hold changes, and only [`Table::history`] says which of their rows count.
+    #[serde(with = "Since0_4")]
+    pub keyed: Option<Keyed>,
     /// The tombstones that may still hide rows, oldest first.
     pub tombstones: Vec<Arc<Tombstone>>,
     #[serde(deserialize_with = "crate::codec::map")]
@@ -138,6 +141,7 @@ impl Table {
             physical: Arc::new(Physical::of(&spec)?),
             tails: Vec::new(),
             timeline: Timeline::default(),
+            keyed: None,
             tombstones: Vec::new(),
             loads: OrdMap::new(),
             expiry: Expiry::default(),
@@ -258,6 +262,10 @@ impl Table {
     }
 
     pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
+        if self.keyed.is_some() { self.perform_with_key(op, step) } else { self.perform_on_files(op, step) }
+    }
+
+    pub(crate) fn perform_on_files(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
         match op {
             TableOp::Update(spec) => {
                 crate::sound::spec(&spec)?;
@@ -344,6 +352,7 @@ impl Table {
             TableOp::Repack { inputs, file } => self.repack(&inputs, file, step),
             TableOp::RollUp { read_at, inputs, outputs } => self.roll_up(read_at, &inputs, outputs, step),
             TableOp::Dissolve(id) => self.dissolve(id, step),
+            TableOp::Fold(_) => Err(Refusal::Invalid("only a table with a key is folded".into())),
         }
     }
 }
@@ -391,6 +400,16 @@ impl Changes {
 
     pub fn removed(&mut self, version: Version, spans: Intervals) {
         self.push(Change { version, spans, appended: None, only_removes: true });
+    }
+
+    /// Turns the changes of `version` into one that has rewritten all time. Returns whether there were any.
+    pub fn rewrite_all_time(&mut self, version: Version) -> bool {
+        let count = self.recent.iter().rev().take_while(|it| it.version == version).count();
+        if count > 0 {
+            self.recent.truncate(self.recent.len() - count);
+            self.rewritten(version, Intervals::all());
+        }
+        count > 0
     }
 
     /// Notes that the deletion at `version` has turned out to remove rows only within `spans`.

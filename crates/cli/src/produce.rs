@@ -21,7 +21,7 @@ const MAX_LINE_BYTES: usize = 8 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     table: String,
-    /// Without it, batches go to each partition in turn, or events go by their ids if the table has dedupe
+    /// Without it, batches go to each partition in turn, or events go by their ids if the table has dedupe, or to the first if it has a key
     #[arg(long)]
     partition: Option<u32>,
     /// How long to go on sending one batch again
@@ -48,6 +48,7 @@ impl Producer {
         let Some(count) = spec.source.builtin_partitions() else {
             bail!("table {table} reads from Kafka; produce to its topic {} instead", spec.topic());
         };
+        let only = only.or(spec.has_key().then_some(0));
         let partitions =
             if only.is_none() && spec.dedupe.is_none() { (0..count).map(Some).collect() } else { vec![only] };
         let id = format!("baton-{:016x}", rand::random::<u64>());

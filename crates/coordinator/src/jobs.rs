@@ -169,9 +169,9 @@ impl Backlog {
     fn observe(&mut self, table: &Arc<Table>) {
         self.windows = self.windows.union(&changed(&self.seen, table));
         self.seen = table.clone();
-        self.failures.retain(|segment, _| table.timeline.get(*segment).is_some());
-        self.problems.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
-        self.deaths.retain(|(segment, _), _| table.timeline.get(*segment).is_some());
+        self.failures.retain(|segment, _| upkeep::is_lockable(table, *segment));
+        self.problems.retain(|(segment, _), _| upkeep::is_lockable(table, *segment));
+        self.deaths.retain(|(segment, _), _| upkeep::is_lockable(table, *segment));
     }
 
     /// Replaces what operators are told about jobs of this kind on these segments. Only a first failure is logged.
@@ -348,7 +348,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let backlog = jobs.backlog(&table);
         let size = table.timeline.len() / SMALL_TABLE;
         let review = backlog.reviewed.elapsed() >= REVIEW_EVERY * (1 + size as u32);
-        if table.timeline.is_empty() {
+        if table.timeline.is_empty() && (table.keyed.is_none() || table.tombstones.is_empty()) {
             backlog.windows = Intervals::default();
             backlog.waiting = 0;
             return None;
@@ -396,7 +396,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     let mut jobs = scheduler.jobs.lock();
     for (mut job, task) in starting {
         let failures = jobs.tables[&id].failures.get(&task.locks[0]).cloned().unwrap_or_default();
-        let reads: BTreeSet<_> = job.iter().flat_map(|it| it.inputs()).map(|piece| piece.file.id).collect();
+        let reads: BTreeSet<_> = job.iter().flat_map(RunJob::files).map(|file| file.id).collect();
         let held = bytes_held(&table, &reads);
         let vacancies = jobs.vacancies(&servers, term.config.job_slots, is_idle).into_values();
         let last_failure = |server: NodeId| failures.servers.iter().position(|it| *it == server);
@@ -456,7 +456,7 @@ fn bytes_held(table: &Table, inputs: &BTreeSet<FileId>) -> BTreeMap<NodeId, u64>
 
 /// Returns once the table or all these segments have gone, so that the result of a job on them cannot be committed.
 async fn until_gone(term: &Term, table: TableId, segments: &[FileId]) -> CallError {
-    let has_any = |table: &Arc<Table>| segments.iter().any(|segment| table.timeline.get(*segment).is_some());
+    let has_any = |table: &Arc<Table>| segments.iter().any(|segment| upkeep::is_lockable(table, *segment));
     while term.catalog().tables.get(&table).is_some_and(has_any) {
         sleep(CANCEL_CHECK_INTERVAL).await;
     }

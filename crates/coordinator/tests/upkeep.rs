@@ -165,6 +165,7 @@ impl World {
                     continue;
                 };
                 let mut outputs = match job {
+                    Job::Fold { .. } => unreachable!("these tables have no key"),
                     Job::OnlySamples => Vec::new(),
                     Job::Compact { cut: Cut::Key, .. } => {
                         // As on a server, each shard has nine tenths of a file, and rows from all the time.

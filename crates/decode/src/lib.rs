@@ -17,6 +17,7 @@ mod cell;
 mod formulas;
 mod ids;
 mod json;
+mod kafka_key;
 mod key_values;
 mod numbers;
 mod protobuf;

@@ -184,17 +184,21 @@ pub fn records_as_json<'a>(
     schemas: &Schemas,
     records: impl Iterator<Item = &'a [u8]>,
 ) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
-    let (mut decoder, selection) = (decoder(source, schemas, Decoding::NEWEST)?, Selection::everything());
+    let mut decoder = decoder(source, schemas, Decoding::NEWEST)?;
     Ok(records.map(move |record| {
         if source.format.is_json() {
             return Ok(String::from_utf8_lossy(record).into_owned());
         }
-        let (stage, mut json) = (&mut Stage::default(), Vec::new());
-        let allowance = Allowance::of(record.len(), TableSpec::MAX_COLUMNS);
-        decoder.decode(0, &mut Writer { record, selection: &selection, inputs: &[], stage, allowance })?;
-        write_json(&stage.tokens, record, &stage.scratch, &mut json);
-        String::from_utf8(json).map_err(Rejection::new)
+        record_as_json(decoder.as_mut(), record)
     }))
+}
+
+pub(crate) fn record_as_json(decoder: &mut dyn Decoder, record: &[u8]) -> Result<String, Rejection> {
+    let (selection, stage, mut json) = (Selection::everything(), &mut Stage::default(), Vec::new());
+    let allowance = Allowance::of(record.len(), TableSpec::MAX_COLUMNS);
+    decoder.decode(0, &mut Writer { record, selection: &selection, inputs: &[], stage, allowance })?;
+    write_json(&stage.tokens, record, &stage.scratch, &mut json);
+    String::from_utf8(json).map_err(Rejection::new)
 }
 
 /// Reads a schema's file. What a `.proto` file imports is looked for in its directory, and then in each one above.

@@ -7,6 +7,7 @@ use crate::{
     formulas::{Formulas, Located},
     ids::{RowGate, id_of},
     json::JsonDecoder,
+    kafka_key::KafkaKeyReader,
     rejection::{Rejection, Result},
     schema,
     selection::Selection,
@@ -20,6 +21,7 @@ use baton_types::{
     Format, Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     dedupe::{EventId, IdKey},
+    keyed::WITHOUT_VALUE,
     shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
 };
 
@@ -80,6 +82,8 @@ pub enum Numbering {
 pub struct Shaper {
     decoder: Box<dyn Decoder>,
     table: Table,
+    /// For a table with a key: what makes a row of a Kafka record without a value.
+    of_kafka_keys: Option<Box<(KafkaKeyReader, Table)>>,
 }
 
 /// All of a [`Shaper`] that does not depend on the records' format.
@@ -92,8 +96,12 @@ struct Table {
     selection: Selection,
     from_envelope: Vec<(usize, EnvelopeField)>,
     formulas: Formulas,
-    time: Located,
-    time_label: String,
+    /// `None` if the table has no `__time`.
+    time: Option<(Located, String)>,
+    /// The columns of the table's key and its version, with their labels. None may be null.
+    ranking: Vec<(Located, String)>,
+    /// The position of a record's first row.
+    first_position: u64,
     stage: Stage,
     accepted: RowBuffer,
     /// If not, all rows of a record have its offset.
@@ -110,7 +118,13 @@ impl Shaper {
     /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
         let decoder = schema::decoder(&spec.source, schemas, spec.decoding)?;
-        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)? })
+        let mut of_kafka_keys = None;
+        if spec.has_key() {
+            let (reader, of_keys) = KafkaKeyReader::new(spec, schemas)?;
+            let table = Table::new(&of_keys, rows, Provenance::Kafka, spec.decoding)?.ranking_like(spec, &of_keys);
+            of_kafka_keys = Some(Box::new((reader, Table { first_position: WITHOUT_VALUE as u64, ..table })));
+        }
+        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)?, of_kafka_keys })
     }
 
     /// Creates a shaper for JSON or Arrow batches, whatever the format of the table's source. A column that would come
@@ -119,6 +133,7 @@ impl Shaper {
         Ok(Self {
             decoder: Box::<JsonDecoder>::default(),
             table: Table::new(spec, rows, Provenance::BuiltinLog, spec.decoding)?,
+            of_kafka_keys: None,
         })
     }
 
@@ -128,6 +143,7 @@ impl Shaper {
         Ok(Self {
             decoder: Box::<JsonDecoder>::default(),
             table: Table::new(spec, rows, Provenance::Load, Decoding::of(cluster))?,
+            of_kafka_keys: None,
         })
     }
 
@@ -174,15 +190,32 @@ impl Shaper {
         rows: &mut Rows,
         records: &[Record],
         is_late: &dyn Fn() -> bool,
-        gate: Option<&mut (dyn RowGate + '_)>,
+        mut gate: Option<&mut (dyn RowGate + '_)>,
         mut report: impl FnMut(usize, Outcome),
     ) -> usize {
-        let Self { decoder, table } = self;
+        let Self { decoder, table, of_kafka_keys } = self;
         let mut decode = |_, to: &mut Writer| match to.record.len() {
             0..=MAX_RECORD_BYTES => decoder.decode(0, to),
             bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
         };
-        table.push_all(rows, records, None, is_late, gate, &mut decode, &mut report)
+        let Some((reader, of_keys)) = of_kafka_keys.as_deref_mut() else {
+            return table.push_all(rows, records, None, is_late, gate, &mut decode, &mut report);
+        };
+        let mut taken = 0;
+        for run in records.chunk_by(|a, b| a.has_value == b.has_value) {
+            let mut report = |position, outcome| report(taken + position, outcome);
+            let more = if run[0].has_value {
+                table.push_all(rows, run, None, is_late, gate.as_deref_mut(), &mut decode, &mut report)
+            } else {
+                table.flush(rows);
+                of_keys.push_kafka_keys(rows, run, reader, is_late, &mut report)
+            };
+            taken += more;
+            if more < run.len() {
+                break;
+            }
+        }
+        taken
     }
 
     /// Appends to `rows` the rows that [`Self::push_buffered`] has held back.
@@ -258,9 +291,9 @@ impl Table {
         }
         let field_as_read = |column: &DeclaredColumn| Some(field_of(column).filter(|_| column.sql.is_none())? as u32);
         let fields = columns.iter().map(field_as_read).collect();
-        let time = columns.iter().position(|it| it.name == TIME).ok_or(SpecError(format!("there is no {TIME}")))?;
-        let (time, time_label) = (formulas.locate(time), inputs[time].label.clone());
-        Ok(Self {
+        let time = columns.iter().position(|it| it.name == TIME);
+        let time = time.map(|time| (formulas.locate(time), inputs[time].label.clone()));
+        let table = Self {
             inputs,
             decoding,
             fields,
@@ -268,13 +301,47 @@ impl Table {
             from_envelope,
             formulas,
             time,
-            time_label,
+            ranking: Vec::new(),
+            first_position: 0,
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
             is_numbered: false,
             identity: None,
             ids: Vec::new(),
-        })
+        };
+        Ok(table.ranking_like(spec, spec))
+    }
+
+    /// Requires those columns of the key and the version of `keyed` that are among those of its `own` definition.
+    fn ranking_like(mut self, keyed: &TableSpec, own: &TableSpec) -> Self {
+        let ranks = |it: &DeclaredColumn| keyed.key.iter().chain(&keyed.version).any(|name| name == it.stored_name());
+        let columns = own.columns.declared().iter().enumerate().filter(|(_, it)| it.stored && ranks(it));
+        self.ranking = columns.map(|(input, column)| (self.formulas.locate(input), column.name.clone())).collect();
+        self
+    }
+
+    /// As [`Self::push_all`], for records without a value.
+    fn push_kafka_keys(
+        &mut self,
+        rows: &mut Rows,
+        records: &[Record],
+        reader: &mut KafkaKeyReader,
+        is_late: &dyn Fn() -> bool,
+        report: &mut dyn FnMut(usize, Outcome),
+    ) -> usize {
+        let keys: Vec<_> =
+            records.iter().map(|it| reader.record_of(it.envelope.and_then(|it| it.key.as_deref()))).collect();
+        let payloads = keys.iter().map(|key| key.as_deref().unwrap_or_default());
+        let records: Vec<_> =
+            records.iter().zip(payloads).map(|(it, payload)| Record { payload, has_value: true, ..*it }).collect();
+        let mut json = JsonDecoder::default();
+        let mut decode = |position: usize, to: &mut Writer| match &keys[position] {
+            Ok(_) => json.decode(0, to),
+            Err(rejection) => Err(rejection.clone()),
+        };
+        let taken = self.push_all(rows, &records, None, is_late, None, &mut decode, report);
+        self.flush(rows);
+        taken
     }
 
     /// `decode` is given a record's position. `record_bytes` stands for the size of records that have no payload.
@@ -380,16 +447,23 @@ impl Table {
         self.stage.scratch.extend_from_slice(record.payload);
         let (to, stage, staged) = (&mut self.accepted, &self.stage, self.stage.records[position].rows.clone());
         let kept = staged.clone().filter(|row| !stage.rows[*row].is_filtered);
-        let time_of = |row| match self.formulas.cell(stage, row, self.time) {
-            Cell::Long(time) => Ok(time),
-            _ => Err(Rejection::new("missing").within(&self.time_label)),
+        let needed = |row, (value, label): &(Located, String)| match self.formulas.cell(stage, row, *value) {
+            Cell::Null | Cell::Fault(_) => Err(Rejection::new("missing").within(label)),
+            cell => Ok(cell),
+        };
+        let is_too_old = |row| -> Result<bool> {
+            self.ranking.iter().try_for_each(|column| needed(row, column).map(drop))?;
+            let time = self.time.as_ref().map(|time| needed(row, time)).transpose()?;
+            // However old a change's time is, it replaces its key's row.
+            Ok(self.ranking.is_empty() && matches!(time, Some(Cell::Long(time)) if time < record.accepted_from)
+                || record.accepted_from == Millis::MAX)
         };
         let check = |row| {
             let read = stage.cells_of(row).iter().filter(|(input, _)| !stage.is_lazy || self.fields[*input].is_some());
             let mut cells = read.copied().chain(self.formulas.stored_cells(row));
             match cells.find(|it| matches!(it.1, Cell::Fault(_))) {
                 Some((_, Cell::Fault(fault))) => Err(stage.faults[fault].clone()),
-                _ => time_of(row).map(drop),
+                _ => is_too_old(row).map(drop),
             }
         };
         if staged.len() > 1 || !stage.faults.is_empty() {
@@ -407,7 +481,7 @@ impl Table {
         };
         let (mut rows, mut too_old) = (0, 0);
         for row in kept.filter(|row| checked.is_ok() || check(*row).is_ok()) {
-            if time_of(row)? < record.accepted_from {
+            if is_too_old(row)? {
                 too_old += 1;
                 continue;
             }
@@ -427,7 +501,10 @@ impl Table {
                 to.set(field, value_of(cell));
             }
             let element = (row - staged.start) as u64;
-            to.end_row(Offset(record.offset.0 + if self.is_numbered { element } else { 0 }), element);
+            to.end_row(
+                Offset(record.offset.0 + if self.is_numbered { element } else { 0 }),
+                self.first_position + element,
+            );
         }
         checked.map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
     }

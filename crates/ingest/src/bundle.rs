@@ -53,7 +53,8 @@ pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
 
 fn groups(context: &Context) -> Vec<Group> {
     let mut groups = BTreeMap::<_, Group>::new();
-    for state in context.partitions.read().values() {
+    // No query reads the tail of a table with a key from an ingester.
+    for state in context.partitions.read().values().filter(|state| !state.held.borrow().spec.has_key()) {
         let held = state.held.borrow();
         groups.entry((held.epoch_led().is_none(), state.table, held.tail.leader)).or_default().push(state.clone());
     }

@@ -21,7 +21,7 @@ use baton_decode::{EachId, RowGate, Schemas};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
 use baton_types::{
-    EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, Source, TableSpec,
+    EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, TableSpec,
     dedupe::{EventId, IdKey},
 };
 use baton_wire::Ingestion;
@@ -132,7 +132,7 @@ impl Checkpointer {
             let ready = || made.capacity() > 0;
             let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, ready).await;
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
-            let schemas = self.wait_for_schemas(state, &spec.source, &log, fetches.make_contiguous()).await;
+            let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous()).await;
             while !fetches.is_empty() {
                 let mut gate = None;
                 if let Some(now) = log_time {
@@ -303,12 +303,12 @@ impl Checkpointer {
     async fn wait_for_schemas(
         &self,
         state: &PartitionState,
-        source: &Source,
+        spec: &TableSpec,
         log: &LogPartition,
         fetches: &[Fetched],
     ) -> Schemas {
         loop {
-            let mut fetching = pin!(self.source.schemas(source, log, fetches));
+            let mut fetching = pin!(self.source.schemas(spec, log, fetches));
             let fetched = match timeout(SLOW_SCHEMAS_AFTER, &mut fetching).await {
                 Ok(fetched) => fetched,
                 Err(_) => {

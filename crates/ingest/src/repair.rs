@@ -267,7 +267,7 @@ impl Repairer {
                 Err(LogError::Throttled) => {}
                 // Each fetch is parsed at once, since events can be far larger than their rows.
                 Ok(fetched) => {
-                    let schemas = self.source.schemas(&definition.source, &log, std::slice::from_ref(&fetched)).await?;
+                    let schemas = self.source.schemas(definition, &log, std::slice::from_ref(&fetched)).await?;
                     let cutoffs = tail.cutoffs_in(&offsets);
                     let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
                     let (budgets, piece_bytes) =

@@ -6,7 +6,7 @@ use crate::partition::PartitionState;
 use baton_catalog::{LogPartition, Tail};
 use baton_decode::{Registry, RegistryError, Schemas};
 use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
-use baton_types::{Offset, Source, TableSpec};
+use baton_types::{Offset, TableSpec};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
@@ -45,12 +45,16 @@ impl LogSource {
     /// The schemas that the fetched records name, if the source has a registry.
     pub async fn schemas(
         &self,
-        source: &Source,
+        spec: &TableSpec,
         log: &LogPartition,
         fetches: &[Fetched],
     ) -> Result<Schemas, RegistryError> {
-        let fetches = if *log == LogPartition::Builtin { &[] } else { fetches };
-        self.registry.schemas(source, fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..])).await
+        let fetches = if *log == LogPartition::Builtin || spec.source.registry.is_none() { &[] } else { fetches };
+        let mut named: Vec<_> = fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..]).collect();
+        if spec.has_key() {
+            named.extend(fetches.iter().flat_map(Fetched::keys_without_values));
+        }
+        self.registry.schemas(&spec.source, named.into_iter()).await
     }
 }
 
@@ -85,6 +89,7 @@ impl Cursor {
         self.end = self.our_offset(fetched.end);
         self.caught_up = (self.position >= self.end).then(Instant::now);
         fetched.records.iter_mut().for_each(|(offset, _)| *offset = self.our_offset(*offset));
+        fetched.valueless.iter_mut().for_each(|offset| *offset = self.our_offset(*offset));
         fetched.times.iter_mut().for_each(|(offset, _)| *offset = self.our_offset(*offset));
         Ok(fetched)
     }

@@ -237,6 +237,7 @@ impl Rig {
         let request = RunScan {
             filters: Default::default(),
             alike_tails: Vec::new(),
+            history: None,
             origin: Default::default(),
             striping: None,
             query: QueryId(0),

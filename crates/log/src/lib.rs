@@ -179,6 +179,15 @@ pub struct Fetched {
     pub evidence: Evidence,
 }
 
+impl Fetched {
+    /// The Kafka keys of the records that have no value, if envelopes were asked for.
+    pub fn keys_without_values(&self) -> impl Iterator<Item = &[u8]> {
+        let records = self.records.iter().zip(&self.envelopes);
+        let valueless = records.filter(|((offset, _), _)| self.valueless.binary_search(offset).is_ok());
+        valueless.filter_map(|(_, envelope)| envelope.key.as_deref())
+    }
+}
+
 /// What [`Log::landmarks`] has found, and in which log.
 #[derive(Debug, Default)]
 pub struct FoundLandmarks {

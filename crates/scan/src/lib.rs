@@ -25,6 +25,7 @@ pub mod sieve;
 mod sketch;
 pub mod summary;
 mod vector;
+pub mod winners;
 
 pub use codec::Malformed;
 pub use error::ScanError;
@@ -35,5 +36,5 @@ pub use frame::run_stage;
 pub use lookup::{Classes, LookupTable, classify};
 pub use partial::{Partial, Reserve, cells::Cells};
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
-pub use select::{Input, fold_case, visible_rows};
+pub use select::{Input, RowMask, fold_case, visible_rows};
 pub use sketch::{Moments, Quantiles};

@@ -12,6 +12,7 @@ mod bloom;
 mod dictionary;
 mod double;
 mod format;
+mod keys;
 mod mask;
 mod pack;
 mod read;
@@ -22,6 +23,7 @@ mod write;
 pub use block_filters::{BlockFilters, Fingerprint};
 pub use dictionary::{Dictionary, split_at_ends};
 pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
+pub use keys::{KeyBatch, KeyHash, KeyPart, SortedKeys};
 pub use mask::Mask;
 pub use pack::{Lane, prefetch, translate, vectorized};
 pub use read::{

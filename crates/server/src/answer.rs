@@ -44,12 +44,18 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let mut answer = ScanAnswer::new(&request, &self.exchange)?;
-        let mut asked = Vec::with_capacity(request.pieces.len());
+        let (mut asked, mut keys) = (Vec::with_capacity(request.pieces.len()), Vec::new());
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
                 Piece::File(piece) => asked.push((position, piece)),
+                Piece::Keys(piece) => keys.push((position, &**piece)),
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
+        }
+        if !keys.is_empty() {
+            let history =
+                request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;
+            Box::pin(self.scan_keys(&mut answer, history, keys)).await?;
         }
         let mut left = self.scan_pieces(&mut answer, asked, false).await?;
         if let Some(striping) = request.striping {
@@ -132,7 +138,7 @@ impl Server {
     }
 
     /// Whether any of the file fails its checksums on this server's disk, although nothing has written to it.
-    async fn is_corrupt(&self, source: &OpenSegment) -> bool {
+    pub(crate) async fn is_corrupt(&self, source: &OpenSegment) -> bool {
         let Some(mapped) = source.on_disk() else { return false };
         let segment = mapped.segment.clone();
         self.env.background(move || segment.verify_afresh().is_err()).await

@@ -56,6 +56,10 @@ pub struct JobInputs {
 }
 
 impl JobInputs {
+    pub fn segments(&self) -> BTreeMap<FileRef, Segment> {
+        self.files.iter().map(|(file, source)| (*file, source.segment().clone())).collect()
+    }
+
     pub fn inputs(&self, pieces: &[SegmentPiece]) -> Vec<Input> {
         pieces.iter().map(|piece| self.files[&piece.file].input(piece)).collect()
     }
@@ -101,8 +105,8 @@ impl From<BuildError> for CallError {
 impl Server {
     /// Runs one job. It reports its files only if none of its inputs changed meanwhile.
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
-        let _kept = self.segment_cache.keep_for_job(request.inputs().iter().map(|piece| piece.file.id).collect());
-        let opened = self.open_for_job(request.inputs()).await?;
+        let _kept = self.segment_cache.keep_for_job(request.files().iter().map(|file| file.id).collect());
+        let opened = self.open_for_job(request.files()).await?;
         let rewrites =
             matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
         let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
@@ -120,6 +124,9 @@ impl Server {
             }
             Job::RollUp { summaries, spans, stay_raw } => {
                 self.roll_up(&run, summaries, spans, stay_raw, &mut samples).await
+            }
+            Job::Fold { base, history, kept, now } => {
+                self.fold(&run, (base.clone(), history.clone()), *kept, *now).await
             }
             Job::SplitLeaf { parts } => self.split_leaf(&run, parts).await,
             Job::Repack { sections, spans } => {
@@ -182,7 +189,7 @@ impl Server {
 
     /// Opens a job's inputs. Files that the server does not hold are kept in memory only up to a bound. Beyond it they
     /// are mapped from disk.
-    async fn open_for_job(&self, pieces: Vec<&SegmentPiece>) -> Result<JobInputs, CallError> {
+    async fn open_for_job(&self, files: BTreeSet<FileRef>) -> Result<JobInputs, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
             let _fetching = if self.segment_cache.has(file.id) {
@@ -200,7 +207,6 @@ impl Server {
             }
             Ok::<_, CallError>((file, source))
         };
-        let files: BTreeSet<_> = pieces.iter().map(|piece| piece.file).collect();
         let opening: Vec<_> = files.into_iter().map(open).collect();
         let files = stream::iter(opening).buffer_unordered(FILES_OPENED_AT_ONCE).try_collect().await?;
         Ok(JobInputs { files, panic: OnceLock::new() })

@@ -8,6 +8,7 @@ mod answer;
 mod compact;
 mod extra_copies;
 mod job;
+mod keyed;
 mod ranges;
 mod read_through;
 mod roll_up;
@@ -71,6 +72,8 @@ pub struct Config {
     pub extra_copy_bytes: u64,
     /// The cache of files and ranges that were read through from deep storage. Scans may have as much again in use.
     pub read_through_bytes: u64,
+    /// The memory for finding the winners of tables with a key.
+    pub key_bytes: u64,
     /// The cache of those ranges on its disk.
     pub read_through_disk_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
@@ -94,6 +97,7 @@ impl Config {
             capacity_bytes: 0,
             extra_copy_bytes: 64 << 30,
             read_through_bytes: 512 << 20,
+            key_bytes: 1 << 30,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,
@@ -112,6 +116,7 @@ pub struct Server {
     segment_cache: Arc<SegmentCache>,
     read_through_cache: ReadThroughCache,
     ranges: RangeReader,
+    winners: keyed::WinnerCache,
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
@@ -156,6 +161,7 @@ impl Server {
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport),
+            winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.threads),
             leader,
             read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
@@ -187,6 +193,7 @@ impl Server {
         let mut room = 0;
         loop {
             sleep(EXTRA_COPIES_TIDY_INTERVAL).await;
+            self.winners.tidy();
             // While no coordinator leads, nothing is added to the disk, so the last figure holds.
             room = self.leader.welcome().map_or(room, |welcome| welcome.extra_copy_bytes);
             let mut extra = self.segment_cache.extra.lock();

@@ -70,6 +70,13 @@ impl Engine {
         if let Some(current) = current {
             Self::keep_earlier_formulas(&mut spec, current);
         }
+        if let Some(text) = &spec.deleted {
+            let filter =
+                self.untrusted_filter(text, &Arc::new(spec.clone())).await.map_err(|it| located(it, "deleted"))?;
+            // As for a formula, an unchanged text over the same columns keeps its meaning.
+            let earlier = current.filter(|it| it.deleted == spec.deleted).and_then(|it| it.deleted_filter.clone());
+            spec.deleted_filter = earlier.filter(|it| it.columns() == filter.columns()).or(Some(Arc::new(filter)));
+        }
         Ok(spec)
     }
 

@@ -6,9 +6,9 @@ use baton_scan::summary::answers;
 use baton_types::{DeclaredSummary, sample::Sampling, scan::Scan};
 
 /// The advice that `EXPLAIN` shows, a line at a time. Call it for a scan that reads many raw rows. There is none for
-/// the scan of a sample.
+/// the scan of a sample, or of a table with a key.
 pub fn suggestions(scan: &Scan, table: &Table, to_admin: bool) -> Vec<String> {
-    if Sampling::of(&scan.filter).is_some() {
+    if Sampling::of(&scan.filter).is_some() || table.keyed.is_some() {
         return Vec::new();
     }
     let (physical, mut lines) = (&table.physical, Vec::new());

@@ -16,7 +16,7 @@ pub fn find_tenants(catalog: &Catalog) -> Vec<(Arc<Table>, Choices)> {
         filters.entry(table).or_default().extend(grant.rows.iter().map(|(_, filter)| filter));
     }
     let find = |(name, filters): (&str, Vec<&Filter>)| {
-        let table = catalog.table(name).filter(|it| it.spec.tuning.is_auto() && it.spec.tenant.is_none())?;
+        let table = catalog.table(name).filter(|it| it.spec.is_tuned() && it.spec.tenant.is_none())?;
         let found = common_column(table, &filters).filter(|found| table.tenant() != Some(found))?;
         Some((table.clone(), Choices { found_tenant: Some(found.clone()), ..Choices::clone(&table.physical.choices) }))
     };

@@ -13,6 +13,7 @@ pub mod functions;
 mod ids;
 pub mod in_flight;
 pub mod json;
+pub mod keyed;
 mod layout;
 pub mod number_text;
 pub mod panics;
@@ -55,7 +56,7 @@ pub use value::Value;
 pub use view::ViewSpec;
 pub use zone::{Transition, Zone, ZoneRules};
 
-/// The event-time column that every table has.
+/// The event-time column. Every file has it, and every table but some with a key.
 pub const TIME: &str = "__time";
 /// The hidden column with a streamed row's log offset. Checkpoints and seals have it; compaction drops it.
 pub const OFFSET: &str = "__offset";

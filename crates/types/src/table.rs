@@ -3,8 +3,9 @@
 use crate::{
     ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
     dedupe::Dedupe,
-    format::{Since0_3, Since0_3_1},
+    format::{Since0_3, Since0_3_1, Since0_4},
     sample::{self, Ladder},
+    scan::Filter,
     shaping::{Columns, DeclaredColumn, Decoding, Formula},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
@@ -31,6 +32,17 @@ pub struct TableSpec {
     // retry. See journal/deduplication.md.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub dedupe: Option<Dedupe>,
+    // This lets rows change, as campaigns and orders do. It is empty because such a table has no summaries and no samples,
+    // and is read again after each change. Set it for things that have a current state. See journal/keyed-tables.md.
+    /// The columns that identify a row. Queries see at most one row for each key.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key: Vec<String>,
+    /// The column whose highest value wins among a key's rows. Among equals, the row that was saved last does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
+    /// A condition in SQL. A key whose winning row meets it has no row.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted: Option<String>,
     /// The unit of replacement and of missing intervals, and the longest that a row waits to be sealed.
     #[serde(default = "default_chunk")]
     pub chunk: Span,
@@ -84,6 +96,9 @@ pub struct TableSpec {
     /// Its `as` and `where`, in the order in which they are evaluated. The broker that takes a table file compiles them.
     #[serde(skip)]
     pub formulas: Vec<Formula>,
+    /// Its `deleted`, which that broker compiles too.
+    #[serde(skip)]
+    pub deleted_filter: Option<Arc<Filter>>,
     /// By topic and its partition: the offset that `source.start` stood for when the topic was added. Any other partition
     /// starts at its beginning.
     #[serde(skip)]
@@ -122,6 +137,8 @@ struct HiddenFields {
     decoding: Decoding,
     #[serde(with = "Since0_3_1")]
     start_topics: BTreeMap<String, u64>,
+    #[serde(with = "Since0_4")]
+    deleted_filter: Option<Arc<Filter>>,
 }
 
 impl Serialize for TableSpec {
@@ -136,6 +153,7 @@ impl Serialize for TableSpec {
             credentials: self.source.credentials.reveal().clone(),
             decoding: self.decoding,
             start_topics: self.start_topics.clone(),
+            deleted_filter: self.deleted_filter.clone(),
         };
         if Format::is_being_checked() {
             return (Fields(self), hidden).serialize(to);
@@ -149,8 +167,10 @@ impl<'de> Deserialize<'de> for TableSpec {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        let (text, HiddenFields { summaries, formulas, start_offsets, credentials, decoding, start_topics }) =
-            <(String, _)>::deserialize(from)?;
+        let (
+            text,
+            HiddenFields { summaries, formulas, start_offsets, credentials, decoding, start_topics, deleted_filter },
+        ) = <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
         for (summary, compiled) in spec.summaries.iter_mut().zip(summaries) {
             summary.compiled = compiled;
@@ -159,6 +179,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         spec.start_offsets = start_offsets;
         spec.decoding = decoding;
         spec.start_topics = start_topics;
+        spec.deleted_filter = deleted_filter;
         spec.source.credentials = credentials.into();
         Ok(spec)
     }
@@ -203,9 +224,14 @@ impl TableSpec {
         self.keep.raw.filter(|kept| earlier.keep.raw.is_none_or(|before| *kept < before))
     }
 
-    /// Whether its rows' age matters, so that the catalog keeps a clock for it.
+    /// Whether the age of its rows, or of its keys' deletions, matters, so that the catalog keeps a clock for it.
     pub fn needs_clock(&self) -> bool {
-        self.retention.is_some() || !self.keep.is_everything()
+        self.retention.is_some() || !self.keep.is_everything() || self.version.is_some()
+    }
+
+    /// Whether Baton may add to its layout. A table with a key is sorted by that, and has no summaries.
+    pub fn is_tuned(&self) -> bool {
+        self.tuning.is_auto() && !self.has_key()
     }
 
     /// The stored column of this name. [`Columns::find`] gives the column that a query means.
@@ -267,6 +293,7 @@ impl TableSpec {
     pub fn validate(&self) -> Result<(), SpecError> {
         Self::validate_name(&self.name)?;
         self.validate_columns()?;
+        self.validate_key()?;
         require!(
             self.chunk.0 >= SECOND && DAY % self.chunk.0 == 0,
             "chunk: {} does not divide a day; use a length from 1s to 1d that does, such as 10m",
@@ -306,7 +333,7 @@ impl TableSpec {
             "columns: too many have been dropped or widened; make a new table"
         );
         require!(
-            self.column(TIME).is_some(),
+            self.column(TIME).is_some() || self.has_key(),
             r#"columns: add the event time, as {{"name": "__time", "type": "timestamp"}}"#
         );
         let mut seen = BTreeSet::new();
@@ -345,7 +372,7 @@ impl TableSpec {
         Ok(())
     }
 
-    fn known(&self, place: &str, name: &str) -> Result<&Column, SpecError> {
+    pub(crate) fn known(&self, place: &str, name: &str) -> Result<&Column, SpecError> {
         self.column(name).ok_or_else(|| SpecError(format!("{place}: there is no column {name:?}; add it to columns")))
     }
 
@@ -368,6 +395,7 @@ impl TableSpec {
             ),
             (_, None) => {}
         }
+        self.validate_key_change(next)?;
         self.validate_dedupe_change(next)
     }
 

@@ -12,6 +12,7 @@ use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
     Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
     format::{Since0_3, Since0_3_1, Since0_4},
+    keyed::{Base, History, KeyPiece},
     scan::{Grouping, Precision, Priority, Scan, Trial},
 };
 use serde::{Deserialize, Serialize};
@@ -465,6 +466,9 @@ pub struct RunScan {
     /// For each piece of a tail, the further pieces that it stands for. A handler finds those among the `pieces`, and this empty.
     #[serde(with = "baton_types::format::Since0_4")]
     pub alike_tails: Vec<AlikeTails>,
+    /// Set if the pieces are those of a table with a key.
+    #[serde(with = "Since0_4")]
+    pub history: Option<Arc<History>>,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.
@@ -472,6 +476,7 @@ pub struct RunScan {
 pub enum Piece {
     File(SegmentPiece),
     Tail(TailPiece),
+    Keys(Box<KeyPiece>),
 }
 
 /// The reply to [`RunScan`]. Invariant: `produced` has all the rows of every piece that was asked for, except that it
@@ -572,6 +577,14 @@ pub struct RunJob {
 }
 
 impl RunJob {
+    /// The files that the job reads.
+    pub fn files(&self) -> std::collections::BTreeSet<FileRef> {
+        match &self.job {
+            Job::Fold { base, history, .. } => history.files_for(base).collect(),
+            _ => self.inputs().iter().map(|piece| piece.file).collect(),
+        }
+    }
+
     pub fn inputs(&self) -> Vec<&SegmentPiece> {
         self.job.inputs().into_iter().chain(self.samples.iter().flat_map(|source| &source.inputs)).collect()
     }
@@ -602,12 +615,14 @@ pub enum Job {
     OnlySamples,
     /// Writes a leaf for each part, as [`Job::RollUp`] writes one. It is sent from format 8 on.
     SplitLeaf { parts: Vec<(Vec<LeafSource>, Intervals)> },
+    /// Writes the base's winners after the history, as far as their time is in `kept`, and its deletions as of `now`.
+    Fold { base: Base, history: Arc<History>, kept: Interval, now: Millis },
 }
 
 impl Job {
     fn inputs(&self) -> Vec<&SegmentPiece> {
         match self {
-            Self::OnlySamples => Vec::new(),
+            Self::OnlySamples | Self::Fold { .. } => Vec::new(),
             Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
             Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
             Self::RollUp { summaries, stay_raw, .. } => {

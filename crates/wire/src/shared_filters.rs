@@ -48,8 +48,9 @@ impl RunScan {
 
     fn hidden_rows(&mut self) -> impl Iterator<Item = &mut HiddenRows> {
         self.pieces.iter_mut().flat_map(|piece| match piece {
-            Piece::File(piece) => &mut piece.hidden,
+            Piece::File(piece) => &mut piece.hidden[..],
             Piece::Tail(piece) => &mut piece.hidden,
+            Piece::Keys(_) => &mut [],
         })
     }
 }
@@ -64,7 +65,7 @@ impl RunJob {
 
     fn hidden_rows(&mut self) -> impl Iterator<Item = &mut HiddenRows> {
         let mut lists = match &mut self.job {
-            Job::OnlySamples => Vec::new(),
+            Job::OnlySamples | Job::Fold { .. } => Vec::new(),
             Job::Compact { inputs, .. } | Job::Repack { sections: inputs, .. } => vec![inputs],
             Job::Summarise { sections, .. } => sections.iter_mut().map(|it| &mut it.inputs).collect(),
             Job::RollUp { summaries, stay_raw, .. } => {

@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod deadly;
 mod faults;
+mod keyed;
 mod outages;
 mod scenario;
 mod swapped_log;
@@ -17,7 +18,7 @@ mod world;
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
@@ -96,15 +97,18 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let partitions = if seed % 10_000 >= FIRST_WIDE_SEED { scenario::WIDE_PARTITIONS } else { scenario.partitions };
     let scenario = Scenario { partitions, ..scenario };
+    let has_key = KEYED_SEEDS.contains(&seed);
+    let scenario = if has_key { Scenario::draw(&dice).with_key(&dice) } else { scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);
     let (world, watched) = (&cluster.world, cluster.clone());
     let checked = async move {
+        let play = async { if has_key { keyed::play(&watched).await } else { play(&watched).await } };
         tokio::select! {
             biased;
             violation = watched.ledger.violation.wait() => Err(violation.clone()),
-            outcome = timeout(LONGEST_RUN, play(&watched)) => {
+            outcome = timeout(LONGEST_RUN, play) => {
                 outcome.unwrap_or(Err(Violation { checker: "the run ends", what: "a client is stuck".into() }))
             }
         }

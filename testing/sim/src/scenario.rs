@@ -118,6 +118,9 @@ pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
 pub const FIRST_WIDE_SEED: u64 = 8_000;
 pub const WIDE_PARTITIONS: u32 = 24;
 
+/// In these seeds the table has a key, and none of the features above.
+pub const KEYED_SEEDS: Range<u64> = 9_000_000..10_000_000;
+
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
 pub const MAX_STALE: Duration = ms(8_000);
@@ -201,6 +204,12 @@ impl Scenario {
         Self { dedupes: true, ..self }
     }
 
+    /// Its model needs a log that loses nothing. In some, the table would be mirrored if it had no key.
+    pub fn with_key(mut self, dice: &Dice) -> Self {
+        self.faults.retain(|fault| ![Fault::LogRetention, Fault::LogDivergence].contains(fault));
+        Self { changes: Vec::new(), busy: dice.chance(0.3), ..self }
+    }
+
     /// The outages take the place of a gentle seed's faults.
     pub fn with_outages(self, dice: &Dice) -> Self {
         let outages = Some(if self.gentle { Outages::Alone } else { Outages::AmongFaults });
@@ -246,6 +255,7 @@ impl Scenario {
             open_file_bytes,
             read_through_bytes: dice.one_of([16 << 10, 1 << 20]),
             read_through_disk_bytes: 8 << 20,
+            key_bytes: open_file_bytes / 4,
             scrub_pause: ms(300),
             ..baton_server::Config::new(node, coordinators)
         }

@@ -1,6 +1,6 @@
 use baton_sim::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, run, run_all,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -149,6 +149,21 @@ fn the_promises_hold_when_each_ingester_has_many_partitions() {
     {
         assert_promises_hold(first..first + WIDE_SEEDS, &must_happen, 4);
     }
+}
+
+#[test]
+fn a_table_with_a_key_shows_exactly_its_winners() {
+    let must_happen = [
+        "answers of a table with a key",
+        "answers that used a cache",
+        "ops: folds of all keys",
+        "ops: folds of some keys",
+        "ops: deletes",
+        "ops: expiries",
+        "ops: handoffs",
+        "ops: rollbacks",
+    ];
+    assert_promises_hold(KEYED_SEEDS.start..KEYED_SEEDS.start + 50, &must_happen, 3);
 }
 
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {

@@ -334,6 +334,14 @@ impl Producer {
         delivered.into_iter().map(Result::unwrap).collect()
     }
 
+    /// Sends a record that has only a key, and waits until Kafka has acknowledged it.
+    pub fn send_without_value(&self, topic: &str, partition: u32, key: &[u8]) {
+        let (deliver, delivered) = mpsc::channel();
+        let record = BaseRecord::<_, (), _>::with_opaque_to(topic, Box::new(deliver));
+        self.client.send(record.key(key).partition(partition as i32)).map_err(|(error, _)| error).unwrap();
+        delivered.recv().unwrap().unwrap();
+    }
+
     pub fn begin(&self) {
         self.client.begin_transaction().unwrap();
     }

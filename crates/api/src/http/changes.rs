@@ -193,7 +193,11 @@ pub async fn rollback(
         let why = format!("version {version} is no replacement that can still be undone; `baton status` lists those");
         return Err(Code::NotFound.because(why));
     };
-    let counted = access.service.broker.count_visible(&access.caller.catalog, &access.table, added).await;
+    let counted = match &access.table.keyed {
+        // Each of them is taken back, whether it has won or not.
+        Some(_) => Ok(added.iter().filter_map(|id| access.table.timeline.get(*id)).map(|it| it.rows() as i64).sum()),
+        None => access.service.broker.count_visible(&access.caller.catalog, &access.table, added).await,
+    };
     let rows = unless_missing(counted.map_err(ApiError::from))?;
     Ok(json!({"rows": rows, "interval": interval.to_string()}).into())
 }

@@ -172,8 +172,12 @@ async fn send_routed(
     Err(Code::Unavailable.because("the table or its log has changed, and nothing was appended; send the events again"))
 }
 
-/// A random one of the table's `count` partitions, and one that has not stopped if there is any.
+/// A random one of the table's `count` partitions, and one that has not stopped if there is any. A table with a key
+/// gets the first, so that its changes are saved in the order in which they were sent.
 fn any_partition(table: &Table, count: u32) -> u32 {
+    if table.spec.has_key() {
+        return 0;
+    }
     let first = SystemEnv.random() as u32 % count;
     (first..count).chain(0..first).find(|number| table.tails[*number as usize].stop.is_none()).unwrap_or(first)
 }

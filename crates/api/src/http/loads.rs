@@ -57,7 +57,8 @@ fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
 }
 
 pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
-    let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(message::interval).transpose()?);
+    let replaced = |text| if text == "all" { Ok(baton_types::Interval::ALL) } else { message::interval(text) };
+    let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(replaced).transpose()?);
     check_right(&access, replace.is_some() || begin.sampled.is_some())?;
     let (max_file_bytes, format) = (access.service.broker.max_upload_bytes(), access.caller.catalog.format);
     let mut reply = json!({"load": load.to_string(), "max_file_bytes": max_file_bytes, "format": format});

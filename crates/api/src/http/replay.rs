@@ -32,6 +32,9 @@ pub struct Batch {
 
 pub async fn replay(access: TableAdmin, Json(Batch { up_to, confirm }): Json<Batch>) -> Reply {
     let (broker, up_to) = (&access.service.broker, up_to.unwrap_or(access.caller.catalog.version));
+    if access.table.keyed.is_some() {
+        return Err(Code::BadRequest.because(format!("a table with a key {}", baton_catalog::Table::NO_REPLAY)));
+    }
     if !confirm && access.table.may_replay_removed_rows(up_to) {
         return Err(Code::Conflict.because(
             "some of these events were rejected before the upgrade to 0.3.1 was finished, and a replay cannot apply the \

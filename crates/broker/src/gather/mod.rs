@@ -263,6 +263,7 @@ impl<'a> Reader<'a> {
             None => Mirrored::default(),
         };
         let _until_answered = mirrored.bypass.take();
+        let history = plan.history.clone();
         let sub_requests = self.sub_requests(plan);
         let rows = rows(&sub_requests) + mirrored.rows;
         self.trace.lock().read_as(strategy);
@@ -275,8 +276,16 @@ impl<'a> Reader<'a> {
         if priority.is_protected() {
             self.reserved.0.protect();
         }
-        let round =
-            Round { reader: self, strategy, priority, rows, may_read_below, stripes, nodes: AtomicUsize::new(0) };
+        let round = Round {
+            reader: self,
+            strategy,
+            priority,
+            rows,
+            may_read_below,
+            stripes,
+            history,
+            nodes: AtomicUsize::new(0),
+        };
         let both = async { futures::try_join!(round.gather(sub_requests, &[]), round.scan_mirrored(mirrored)) };
         let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, both));
         let servers = || self.catalog.nodes.values().filter(|node| node.role == baton_catalog::Role::Server).count();
@@ -305,7 +314,10 @@ impl<'a> Reader<'a> {
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
         self.trace.lock().planned(&plan);
         let segments = plan.segments.into_iter().map(|segment| SubRequest::of_segment(segment, self.table, self.scan));
-        segments.chain(SubRequest::of_tails(plan.tails, self.table)).collect()
+        let keys = plan.keys.into_iter().map(|piece| {
+            SubRequest::of_keys(piece, self.table, plan.history.as_ref().expect("keys are planned with a history"))
+        });
+        segments.chain(SubRequest::of_tails(plan.tails, self.table)).chain(keys).collect()
     }
 
     /// The error that names the whole chunks in which the lost pieces have rows, each with one reason.
@@ -313,11 +325,13 @@ impl<'a> Reader<'a> {
         let chunks = Grain::every(self.table.spec.chunk.0);
         let mut by_reason = BTreeMap::<&str, Vec<_>>::new();
         for sub_request in lost {
-            let (Piece::File(piece), Some(spans)) = (&sub_request.piece, sub_request.spans) else {
-                unreachable!("a tail falls back on its files")
+            let time = match (&sub_request.piece, sub_request.spans) {
+                (Piece::File(piece), Some(spans)) => spans.intersect(&piece.intervals),
+                (Piece::Keys(piece), _) => piece.intervals.clone(),
+                _ => unreachable!("a tail falls back on its files"),
             };
             let reason = sub_request.last_failure.as_deref().unwrap_or("no server is running");
-            by_reason.entry(reason).or_default().extend(spans.intersect(&piece.intervals).widen(&chunks).iter());
+            by_reason.entry(reason).or_default().extend(time.widen(&chunks).iter());
         }
         let (mut named, mut missing) = (Intervals::default(), Vec::new());
         for (reason, intervals) in by_reason {

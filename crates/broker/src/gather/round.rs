@@ -18,6 +18,7 @@ use baton_catalog::{Role, ScanPlan};
 use baton_scan::Limits;
 use baton_types::{
     Format, NodeId, QueryError,
+    keyed::History,
     scan::{Grouping, Priority, Trial},
 };
 use baton_wire::{CallError, Piece, Ping, RunScan, Scanned, Span};
@@ -71,6 +72,8 @@ pub(super) struct Round<'r, 'a> {
     /// twice.
     pub may_read_below: bool,
     pub stripes: Option<Arc<Stripes>>,
+    /// See [`ScanPlan::history`].
+    pub history: Option<Arc<History>>,
     /// The largest number of nodes that the round has asked at once.
     pub nodes: AtomicUsize,
 }
@@ -365,6 +368,7 @@ impl<'a> Round<'_, 'a> {
             priority: self.priority,
             vacant: Default::default(),
             filters: Default::default(),
+            history: self.history.clone(),
             alike_tails: tails.map(|sub_request| sub_request.alike.clone()).collect(),
         };
         if self.reader.catalog.format < Format::V0_4 {

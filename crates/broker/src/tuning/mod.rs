@@ -196,7 +196,7 @@ fn unavailable(error: impl ToString) -> QueryError {
 
 /// Whether tuning may change the table, or may have to take something back.
 fn is_tuned(table: &Table, policy: &Policy) -> bool {
-    table.spec.tuning.is_auto() && table.stored_rows() >= policy.min_rows
+    table.spec.is_tuned() && table.stored_rows() >= policy.min_rows
 }
 
 /// The servers' cores, and the share of them that is due to each table with a stream.

@@ -74,6 +74,11 @@ impl<'a> Gatherer<'a> {
         &self.context.spec
     }
 
+    /// See [`Rows::begin_part`].
+    pub fn begin_run(&mut self, number: usize) {
+        self.rows.begin_part(number as u32);
+    }
+
     pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
         let mut outcome = Outcome::Filtered;
         self.shaper.push_buffered(&mut self.rows, &[Record::of(event)], |_, only| outcome = only);

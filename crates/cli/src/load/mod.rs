@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     // This switch is explained at `Begin::replace` in crates/api/src/http/loads.rs.
-    /// Put these rows in the place of all that the table has in this interval; `table rollback` undoes it
+    /// Put these rows in the place of all that the table has in this interval, or with `all` in any; `table rollback` undoes it
     #[arg(long, value_name = "FROM/TO")]
     replace: Option<String>,
     // This switch is explained at `Begin::sampled` in crates/api/src/http/loads.rs.
@@ -269,7 +269,10 @@ async fn build(
         let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
         workers.spawn_blocking(move || {
             let ((inputs, nulls, next), mut gatherer) = (&*shared, Gatherer::new(&context)?);
-            while let Some(run) = context.plan.runs.get(next.fetch_add(1, Relaxed)) {
+            while let number = next.fetch_add(1, Relaxed)
+                && let Some(run) = context.plan.runs.get(number)
+            {
+                gatherer.begin_run(number);
                 for slice in run {
                     let input = &inputs[slice.input];
                     input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;

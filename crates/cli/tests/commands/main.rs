@@ -8,6 +8,7 @@ mod freshness;
 mod identity;
 mod infer;
 mod kafka;
+mod keyed;
 mod long_queries;
 mod native;
 mod outages;

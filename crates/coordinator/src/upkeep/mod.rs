@@ -6,16 +6,20 @@
 mod attach;
 mod compact;
 mod erase;
+mod fold;
 mod regroup;
 mod roll_up;
 mod sample;
 mod scope;
 mod summarise;
 
+pub(crate) use fold::is_lockable;
+
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
     Content, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId, SegmentMeta, SummaryId, Version,
+    keyed::{Base, History},
     scan::Filter,
     time::{DAY, MINUTE},
 };
@@ -158,6 +162,8 @@ enum Work {
     Repack(Vec<FileId>),
     /// Remove this attachment, which takes only a commit.
     Dissolve(FileId),
+    /// Apply the history to this base of a table with a key. New deletions get the time `now`.
+    Fold { base: Base, history: Arc<History>, now: Millis },
 }
 
 /// Everything that planning depends on.
@@ -221,6 +227,9 @@ pub fn due(
     policy: &UpkeepPolicy,
 ) -> Vec<UpkeepTask> {
     let context = UpkeepContext { table, version, now, policy };
+    if let Some(history) = table.history() {
+        return fold::due(&context, history, busy);
+    }
     // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
     let mut groups = BTreeMap::<(MergeScope, u32), Vec<&SegmentEntry>>::new();
     // The scopes in which a job is running, and those in which one is merging seals.
@@ -303,8 +312,9 @@ impl UpkeepTask {
 
     /// The request for a server, or `None` if the task takes only a commit. `table` must be the version that it was planned from.
     pub fn job(&self, table: &Table) -> Option<RunJob> {
+        let locked = if let Work::Fold { .. } = self.work { &[][..] } else { &self.locks };
         let segments: Vec<&Arc<SegmentEntry>> =
-            self.locks.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
+            locked.iter().map(|id| table.timeline.get(*id).expect("planned")).collect();
         let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
         let spans = spans.coarsen(SegmentMeta::MAX_SPANS);
         let mut spec = table.physical.spec.clone();
@@ -357,6 +367,10 @@ impl UpkeepTask {
                 job
             }
             Work::Sample => Job::OnlySamples,
+            Work::Fold { base, history, now } => {
+                spec = fold::spec_of_rows(table);
+                Job::Fold { base: base.clone(), history: history.clone(), kept: table.kept(), now: *now }
+            }
             Work::Dissolve(_) => return None,
         };
         Some(RunJob {
@@ -409,6 +423,7 @@ impl UpkeepTask {
             (Work::RollUp { .. } | Work::Split { .. }, _) => {
                 TableOp::RollUp { read_at, inputs, outputs: outputs.clone() }
             }
+            (Work::Fold { base, .. }, _) => fold::op(read_at, &base, outputs),
             (Work::Dissolve(id), _) => TableOp::Dissolve(id),
             // These jobs should have written one file. The catalog refuses a compaction without inputs, which fails the task.
             (Work::Summarise { .. } | Work::Repack(_), None) => {

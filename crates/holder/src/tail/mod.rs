@@ -11,7 +11,10 @@ pub use inputs::TailInputs;
 
 use baton_catalog::TailEntry;
 use baton_segment::{Error, LABEL, Rows, Section, Segment};
-use baton_types::{DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, SegmentMeta, TableSpec};
+use baton_types::{
+    DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, SegmentMeta, TIME, TableSpec,
+    keyed::{BUCKET, POSITION},
+};
 use std::sync::Arc;
 
 /// The rows of a checkpoint or a seal, in memory. They are exactly the valid events of `offsets`.
@@ -103,7 +106,8 @@ pub fn limit_output(rows: &mut Rows, batches: &[Arc<TailBatch>]) {
 /// hears of its new column, and writing the rows again by the old definition would drop that column.
 pub fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
     let section = &segment.sections()[0];
-    match section.columns().find(|(name, _)| ![OFFSET, DRAW, LABEL].contains(name) && spec.column(name).is_none()) {
+    let hidden = [TIME, OFFSET, DRAW, LABEL, BUCKET, POSITION];
+    match section.columns().find(|(name, _)| !hidden.contains(name) && spec.column(name).is_none()) {
         Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
         None => Ok(section),
     }

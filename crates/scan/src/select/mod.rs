@@ -19,10 +19,12 @@ mod own_blocks;
 pub(crate) mod predicate;
 pub(crate) mod price;
 mod rot;
+mod row_mask;
 mod sample;
 pub(crate) mod slots;
 
 pub use like::fold as fold_case;
+pub use row_mask::RowMask;
 
 use crate::{ScanError, error::Result, frame::Frame};
 use batch::{Batch, Picked};
@@ -36,7 +38,7 @@ use blind::BlindTest;
 use columns_read::ColumnsRead;
 use cost::{RowCost, StepBudget};
 use own_blocks::OwnBlocks;
-use predicate::Predicate;
+use predicate::{Predicate, passing_bits};
 use rot::Reads;
 use smallvec::SmallVec;
 use std::{
@@ -60,6 +62,8 @@ pub struct Input {
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
     pub hidden: Vec<HiddenRows>,
+    /// If this is set, no other rows are part of the input.
+    pub only: Option<Arc<RowMask>>,
     /// The scan, rewritten to use a summary's own columns or JSON path columns, if this section needs that. Callers
     /// leave it `None`, and the code that runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
@@ -68,7 +72,15 @@ pub struct Input {
 impl Input {
     /// Every row of a section.
     pub fn whole(segment: Segment, section: usize) -> Self {
-        Self { segment, section, intervals: Intervals::all(), offsets: None, hidden: Vec::new(), rewritten: None }
+        Self {
+            segment,
+            section,
+            intervals: Intervals::all(),
+            offsets: None,
+            hidden: Vec::new(),
+            only: None,
+            rewritten: None,
+        }
     }
 
     pub(crate) fn section(&self) -> Result<&Section> {
@@ -80,10 +92,20 @@ impl Input {
 /// Lists the input's rows in ascending order, or returns `None` if they are all the rows of its section. This is the
 /// form that [`baton_segment::Rows::push_section`] takes.
 pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
-    let mut selector = Selector::of_all_rows(input, StepBudget::of(0))?;
-    if matches!(selector.predicate, Predicate::Always(true)) {
+    let selector = Selector::of_all_rows(input, StepBudget::of(0))?;
+    if matches!(selector.predicate, Predicate::Always(true)) && input.only.is_none() {
         return Ok(None);
     }
+    let all = selector.section.rows();
+    Ok(Some(selected_rows(selector)?).filter(|visible| visible.len() < all))
+}
+
+/// Lists the input's rows that pass the filter, in ascending order.
+pub(crate) fn matching_rows(input: &Input, filter: &Filter) -> Result<Vec<u32>> {
+    selected_rows(Selector::new(input, filter, StepBudget::of(0))?)
+}
+
+fn selected_rows(mut selector: Selector) -> Result<Vec<u32>> {
     let (mut visible, mut batch) = (Vec::new(), Batch::default());
     let (rows, step) = (selector.section.rows(), selector.step());
     for start in (0..rows).step_by(step) {
@@ -91,7 +113,7 @@ pub fn visible_rows(input: &Input) -> Result<Option<Vec<u32>>> {
         work_budget::spend(examined.rows as usize * selector.cost.nanos)?;
         batch.list(&mut visible);
     }
-    Ok((visible.len() < selector.section.rows()).then_some(visible))
+    selector.check_reads().map(|()| visible)
 }
 
 /// The columns that a filter or an expression is bound to.
@@ -183,6 +205,8 @@ pub(crate) struct Selector<'a> {
     filter: &'a Filter,
     /// Whether `filter` is a row filter, so that the section may have rows of which nothing must show.
     pub has_row_filter: bool,
+    /// See [`Input::only`].
+    only: Option<&'a RowMask>,
     predicate: Predicate<'a>,
     /// Set if the filter is a row filter, and some of its user's conditions are applied right after it.
     own_blocks: Option<Box<OwnBlocks<'a>>>,
@@ -230,6 +254,7 @@ impl<'a> Selector<'a> {
             section,
             filter,
             has_row_filter: false,
+            only: input.only.as_deref(),
             predicate,
             own_blocks: None,
             cost: RowCost::within(budget),
@@ -367,7 +392,7 @@ impl<'a> Selector<'a> {
     }
 
     pub fn selects_all(&self) -> bool {
-        matches!(self.predicate, Predicate::Always(true)) && self.listings.is_empty()
+        matches!(self.predicate, Predicate::Always(true)) && self.listings.is_empty() && self.only.is_none()
     }
 
     pub fn selects_nothing(&self) -> bool {
@@ -401,6 +426,7 @@ impl<'a> Selector<'a> {
             move |zone| {
                 let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
                 let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
+                let all = self.only.map_or(all, |only| passing_bits(all, |i| !only.block(first + i).is_empty()));
                 let left = self.predicate.may_hold(all, &|column, i| column.block_bounds(first + i));
                 let left = self.own_blocks.as_ref().map_or(left, |own| own.may_hold(first, left));
                 near.filter(move |block| left >> (block - first) & 1 == 1)
@@ -463,6 +489,9 @@ impl<'a> Selector<'a> {
             effort.rows += (rows.end.min((block + 1) * BLOCK) - rows.start.max(block * BLOCK)) as u64;
             picked.push(Picked::among(block, &rows));
         });
+        if let Some(only) = self.only {
+            picked.iter_mut().for_each(|it| it.rows &= only.block(it.block));
+        }
         self.reads.iter_mut().for_each(|reads| reads.tested.note_blocks(picked.iter().map(|it| it.block)));
         self.predicate.narrow(&mut picked)?;
         self.picked = picked;
@@ -475,7 +504,7 @@ impl<'a> Selector<'a> {
         let mut candidates = self.candidates(blocks);
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
-        let Self { listings, listed, predicate, reads, .. } = self;
+        let Self { listings, listed, only, predicate, reads, .. } = self;
         listed.clear();
         if let Some(near) = near {
             let near = near.start.max(rows.start)..near.end.min(rows.end);
@@ -485,6 +514,9 @@ impl<'a> Selector<'a> {
             listed.sort();
             // Only a hostile file lists a row twice.
             listed.dedup();
+        }
+        if let Some(only) = only {
+            listed.retain(|row| only.contains(*row));
         }
         batch.select_listed(listed);
         let effort = SelectionStats {

@@ -56,7 +56,11 @@ impl Rows {
             }
         }
         let times = arrays[self.position(TIME)?].filter(|it| kind_of(it.data_type()) == Some(Kind::Long));
-        if !times.is_some_and(|it| it.null_count() == 0 && longs(it).iter().all(|&it| Interval::ALL.contains(it))) {
+        self.check_changes(batch)?;
+        let has_time = self.changes.as_ref().is_none_or(|it| it.hidden_time.is_none());
+        if has_time
+            && !times.is_some_and(|it| it.null_count() == 0 && longs(it).iter().all(|&it| Interval::ALL.contains(it)))
+        {
             return Err(Error::Input(super::bad_time()));
         }
         for ((cells, gaps), array) in self.cells.iter_mut().zip(&mut self.gaps).zip(arrays) {
@@ -65,6 +69,7 @@ impl Rows {
                 cells.extend(array);
             }
         }
+        self.complete_changes(batch.num_rows(), std::iter::repeat(0));
         self.own_rows += batch.num_rows();
         Ok(())
     }

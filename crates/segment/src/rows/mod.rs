@@ -2,6 +2,7 @@
 //! older segments.
 
 mod arrow;
+mod changes;
 mod digest;
 mod load;
 mod runs;
@@ -51,6 +52,8 @@ pub struct Rows {
     offset_field: Option<usize>,
     /// The position of `__draw`, if rows that are added one at a time get draws.
     drawn_field: Option<(usize, DrawGenerator)>,
+    /// Set if the table has a key.
+    pub(crate) changes: Option<changes::ChangeFields>,
     output_limit: usize,
 }
 
@@ -128,11 +131,15 @@ impl Rows {
         // Only the files of a partition's tail have offsets or labels, and compaction soon replaces those.
         let compression = if hidden.is_some() { Compression::Light } else { Compression::Full };
         let draw = Field { name: DRAW.to_owned(), kind: Kind::Long };
-        let rows = Self::with_fields(fields.chain([draw]).chain(hidden).collect());
+        let mut fields = fields.chain([draw]).chain(hidden).collect();
+        let changes = changes::ChangeFields::add(spec, &mut fields);
+        let layout = if changes.is_some() { TableSpec::layout_of_changes() } else { spec.layout() };
+        let rows = Self::with_fields(fields);
         let json_fields = (0..spec.columns.len()).filter(|&it| spec.columns[it].kind == ColumnType::Json).collect();
         Self {
-            sort_by: spec.sort_by.clone(),
-            indexes: spec.indexes.clone(),
+            sort_by: layout.sort_by,
+            indexes: layout.indexes,
+            changes,
             by_tenant: spec.sorts_by_tenant,
             json_fields,
             compression,
@@ -152,6 +159,7 @@ impl Rows {
             output_limit: usize::MAX,
             offset_field: fields.iter().position(|field| field.name == OFFSET),
             drawn_field: None,
+            changes: None,
             fields,
             sort_by: Vec::new(),
             indexes: Vec::new(),
@@ -162,6 +170,10 @@ impl Rows {
             source_sections: Vec::new(),
             source_rows: 0,
         }
+    }
+
+    pub fn sorted_by(self, sort_by: Vec<String>) -> Self {
+        Self { sort_by, ..self }
     }
 
     pub fn fields(&self) -> &[Field] {

@@ -121,13 +121,14 @@ impl Rows {
             let draws = buffer.origins.iter().map(|(offset, position)| drawer.draw_of_row(offset.0, *position));
             self.cells_from(field, 0).extend_keys(draws);
         }
+        self.complete_changes(buffer.origins.len(), buffer.origins.iter().map(|(_, position)| *position as i64));
         self.own_rows += buffer.origins.len();
         buffer.origins.clear();
     }
 
     /// The field's cells, ready to take those of the `new_row`th of the rows that are being added.
     #[inline]
-    fn cells_from(&mut self, field: usize, new_row: usize) -> &mut Cells {
+    pub(super) fn cells_from(&mut self, field: usize, new_row: usize) -> &mut Cells {
         self.cells[field].seek(&mut self.gaps[field], self.own_rows + new_row);
         &mut self.cells[field]
     }

@@ -39,6 +39,9 @@ impl Rows {
             return Ok(Vec::new());
         }
         let times = self.load_times()?;
+        // Changes are looked for by their buckets, whatever their time.
+        let timeless = Split { most_rows: split.most_rows, time_buckets: false, ..Split::default() };
+        let split = if self.changes.is_some() { &timeless } else { split };
         let tenant = self.sort_by.first().filter(|_| self.by_tenant && self.len() > split.most_rows);
         let tenants = tenant.map(|name| self.load(self.position(name)?)).transpose()?;
         let (buckets, cuts) = split.plan(&times, tenants.as_ref().map(|it| &it.keys));

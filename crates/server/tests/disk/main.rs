@@ -88,6 +88,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
     RunScan {
         filters: Default::default(),
         alike_tails: Vec::new(),
+        history: None,
         origin: Default::default(),
         striping: None,
         query: QueryId(0),

@@ -351,7 +351,9 @@ impl OperatorChain {
             columns = columns.into_iter().map(|it| self.row_output(it)).collect::<Result<_>>()?;
             self.read_residual()?;
             if self.outputs.values.is_empty() {
-                self.inputs_of(if self.earlier.is_empty() { column(TIME) } else { output(0) })?;
+                let columns = &self.table.columns;
+                let any = columns.find(TIME).or(columns.queryable().next()).map_or(TIME, |it| &it.name);
+                self.inputs_of(if self.earlier.is_empty() { column(any) } else { output(0) })?;
             }
         }
         project_as(self.scan(number)?, columns, schema)

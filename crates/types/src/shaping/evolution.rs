@@ -7,7 +7,7 @@
 //! - A widened column gets a further stored column. A row has its value in the one that was the newest when it was written.
 //! - A dropped column's stored columns are no longer filled, and no query can name them.
 //!
-//! In the catalog, `tenant`, `sort_by`, `indexes` and `samples` have stored names. SQL text always has declared names.
+//! In the catalog, `key`, `version`, `tenant`, `sort_by`, `indexes` and `samples` have stored names. SQL text always has declared names.
 
 use super::{Columns, DeclaredColumn, Decoding};
 use crate::{
@@ -187,13 +187,14 @@ impl TableSpec {
 
     /// Each name of a column that is not in SQL text, with the option that lists it.
     fn column_lists(&mut self) -> impl Iterator<Item = (&'static str, &mut String)> {
-        let Self { tenant, sort_by, indexes, samples, .. } = self;
+        let Self { key, version, tenant, sort_by, indexes, samples, .. } = self;
         let weights = samples.weights.iter_mut().map(|it| &mut it.column);
         let orders = samples.orders.iter_mut().flat_map(|it| it.sort_by.iter_mut().chain(&mut it.indexes));
         let sampled = weights.chain(orders).chain(&mut samples.distinct).map(|name| ("samples", name));
         let sorted = sort_by.iter_mut().map(|name| ("sort_by", name));
         let sorted = tenant.iter_mut().map(|name| ("tenant", name)).chain(sorted);
-        sorted.chain(indexes.iter_mut().map(|name| ("indexes", name))).chain(sampled)
+        let keyed = key.iter_mut().map(|name| ("key", name)).chain(version.iter_mut().map(|name| ("version", name)));
+        sorted.chain(indexes.iter_mut().map(|name| ("indexes", name))).chain(sampled).chain(keyed)
     }
 }
 

@@ -254,7 +254,8 @@ impl TableSpec {
     }
 
     pub fn reads_envelopes(&self) -> bool {
-        self.columns.mapped().any(|column| matches!(self.origin_of(column), Ok(Origin::Envelope(_))))
+        self.has_key() && self.source.kafka.is_some()
+            || self.columns.mapped().any(|column| matches!(self.origin_of(column), Ok(Origin::Envelope(_))))
     }
 
     /// Whether a row is anything but the record's fields of its columns' names.
@@ -338,7 +339,7 @@ impl TableSpec {
             tenant: None,
             sort_by: Vec::new(),
             indexes: Vec::new(),
-            ..self.clone()
+            ..self.clone().without_key()
         }
     }
 

@@ -135,7 +135,7 @@ impl Cluster {
     }
 
     /// `None` unless it is known to have been carried out.
-    pub(super) async fn propose(&self, op: Op) -> Option<()> {
+    pub async fn propose(&self, op: Op) -> Option<()> {
         let (id, sent) = (self.world.dice.word(), op.clone());
         let reply = self.on_broker(|broker| async move { broker.propose_as(id, sent, None).await }).await;
         let is_refused = matches!(reply, Some(Err(CallError::Refused(_))));

@@ -285,7 +285,7 @@ async fn read(
 }
 
 /// As the API does, it takes a lease for a long query, and gives that back at the end.
-async fn run(
+pub async fn run(
     broker: Arc<Broker>,
     scan: TableScan,
     sample: Option<Sample>,

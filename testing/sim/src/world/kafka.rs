@@ -8,13 +8,16 @@ use baton_log::{
     AppendOptions, Fetched, Log, LogError, Place, Reader, Stream,
     divergence::{self, ReadPosition, Record, Replay},
 };
-use baton_types::{Millis, Offset, Offsets, Partition, Start, TableId};
+use baton_types::{Millis, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
 use tokio::time::sleep;
 
 const IDENTITY: LogIdentity = LogIdentity(7);
+
+/// The start of what is stored for a record without a value. Its key follows.
+const WITHOUT_VALUE: &[u8] = b"key:";
 
 /// One topic, by partition.
 #[derive(Default)]
@@ -77,6 +80,11 @@ impl Kafka {
         lane.kept.end.0 += 1 + hole;
         let record = lane.records_in(offset..lane.kept.end).next().expect("it has just been added");
         (offset, record.bookmark().fingerprint)
+    }
+
+    /// What to append for a record that has this key and no value.
+    pub fn without_value(key: &str) -> Bytes {
+        [WITHOUT_VALUE, key.as_bytes()].concat().into()
     }
 
     /// The next record gets this timestamp, as from a producer that sets its own.
@@ -192,14 +200,17 @@ impl Reader for KafkaReader {
         }
         self.from = offsets.end;
         let records = read.iter().map(|record| (record.offset, Bytes::copy_from_slice(record.payload))).collect();
+        let key_of = |record: &Record| record.payload.strip_prefix(WITHOUT_VALUE).map(Vec::from);
+        let valueless: Vec<_> = read.iter().filter(|it| key_of(it).is_some()).map(|record| record.offset).collect();
+        let envelopes = read.iter().map(|record| Envelope { key: key_of(record), ..Envelope::default() });
         Ok(Fetched {
             log_start: Offset(0),
             log: IDENTITY,
             offsets,
             records,
             times: read.iter().map(|record| (record.offset, record.timestamp)).collect(),
-            envelopes: Vec::new(),
-            valueless: Vec::new(),
+            envelopes: envelopes.take_while(|_| !valueless.is_empty()).collect(),
+            valueless,
             bookmark,
             end: kept.end,
             log_partitions,

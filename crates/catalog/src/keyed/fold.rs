@@ -1,0 +1,154 @@
+//! Commits a new base, and lets go of the deltas and tombstones that no base needs any more.
+
+use crate::{
+    Origin, Refusal, SegmentEntry, Table, Tombstone,
+    commit::{Step, require},
+    tombstone::fence_of,
+};
+use baton_types::{
+    FileId, Millis, SegmentMeta, Version,
+    keyed::{ALL_BUCKETS, Base, Buckets},
+    time::DAY,
+};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// A deletion outranks older versions of its key for this long. Seven days are promised, and one more allows for clocks.
+const DELETIONS_KEPT: Millis = 8 * DAY;
+
+/// The state of some buckets' keys as of `read_at`. It takes the place of their bases.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fold {
+    pub read_at: Version,
+    pub buckets: Buckets,
+    pub rows: Vec<SegmentMeta>,
+    pub deletions: Vec<SegmentMeta>,
+}
+
+impl Tombstone {
+    /// Whether the segment has rows from before it.
+    pub fn is_newer_than(&self, segment: &SegmentEntry) -> bool {
+        match &segment.origin {
+            Origin::Stream { partition, offsets } => offsets.start < fence_of(&self.fence, *partition),
+            _ => segment.as_of < self.version,
+        }
+    }
+}
+
+impl Table {
+    pub(super) fn fold(&mut self, fold: Fold, step: &mut Step) -> Result<(), Refusal> {
+        let Fold { read_at, buckets, rows, deletions } = fold;
+        require!(!buckets.is_empty() && buckets.end <= ALL_BUCKETS.end, Invalid, "there are no such buckets");
+        step.admit(rows.iter().chain(&deletions))?;
+        let now = self.expiry.clock.map_or(Millis::MIN, |clock| clock.irreversible_now().min(step.at));
+        let files = |all: &[SegmentMeta]| all.iter().map(|it| it.file).collect();
+        let new = Base {
+            as_of: read_at,
+            rows: files(&rows),
+            deletions: files(&deletions),
+            committed_at: step.version,
+            // The job may not forget them yet, or a change that they have outranked since it read the table would show.
+            forgets_before: now.saturating_sub(DELETIONS_KEPT),
+            ..Base::empty(buckets.clone())
+        };
+
+        let keyed = self.keyed_mut();
+        require!(keyed.revised_at <= read_at && read_at < step.version, Stale, "a replacement came in between");
+        let within = |wanted: Buckets| keyed.bases.iter().filter_map(move |base| base.within(&wanted));
+        require!(within(buckets.clone()).all(|it| it.committed_at <= read_at), Stale, "another fold came in between");
+        let bases = within(0..buckets.start).chain([new]).chain(within(buckets.end..ALL_BUCKETS.end));
+        keyed.bases = Arc::new(bases.collect());
+
+        let origin = Origin::Compacted { rewrites: 1, shard: false };
+        let segment = |file| SegmentEntry::new(file, origin.clone(), read_at);
+        rows.into_iter().chain(deletions).try_for_each(|file| self.timeline.insert(segment(file)))?;
+        // The bases that a rollback would return to are no longer whole.
+        let restorable: Vec<_> = self.replacements().filter(|it| it.is_restorable()).map(|it| it.version).collect();
+        restorable.into_iter().try_for_each(|version| self.finalise(version))?;
+        self.tidy_with_key(step)
+    }
+
+    pub(crate) fn is_untidy_with_key(&self) -> bool {
+        self.has_replaced_base()
+            || !self.unneeded_segments().is_empty()
+            || self.tombstones.iter().any(|tombstone| self.is_purged(tombstone))
+    }
+
+    pub(crate) fn tidy_with_key(&mut self, step: &mut Step) -> Result<(), Refusal> {
+        if self.has_replaced_base() {
+            let replaced_at = self.final_replacement().map(|it| it.version);
+            for base in Arc::make_mut(&mut self.keyed_mut().bases).iter_mut().filter(|it| Some(it.as_of) < replaced_at)
+            {
+                *base = Base::empty(base.buckets.clone());
+            }
+        }
+        let unneeded = self.unneeded_segments();
+        for segment in &unneeded {
+            if let Origin::Stream { partition, offsets } = segment.origin.clone() {
+                let keyed = self.keyed_mut();
+                for (_, end) in keyed.commits_in(partition, offsets) {
+                    keyed.commits.remove(&(partition, end));
+                }
+            }
+            self.retire(segment.id(), step)?;
+        }
+        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_purged(tombstone)).cloned().collect();
+        Ok(())
+    }
+
+    /// The bases as they were committed, whether or not they have been replaced.
+    fn stored_bases(&self) -> impl Iterator<Item = &Base> {
+        self.keyed.iter().flat_map(|keyed| keyed.bases.iter())
+    }
+
+    /// The version up to which every base has all changes.
+    fn folded_to(&self) -> Version {
+        self.stored_bases().map(|base| base.as_of).min().unwrap_or_default()
+    }
+
+    /// The newest replacement that cannot be undone.
+    fn final_replacement(&self) -> Option<&Tombstone> {
+        self.replacements().rfind(|it| !it.is_restorable()).map(Arc::as_ref)
+    }
+
+    fn has_replaced_base(&self) -> bool {
+        let replaced = Version(1)..self.final_replacement().map_or_else(Version::default, |it| it.version);
+        self.stored_bases().any(|base| replaced.contains(&base.as_of))
+    }
+
+    /// The segments that no later version can read.
+    fn unneeded_segments(&self) -> Vec<Arc<SegmentEntry>> {
+        let in_bases: BTreeSet<FileId> = self.stored_bases().flat_map(Base::files).map(|file| file.id).collect();
+        let (folded_to, replacement) = (self.folded_to(), self.final_replacement());
+        // After a replacement, the changes from its fence on are applied again, to empty bases.
+        let open = self.loads.values().filter(|load| load.replace.is_some()).map(|load| &load.fence);
+        let fences: Vec<_> =
+            self.replacements().filter(|it| it.version > folded_to).map(|it| &it.fence).chain(open).collect();
+        let is_needed = |segment: &SegmentEntry| {
+            let is_spared = |fence: &&Vec<_>| match &segment.origin {
+                Origin::Stream { partition, offsets } => offsets.end > fence_of(fence, *partition),
+                _ => false,
+            };
+            in_bases.contains(&segment.id())
+                || self.delta_of(segment, replacement).is_some_and(|delta| delta.last_saved() > folded_to)
+                || fences.iter().any(is_spared)
+        };
+        self.timeline.iter().filter(|segment| !is_needed(segment)).cloned().collect()
+    }
+
+    /// Whether no file has a row from before the tombstone, other than the bases that it has been applied to.
+    fn is_purged(&self, tombstone: &Tombstone) -> bool {
+        !tombstone.is_restorable()
+            && tombstone.version <= self.folded_to()
+            && !self.has_tail_before(tombstone)
+            && !self.timeline.iter().any(|segment| tombstone.is_newer_than(segment))
+    }
+
+    /// Whether a tail still has a file with rows that were saved before the tombstone's fence.
+    pub fn has_tail_before(&self, tombstone: &Tombstone) -> bool {
+        self.partitions().any(|(partition, tail)| {
+            let fenced = tail.cut..fence_of(&tombstone.fence, partition);
+            tail.entries_in(&fenced).iter().any(|entry| !entry.files.is_empty())
+        })
+    }
+}

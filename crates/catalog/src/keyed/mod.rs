@@ -1,0 +1,123 @@
+//! What the catalog keeps for a table with a `key`, and which operations such a table takes. See docs/concepts/keys.md.
+//!
+//! Its checkpoints, seals and loads are saved like any table's, but they are *deltas*: changes, not rows. A *fold* applies
+//! them to some of the keys, and commits the result as those keys' *base*. A delta goes once every base has its changes.
+
+mod fold;
+mod history;
+
+pub use fold::Fold;
+
+use crate::{
+    Refusal, Table, TableOp,
+    commit::{Step, require},
+};
+use baton_types::{
+    Interval, Offset, Partition, Version,
+    dedupe::IdKey,
+    keyed::{ALL_BUCKETS, Base},
+};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The state that only a table with a key has.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keyed {
+    secret: IdKey,
+    /// Invariant: their buckets tile [`ALL_BUCKETS`] in order, and their files are in the timeline.
+    bases: Arc<Vec<Base>>,
+    /// The version of each checkpoint whose rows are still in a delta, by its partition and the end of its offsets.
+    /// Files cannot hold that, since they are written before their commit.
+    #[serde(deserialize_with = "crate::codec::map")]
+    commits: OrdMap<(Partition, Offset), Version>,
+    /// See [`baton_types::keyed::History`].
+    changed_at: Version,
+    revised_at: Version,
+}
+
+impl Keyed {
+    pub(crate) fn new(secret: IdKey) -> Self {
+        let (commits, changed_at, revised_at) = Default::default();
+        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, changed_at, revised_at }
+    }
+}
+
+impl Table {
+    fn keyed_mut(&mut self) -> &mut Keyed {
+        self.keyed.as_mut().expect("the table has a key")
+    }
+
+    /// [`Self::perform`] for a table with a key. Each operation is listed, so that a new one must say what it means here.
+    pub(crate) fn perform_with_key(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
+        use TableOp::*;
+        let refused = |why: &str| Err(Refusal::Invalid(format!("a table with a key {why}")));
+        let op = match op {
+            Fold(fold) => return self.fold(fold, step),
+            BeginLoad { replace: Some(interval), .. } if interval != Interval::ALL => {
+                return refused("is replaced only as a whole; use --replace all");
+            }
+            BeginSampledLoad { .. } => return refused("takes no sampled loads"),
+            FinishReplay(_) => return refused(Self::NO_REPLAY),
+            Tune { .. } => return refused("is not tuned"),
+            Compact { .. }
+            | PurgeSeal { .. }
+            | Summarise { .. }
+            | Attach { .. }
+            | Repack { .. }
+            | RollUp { .. }
+            | Dissolve(_)
+            | FinishProbe(_) => return refused("is only folded"),
+            // A probe tells where the matching rows are, but not where those are that they have outranked.
+            Delete { interval, filter, .. } | Forget { interval, filter, .. } => {
+                Delete { interval, filter, probe: None }
+            }
+            Checkpoint(ref checkpoint) => {
+                if checkpoint.file.is_some() {
+                    self.keyed_mut().commits.insert((checkpoint.partition, checkpoint.offsets.end), step.version);
+                }
+                op
+            }
+            GiveUp { .. } | Rollback(_) => {
+                self.keyed_mut().revised_at = step.version;
+                op
+            }
+            Update(_)
+            | UpdateIfUnchanged { .. }
+            | Tick(_)
+            | SetClock(_)
+            | Tidy
+            | Place { .. }
+            | SetUnreadable { .. } => op,
+            BeginLoad { .. } | Stage { .. } | StageOnce { .. } | FinishLoad { .. } | AbortLoad(_) => op,
+            Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
+            Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
+            Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } => op,
+            Stop { .. } | Skip { .. } | ChangeIds { .. } | AdvanceRerouting { .. } => op,
+        };
+        self.perform_on_files(op, step)?;
+        if self.replaced_at() == step.version {
+            self.keyed_mut().revised_at = step.version;
+        }
+        // A change may take a row out of any time, so no cache may take it for an append.
+        if self.changes.rewrite_all_time(step.version) {
+            self.keyed_mut().changed_at = step.version;
+        }
+        Ok(())
+    }
+
+    /// Why a table with a key refuses replays.
+    pub const NO_REPLAY: &str = "replays no rejected records, since those would come after later changes of their keys; produce or load them again";
+
+    pub(crate) fn check_keyed(&self) -> Result<(), Refusal> {
+        require!(self.keyed.is_some() == self.spec.has_key(), Invalid, "the table's key does not fit its state");
+        let Some(Keyed { bases, .. }) = &self.keyed else { return Ok(()) };
+        let next = |start, it: &Base| (it.buckets.start == start && start < it.buckets.end).then_some(it.buckets.end);
+        require!(
+            bases.iter().try_fold(0, next) == Some(ALL_BUCKETS.end),
+            Invalid,
+            "its bases have a gap or an overlap"
+        );
+        bases.iter().flat_map(Base::files).try_for_each(|file| self.timeline.current(file.id).map(drop))
+    }
+}

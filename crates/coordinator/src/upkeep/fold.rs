@@ -1,0 +1,90 @@
+//! Decides when the changes of a table with a key are folded into its bases. That is all the work that such a table needs.
+
+use super::{UpkeepContext, UpkeepTask, Work, erase};
+use baton_catalog::{Fold, Table, TableOp};
+use baton_types::{
+    Content, FileId, Interval, SegmentMeta, TableSpec, Version,
+    keyed::{ALL_BUCKETS, Base, History, deletions},
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// Bases are folded once the changes are more than their rows divided by this. A higher number spares queries the changes
+/// and servers their keys, and rewrites the table more often. See journal/keyed-tables.md.
+const ROWS_PER_CHANGE: u64 = 6;
+/// A file of changes costs queries about as much as this many rows do, however few it has.
+const ROWS_PER_FILE: u64 = 50_000;
+
+/// What a fold locks in the place of a segment, for each of its buckets. No file has the stamp 0.
+fn lock_of(bucket: u16) -> FileId {
+    FileId { stamp: Version(0), nonce: bucket.into() }
+}
+
+/// Whether a task can lock this in the table.
+pub(crate) fn is_lockable(table: &Table, lock: FileId) -> bool {
+    table.keyed.is_some() || table.timeline.get(lock).is_some()
+}
+
+pub(super) fn due(context: &UpkeepContext, history: History, busy: &BTreeSet<FileId>) -> Vec<UpkeepTask> {
+    let (&UpkeepContext { table, now, policy, .. }, history) = (context, Arc::new(history));
+    let now = table.expiry.clock.map_or(now, |clock| clock.reversible_now().max(now));
+    let decoded_bytes = table.timeline.iter().map(|segment| segment.file.decoded_bytes).sum();
+    let file_rows = policy.file.rows_like(table.timeline.rows(), decoded_bytes);
+    let mut tasks = Vec::new();
+    for base in table.bases() {
+        let Some(is_deferred) = deferral(context, &history, &base) else { continue };
+        let rows = table.rows_of_base(&base) + history.changes_after(&base);
+        for base in base.divided(rows.div_ceil(file_rows.div_ceil(2))) {
+            if busy.range(lock_of(base.buckets.start)..lock_of(base.buckets.end)).next().is_none() {
+                let rows = table.rows_of_base(&base) + history.changes_after(&base);
+                let locks = base.buckets.clone().map(lock_of).collect();
+                let task = context.task("fold", &[], Work::Fold { base, history: history.clone(), now });
+                tasks.push(UpkeepTask { interval: Interval::ALL, rows, locks, is_deferred, ..task });
+            }
+        }
+    }
+    // No delta can go before the oldest base has its changes.
+    tasks.sort_by_key(|task| if let Work::Fold { base, .. } = &task.work { base.as_of } else { Version(0) });
+    tasks
+}
+
+/// `None` unless the base is to be folded. Otherwise, whether that should wait for further deletions.
+fn deferral(context: &UpkeepContext, history: &History, base: &Base) -> Option<bool> {
+    let UpkeepContext { table, policy, .. } = *context;
+    // A fold reads the tails too, but only frees what has been handed off.
+    let handed_off: Vec<_> = history.deltas_after(base).filter_map(|it| table.timeline.get(it.file.id)).collect();
+    let changes: u64 = handed_off.iter().map(|segment| segment.rows()).sum();
+    // A fold ends the time in which a replacement can be undone.
+    if table.tombstones.iter().any(|it| it.is_restorable()) && changes <= policy.file.rows {
+        return None;
+    }
+    let rows_if_all_were_like_it = table.rows_of_base(base) * (ALL_BUCKETS.len() / base.buckets.len()) as u64;
+    let burden = changes + ROWS_PER_FILE * handed_off.len() as u64;
+    let layout = table.spec.layout_of_winners().id();
+    let is_outdated = table.segments_of(base).any(|segment| {
+        context.has_outlived_rows(segment)
+            || matches!(&segment.file.content, Content::Rows { layout: its, .. } if its.id != layout)
+    });
+    if burden * ROWS_PER_CHANGE > rows_if_all_were_like_it || is_outdated {
+        return Some(false);
+    }
+    let mut unpurged = table.tombstones.iter().filter(|tombstone| {
+        let is_in_a_delta = handed_off.iter().any(|segment| tombstone.is_newer_than(segment));
+        base.as_of < tombstone.version || is_in_a_delta && !table.has_tail_before(tombstone)
+    });
+    unpurged.next().map(|oldest| erase::may_wait_for_more(context, oldest))
+}
+
+/// The definition by which the job writes rows.
+pub(super) fn spec_of_rows(table: &Table) -> Arc<TableSpec> {
+    let (mut spec, purged) = (table.spec.for_winners(), table.purgeable_columns());
+    spec.columns.retain(|column| !purged.contains(&column));
+    Arc::new(spec)
+}
+
+pub(super) fn op(read_at: Version, base: &Base, outputs: &[SegmentMeta]) -> TableOp {
+    let of_deletions = deletions::layout().id();
+    let has_deletions =
+        |file: &SegmentMeta| matches!(&file.content, Content::Rows { layout, .. } if layout.id == of_deletions);
+    let (deletions, rows) = outputs.iter().cloned().partition(has_deletions);
+    TableOp::Fold(Fold { read_at, buckets: base.buckets.clone(), rows, deletions })
+}

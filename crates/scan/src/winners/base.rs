@@ -1,0 +1,60 @@
+//! Looks keys up in a base's files, where they are. So a table's keys need not fit in memory.
+
+use super::{OpenFiles, Place, Winner, changes::Change, section_of};
+use crate::{RowMask, error::Result};
+use baton_segment::{KeyPart, Section, SortedKeys};
+use baton_types::{
+    TIME,
+    keyed::{Base, KeyRules, deletions},
+};
+
+/// The rows of one of the base's files that are of its buckets.
+pub(super) fn own_rows(base: &Base, rules: &KeyRules, section: &Section) -> Result<RowMask> {
+    let mut rows = RowMask::of_range(0..section.rows());
+    if base.shares_files() {
+        section.hash_keys(&rules.key, &rows.list(), |row, hash| {
+            if !base.buckets.contains(&hash.bucket()) {
+                rows.flip(row);
+            }
+        })?;
+    }
+    Ok(rows)
+}
+
+pub(super) struct BaseKeys<'a> {
+    base: &'a Base,
+    /// With each row's version.
+    rows: Vec<SortedKeys<'a, 1>>,
+    /// With each deletion's version and time.
+    deletions: Vec<SortedKeys<'a, 2>>,
+}
+
+impl<'a> BaseKeys<'a> {
+    pub fn open(base: &'a Base, rules: &KeyRules, open: &'a OpenFiles) -> Result<Self> {
+        let (version, id) = (rules.version.as_deref().unwrap_or_default(), deletions::layout().sort_by);
+        let rows = base.rows.iter().map(|file| SortedKeys::new(section_of(open, file), &rules.key, [version]));
+        let deletions =
+            base.deletions.iter().map(|file| SortedKeys::new(section_of(open, file), &id, [deletions::VERSION, TIME]));
+        Ok(Self { base, rows: rows.collect::<Result<_, _>>()?, deletions: deletions.collect::<Result<_, _>>()? })
+    }
+
+    /// What the base has for the key of a change. The files of its rows must be the first of the replay's.
+    pub fn find<'k>(&mut self, change: &Change, key: impl Iterator<Item = KeyPart<'k>> + Clone) -> Option<Winner> {
+        let id = change.id;
+        for (file, keys) in (0..).zip(&mut self.rows) {
+            if let Some((row, [version])) = keys.find(key.clone()) {
+                return Some(Winner { id, version, place: Place { file, row } });
+            }
+        }
+        let parts = [id.high, id.low].map(|half| KeyPart::Number(half as i64));
+        let (_, [version, time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
+        let is_forgotten = time < self.base.forgets_before && change.saved > self.base.committed_at;
+        (!is_forgotten).then_some(Winner { id, version, place: Place::NONE })
+    }
+
+    /// Fails if any bytes that have been read have rotted.
+    pub fn check_reads(&self) -> Result<()> {
+        self.rows.iter().try_for_each(SortedKeys::check_reads)?;
+        Ok(self.deletions.iter().try_for_each(SortedKeys::check_reads)?)
+    }
+}

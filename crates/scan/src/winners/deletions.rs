@@ -1,0 +1,73 @@
+//! Lists the deletions that the next base must remember, so that no older version of their keys can come back.
+
+use super::{
+    OpenFiles, Replay,
+    base::own_rows,
+    changes::{bucket_of, id_of, rows_in_buckets},
+    section_of,
+};
+use crate::{Input, error::Result, select::matching_rows};
+use baton_segment::{Field, KeyBatch, Kind, RowBuffer, RowValue, Rows};
+use baton_types::{
+    Interval, Intervals, Millis, Offset, TIME,
+    dedupe::EventId,
+    keyed::{
+        BUCKET, KeyRules,
+        deletions::{ID_HIGH, ID_LOW, VERSION, layout},
+    },
+    scan::Filter,
+};
+
+/// So many deletions are added to [`Rows`] at a time.
+const BUFFERED_ROWS: usize = 1_024;
+
+impl Replay {
+    /// The deletions of a base that has this replay's winners within `kept`. Those that are new get the time `now`.
+    pub fn deletions(&self, rules: &KeyRules, open: &OpenFiles, kept: Interval, now: Millis) -> Result<Rows> {
+        let fields = [ID_HIGH, ID_LOW, VERSION, TIME, BUCKET].map(|name| Field { name: name.into(), kind: Kind::Long });
+        let mut all = Rows::with_fields(fields.into()).sorted_by(layout().sort_by);
+        // Without versions, whatever is saved later wins anyway.
+        let Some(version) = &rules.version else { return Ok(all) };
+        let mut buffer = RowBuffer::for_rows(&all);
+        let mut add = |id: EventId, version, time| {
+            let values = [id.high as i64, id.low as i64, version, time, bucket_of(id)];
+            (0..).zip(values).for_each(|(field, value)| buffer.set(field, RowValue::Long(value)));
+            buffer.end_row(Offset(0), 0);
+            if buffer.rows() == BUFFERED_ROWS {
+                all.append(&mut buffer, &[]);
+            }
+        };
+        let has_changed = |id: EventId| self.changed_keys.find(id.low, |it| it.id == id).is_some();
+
+        self.changed_keys.iter().filter(|it| !self.has_row(it.place)).for_each(|it| add(it.id, it.version, now));
+        for (file, position) in &self.current {
+            let (section, winners) = (section_of(open, file), &self.files[*position as usize].1);
+            let intervals = Intervals::all().subtract(&kept.into());
+            let expired = Input { intervals, only: Some(winners.clone()), ..Input::whole(open[file].clone(), 0) };
+            let is_of_base = self.base.rows.contains(file);
+            let gone =
+                if is_of_base { own_rows(&self.base, rules, section)?.without(winners).list() } else { Vec::new() };
+            for (rows, still_win) in [(matching_rows(&expired, &Filter::TRUE)?, true), (gone, false)] {
+                let (keys, versions) =
+                    (KeyBatch::read(section, &rules.key, &rows)?, section.read_numbers(version, &rows)?);
+                let ids = (0..rows.len()).map(|position| id_of(rules.secret, keys.get(position)));
+                // A base's row that has gone although its key has not changed was erased.
+                let deleted = ids.zip(versions).filter(|(id, _)| still_win || !has_changed(*id));
+                deleted.for_each(|(id, version)| add(id, version, now));
+            }
+        }
+        for file in &self.base.deletions {
+            let (section, rows) = (section_of(open, file), rows_in_buckets(&open[file], &self.base.buckets)?);
+            let read = |name| section.read_numbers(name, &rows);
+            let (highs, lows, versions, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(VERSION)?, read(TIME)?);
+            for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
+                let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
+                if !has_changed(id) {
+                    add(id, versions[i], times[i]);
+                }
+            }
+        }
+        all.append(&mut buffer, &[]);
+        Ok(all)
+    }
+}

@@ -1,0 +1,272 @@
+//! Finds the row that wins for each key of a table with a `key`. See docs/concepts/keys.md.
+//!
+//! The winners are a function of a [`Base`] and a [`History`]. A [`Replay`] applies the history's changes in the order of
+//! their saving, and can go on when the history has grown. Its result is a mask for each file, which scans then read.
+
+mod base;
+mod changes;
+mod deletions;
+
+use crate::{Input, RowMask, ScanError, error::Result, select::matching_rows};
+use base::{BaseKeys, own_rows};
+use baton_segment::{Section, Segment};
+use baton_types::{
+    FileRef, Version,
+    dedupe::EventId,
+    keyed::{Base, Erasure, History, KeyPiece, KeyRules},
+};
+use changes::{Change, Changes, Effect};
+use hashbrown::{HashTable, hash_table::Entry};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+
+/// [`Winners`] can go back over at most this many changes of their masks. That serves queries which have pinned a version
+/// just before another's, and arrive after it.
+const MAX_FLIPS: usize = 1 << 17;
+
+/// The files that a replay reads: those of [`History::files_for`].
+pub type OpenFiles = BTreeMap<FileRef, Segment>;
+
+fn section_of<'a>(open: &'a OpenFiles, file: &FileRef) -> &'a Section {
+    &open[file].sections()[0]
+}
+
+/// A row, in the file at this position of [`Replay::files`].
+#[derive(Clone, Copy, PartialEq)]
+struct Place {
+    file: u32,
+    row: u32,
+}
+
+impl Place {
+    /// That of a deletion which the base has.
+    const NONE: Self = Self { file: u32::MAX, row: 0 };
+}
+
+/// The change that has won for a key. The key has a row only while the mask of that change's file has it.
+#[derive(Clone, Copy)]
+struct Winner {
+    id: EventId,
+    version: i64,
+    place: Place,
+}
+
+/// The rows that win, in some consecutive versions of a table.
+pub struct Winners {
+    versions: RangeInclusive<Version>,
+    /// As of the last of those versions.
+    files: BTreeMap<u32, (FileRef, Arc<RowMask>)>,
+    /// The rows that each of the versions has added or removed, oldest first.
+    flips: Vec<(Version, Place)>,
+    heap_bytes: usize,
+}
+
+impl Winners {
+    pub fn cover(&self, history: &History) -> bool {
+        self.versions.contains(&history.changed_at)
+    }
+
+    pub fn are_all_in(&self, open: &OpenFiles) -> bool {
+        self.files.values().all(|(file, _)| open.contains_key(file))
+    }
+
+    /// The rows that win after a history which they [cover](Self::cover). The files may be those of another version.
+    pub fn after(&self, history: &History) -> Vec<(FileRef, Arc<RowMask>)> {
+        assert!(self.cover(history), "winners answer only for their own versions");
+        let mut files = self.files.clone();
+        for (_, place) in self.flips.iter().rev().take_while(|(version, _)| *version > history.changed_at) {
+            Arc::make_mut(&mut files.get_mut(&place.file).expect("it is one of theirs").1).flip(place.row);
+        }
+        files.into_values().filter(|(_, rows)| !rows.is_empty()).collect()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.heap_bytes
+    }
+}
+
+/// Those of a file's winning `rows` that are in the piece's share.
+pub fn share_of(
+    piece: &KeyPiece,
+    rules: &KeyRules,
+    file: FileRef,
+    segment: &Segment,
+    rows: &RowMask,
+) -> Result<RowMask> {
+    let (section, mut others) = (&segment.sections()[0], RowMask::default());
+    if piece.base.rows.contains(&file) {
+        let row_at = |point: u32| section.rows() * point as usize / KeyPiece::WHOLE.len();
+        others = rows.clone().without(&RowMask::of_range(row_at(piece.share.start)..row_at(piece.share.end)));
+    } else {
+        // Two servers may read a change from different files, so only its key is sure to be the same.
+        section.hash_keys(&rules.key, &rows.list(), |row, hash| {
+            if !piece.share.contains(&(hash.0 as u32 % KeyPiece::WHOLE.end)) {
+                others.flip(row);
+            }
+        })?;
+    }
+    Ok(rows.clone().without(&others))
+}
+
+/// The state of a base's keys after a history. Its memory follows the keys that have changed since the base.
+pub struct Replay {
+    base: Base,
+    /// It has all changes up to this version, and no other.
+    applied: Version,
+    /// Each file that has been read, with its rows that win.
+    files: Vec<(FileRef, Arc<RowMask>)>,
+    /// The positions of those that the last history had.
+    current: BTreeMap<FileRef, u32>,
+    changed_keys: HashTable<Winner>,
+    flips: Vec<(Version, Place)>,
+}
+
+impl Replay {
+    /// The most that applying a change takes, beside the bytes of its key.
+    pub const BYTES_PER_CHANGE: u64 = 192;
+
+    pub fn new(base: &Base, rules: &KeyRules, open: &OpenFiles) -> Result<Self> {
+        let (files, current, changed_keys, flips) = Default::default();
+        let mut replay = Self { base: base.clone(), applied: base.as_of, files, current, changed_keys, flips };
+        for file in &base.rows {
+            replay.add_file(*file, own_rows(base, rules, section_of(open, file))?);
+        }
+        Ok(replay)
+    }
+
+    pub fn applied(&self) -> Version {
+        self.applied
+    }
+
+    /// Whether it has no change that the history lacks.
+    pub fn can_reach(&self, history: &History) -> bool {
+        self.applied <= history.changed_at.max(self.base.as_of)
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.changed_keys.allocation_size() + 2 * size_of_val(&self.files[..])
+    }
+
+    /// Applies the changes that it lacks. It must be able to [reach](Self::can_reach) the history.
+    pub fn advance(mut self, history: &History, open: &OpenFiles) -> Result<(Self, Winners)> {
+        assert!(self.can_reach(history), "a replay never goes back");
+        let replaced = self.drop_replaced_files(history);
+        let mut changes = Changes::default();
+        for delta in history.deltas_after(&self.base) {
+            if !self.current.contains_key(&delta.file) {
+                let position = self.add_file(delta.file, RowMask::default());
+                changes.read(&self.base, &history.rules, delta, position, &open[&delta.file])?;
+            }
+        }
+        changes.sort();
+        let (known, mut new) = changes.all().split_at(changes.all().partition_point(|it| it.saved <= self.applied));
+        self.move_winners(known, &replaced)?;
+
+        let (base, began_at) = (self.base.clone(), self.applied);
+        let mut base_keys = BaseKeys::open(&base, &history.rules, open)?;
+        let erasures = history.erasures.iter().filter(|erasure| erasure.version > began_at);
+        for erasure in erasures.map(Some).chain([None]) {
+            let earlier = new.partition_point(|change| erasure.is_none_or(|it| change.saved < it.version));
+            for change in new.split_off(..earlier).unwrap_or_default() {
+                self.apply(change, || base_keys.find(change, changes.key_of(change)));
+            }
+            erasure.map_or(Ok(()), |erasure| self.erase(erasure, open))?;
+        }
+        base_keys.check_reads()?;
+        self.applied = history.changed_at.max(began_at);
+        let winners = self.take_winners(began_at.min(history.changed_at));
+        Ok((self, winners))
+    }
+
+    fn add_file(&mut self, file: FileRef, rows: RowMask) -> u32 {
+        let position = self.files.len() as u32;
+        self.files.push((file, Arc::new(rows)));
+        self.current.insert(file, position);
+        position
+    }
+
+    /// Returns the positions of the checkpoints that have been merged or sealed since the last history.
+    fn drop_replaced_files(&mut self, history: &History) -> BTreeSet<u32> {
+        let kept: BTreeSet<_> = history.files_for(&self.base).collect();
+        self.current.extract_if(.., |file, _| !kept.contains(file)).map(|(_, position)| position).collect()
+    }
+
+    /// Finds the winners of `replaced` files again, among the `known` changes of the files that have taken their place.
+    /// A winner is the last of its key's changes that has its version.
+    fn move_winners(&mut self, known: &[Change], replaced: &BTreeSet<u32>) -> Result<()> {
+        for change in known.iter().rev().filter(|change| change.effect != Effect::DeletesNewest) {
+            let Some(winner) = self.changed_keys.find_mut(change.id.low, |it| it.id == change.id) else { continue };
+            if winner.version == change.version && replaced.contains(&winner.place.file) {
+                let former = std::mem::replace(&mut winner.place, change.place);
+                if self.has_row(former) {
+                    self.flip(former);
+                    self.flip(change.place);
+                }
+            }
+        }
+        for position in replaced {
+            let (file, rows) = &mut self.files[*position as usize];
+            if !std::mem::take(rows).is_empty() {
+                return Err(ScanError::Internal(format!("no file has taken the place of {}", file.id)));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn apply(&mut self, change: &Change, in_base: impl FnOnce() -> Option<Winner>) {
+        let entry = self.changed_keys.entry(change.id.low, |it| it.id == change.id, |it| it.id.low);
+        let former = match &entry {
+            Entry::Occupied(entry) => Some(*entry.get()),
+            Entry::Vacant(_) => in_base(),
+        };
+        entry.insert(match (change.effect, former) {
+            (Effect::DeletesNewest, Some(former)) => former,
+            (Effect::DeletesNewest, None) => return,
+            (_, Some(former)) if former.version > change.version => return,
+            _ => Winner { id: change.id, version: change.version, place: change.place },
+        });
+        let beaten = former.map(|it| it.place).filter(|place| self.has_row(*place));
+        for place in beaten.into_iter().chain((change.effect == Effect::Sets).then_some(change.place)) {
+            self.flip(place);
+            self.flips.push((change.saved, place));
+        }
+    }
+
+    fn erase(&mut self, erasure: &Erasure, open: &OpenFiles) -> Result<()> {
+        for (file, position) in self.current.clone() {
+            let only = Some(self.files[position as usize].1.clone());
+            let input = Input { intervals: erasure.interval.into(), only, ..Input::whole(open[&file].clone(), 0) };
+            for row in matching_rows(&input, &erasure.filter)? {
+                let place = Place { file: position, row };
+                self.flip(place);
+                self.flips.push((erasure.version, place));
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn has_row(&self, place: Place) -> bool {
+        self.files.get(place.file as usize).is_some_and(|(_, rows)| rows.contains(place.row))
+    }
+
+    #[inline]
+    fn flip(&mut self, place: Place) {
+        Arc::make_mut(&mut self.files[place.file as usize].1).flip(place.row);
+    }
+
+    /// The winners from the version `first` on, or from a later one if much has changed.
+    fn take_winners(&mut self, first: Version) -> Winners {
+        let flips = std::mem::take(&mut self.flips);
+        let first = flips.iter().nth_back(MAX_FLIPS).map_or(first, |(version, _)| *version);
+        let flips = flips[flips.partition_point(|(version, _)| *version <= first)..].to_vec();
+        let files = self.current.values().map(|&position| (position, self.files[position as usize].clone()));
+        let files: BTreeMap<_, _> = files.collect();
+        let masks: usize = files.values().map(|file| size_of_val(file) + file.1.heap_bytes()).sum();
+        Winners { versions: first..=self.applied, files, heap_bytes: masks + size_of_val(&flips[..]), flips }
+    }
+}

@@ -1,0 +1,181 @@
+//! Keeps each base's replay between queries, so that a query applies only the changes that are new since the last.
+//!
+//! All that is here follows from the requests alone. Dropping any of it costs time, and changes no answer.
+
+use super::contained;
+use crate::{segment_cache::CopyError, source::OpenSegment};
+use baton_scan::{
+    ScanError,
+    winners::{OpenFiles, Replay, Winners},
+};
+use baton_segment::Segment;
+use baton_types::{
+    Budget, Env, EnvExt, FileRef, Reservation, TableId, Version,
+    keyed::{Base, History},
+};
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{
+    sync::{OnceCell, Semaphore},
+    time::Instant,
+};
+
+/// What no query has used for this long is dropped. Erased values may be in a fetched file until then.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// For this long, winners serve queries of other versions than their own files', and a base those that pinned it before a
+/// fold. Deep storage keeps retired files for much longer.
+const OVERLAP: Duration = Duration::from_secs(3);
+/// The most winners that are kept of one base.
+const MAX_RECENT: usize = 16;
+/// Fetched files, and the replays under way, each get the cache's memory divided by this. What is kept gets the rest.
+const SHARE: u64 = 4;
+
+/// Tells apart the bases whose replays differ: by table, first bucket, revision, `as_of` and last bucket.
+type BaseId = (TableId, u16, Version, Version, u16);
+/// Has each value with the time of its last use.
+type UsedMap<K, V> = Mutex<BTreeMap<K, (Arc<V>, Instant)>>;
+type Fetched = OnceCell<(OpenSegment, Option<Reservation>)>;
+
+#[derive(Default)]
+struct Kept {
+    replay: Option<Replay>,
+    /// Each with the time at which a request last named its files. The newest is last.
+    recent: Vec<(Arc<Winners>, Instant)>,
+}
+
+impl Kept {
+    fn bytes(&self) -> u64 {
+        let winners: usize = self.recent.iter().map(|(winners, _)| winners.heap_bytes()).sum();
+        (winners + self.replay.as_ref().map_or(0, Replay::heap_bytes)) as u64
+    }
+
+    fn drop_old_winners(&mut self) {
+        let last_used = self.recent.iter().map(|(_, used)| *used).max();
+        self.recent.retain(|(_, used)| used.elapsed() < OVERLAP || Some(*used) == last_used);
+        self.recent.drain(..self.recent.len().saturating_sub(MAX_RECENT));
+    }
+}
+
+pub struct WinnerCache {
+    env: Arc<dyn Env>,
+    bases: UsedMap<BaseId, tokio::sync::Mutex<Kept>>,
+    fetched: UsedMap<FileRef, Fetched>,
+    kept_bytes: u64,
+    fetched_memory: Budget,
+    replay_memory: Budget,
+    threads: Arc<Semaphore>,
+}
+
+impl WinnerCache {
+    pub fn new(env: Arc<dyn Env>, bytes: u64, threads: usize) -> Self {
+        Self {
+            env,
+            bases: Mutex::default(),
+            fetched: Mutex::default(),
+            kept_bytes: bytes - 2 * (bytes / SHARE),
+            fetched_memory: Budget::new(bytes / SHARE),
+            replay_memory: Budget::new(bytes / SHARE),
+            threads: Arc::new(Semaphore::new(threads.max(1))),
+        }
+    }
+
+    /// Winners of the base that cover the history.
+    pub async fn find(
+        &self,
+        base: &Base,
+        history: &Arc<History>,
+        open: &Arc<OpenFiles>,
+    ) -> Result<Arc<Winners>, ScanError> {
+        let id = (history.table, base.buckets.start, history.revised_at, base.as_of, base.buckets.end);
+        let mut kept = touch(&self.bases, id).lock_owned().await;
+        for (winners, named) in kept.recent.iter_mut().rev().filter(|(winners, _)| winners.cover(history)) {
+            if winners.are_all_in(open) {
+                *named = Instant::now();
+            }
+            if named.elapsed() < OVERLAP {
+                return Ok(winners.clone());
+            }
+        }
+        let applied = kept.replay.as_ref().filter(|it| it.can_reach(history)).map(Replay::applied);
+        let changes = history.changes_after(&Base { as_of: applied.unwrap_or(base.as_of), ..base.clone() });
+        let from = if applied.is_some() { "cache" } else { "base" };
+        metrics::counter!("baton_server_replayed_changes_total", "from" => from).increment(changes);
+        let memory = self.replay_memory.reserve(changes * Replay::BYTES_PER_CHANGE).await;
+        let thread = self.threads.clone().acquire_owned().await;
+        let (base, history, open, now) = (base.clone(), history.clone(), open.clone(), Instant::now());
+        // The work is kept even if its query is cancelled, or a slow replay could be started over and over.
+        let advance = move || {
+            let _until_done = (memory, thread);
+            let replay = kept.replay.take_if(|it| it.can_reach(&history));
+            let replay = replay.map_or_else(|| Replay::new(&base, &history.rules, &open), Ok)?;
+            let (replay, winners) = replay.advance(&history, &open)?;
+            let winners = Arc::new(winners);
+            kept.replay.get_or_insert(replay);
+            kept.recent.push((winners.clone(), now));
+            Ok(winners)
+        };
+        let winners = self.env.compute(move || contained(advance)).await;
+        self.trim();
+        winners
+    }
+
+    /// Drops what has been used least recently until the rest fits: first replays, which are large, and then winners.
+    fn trim(&self) {
+        let bases = self.bases.lock();
+        let mut idle: Vec<_> = bases.values().filter_map(|(kept, used)| Some((kept.try_lock().ok()?, *used))).collect();
+        idle.sort_by_key(|(_, used)| *used);
+        idle.iter_mut().for_each(|(kept, _)| kept.drop_old_winners());
+        let mut bytes: u64 = idle.iter().map(|(kept, _)| kept.bytes()).sum();
+        for drops_winners in [false, true] {
+            for (kept, _) in &mut idle {
+                if bytes > self.kept_bytes {
+                    bytes -= kept.bytes();
+                    kept.replay = None;
+                    kept.recent.retain(|_| !drops_winners);
+                    bytes += kept.bytes();
+                }
+            }
+        }
+    }
+
+    /// Drops what is idle, and the bases that folds or replacements have taken the place of.
+    pub fn tidy(&self) {
+        let mut bases = self.bases.lock();
+        let newest: BTreeMap<_, _> = bases.keys().map(|id| ((id.0, id.1), (id.2, id.3))).collect();
+        let is_newest = |id: &BaseId| newest[&(id.0, id.1)] == (id.2, id.3);
+        bases.retain(|id, (_, used)| used.elapsed() < if is_newest(id) { IDLE_TIMEOUT } else { OVERLAP });
+        self.fetched.lock().retain(|_, (_, used)| used.elapsed() < IDLE_TIMEOUT);
+    }
+
+    pub fn forget(&self) {
+        self.bases.lock().clear();
+        self.fetched.lock().clear();
+    }
+
+    pub fn fetched(&self, file: FileRef) -> Option<OpenSegment> {
+        let mut all = self.fetched.lock();
+        let (fetched, used) = all.get_mut(&file)?;
+        *used = Instant::now();
+        fetched.get().map(|(source, _)| source.clone())
+    }
+
+    /// Keeps what `fetch` gives. Concurrent calls for one file share it.
+    pub async fn fetch_once<F>(&self, file: FileRef, fetch: impl FnOnce() -> F) -> Result<OpenSegment, CopyError>
+    where
+        F: Future<Output = Result<(OpenSegment, Option<Reservation>), CopyError>>,
+    {
+        touch(&self.fetched, file).get_or_try_init(fetch).await.map(|(source, _)| source.clone())
+    }
+
+    /// The memory to keep a fetched file in, if there is any.
+    pub fn room_for(&self, segment: &Segment) -> Option<Reservation> {
+        let bytes = segment.bytes().len() as u64 + segment.metadata_bytes();
+        self.fetched_memory.try_reserve(bytes).filter(|_| bytes <= self.fetched_memory.total())
+    }
+}
+
+/// The value of `key`, which is made if there is none. Notes that it is used now.
+fn touch<K: Ord, V: Default>(map: &UsedMap<K, V>, key: K) -> Arc<V> {
+    let (mut map, now) = (map.lock(), Instant::now());
+    map.entry(key).and_modify(|(_, used)| *used = now).or_insert_with(|| (Arc::default(), now)).0.clone()
+}

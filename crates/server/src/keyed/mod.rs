@@ -1,0 +1,151 @@
+//! Answers for the pieces of a table with a `key`, and folds its changes. See docs/concepts/keys.md.
+//!
+//! A piece is some of the table's keys. Its rows are the winners among its base and all newer changes, which this server
+//! reads through from deep storage unless it holds them.
+
+mod cache;
+mod fold;
+
+pub(crate) use cache::WinnerCache;
+
+use crate::{Server, segment_cache::CopyError, source::OpenSegment};
+use baton_holder::{ScanAnswer, refusal};
+use baton_scan::{
+    Input, RowMask, ScanError,
+    winners::{OpenFiles, share_of},
+};
+use baton_types::{
+    EnvExt, FileRef, Intervals,
+    keyed::{History, KeyPiece},
+    panics::contain,
+};
+use baton_wire::CallError;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// So many files are fetched at once, which hides the latency of deep storage.
+const FETCHES_AT_ONCE: usize = 32;
+
+/// Why pieces are not in an answer.
+enum Failure {
+    Unreadable(CopyError),
+    Scan(ScanError),
+}
+
+/// The files that one request has opened.
+type Sources = BTreeMap<FileRef, OpenSegment>;
+
+impl Server {
+    /// Adds the rows of all the pieces to the answer, or else declines them all.
+    pub(crate) async fn scan_keys(
+        &self,
+        answer: &mut ScanAnswer,
+        history: &Arc<History>,
+        asked: Vec<(usize, &KeyPiece)>,
+    ) -> Result<(), CallError> {
+        let (mut sources, pieces) = (Sources::new(), Vec::from_iter(asked.iter().map(|(_, piece)| *piece)));
+        let scanned = match self.winning_inputs(history, &pieces, &mut sources).await {
+            Ok(inputs) => answer.scan(&self.pool, inputs).await.map_err(Failure::Scan),
+            Err(failure) => Err(failure),
+        };
+        // A file that has changed or rotted can have caused any result, and so can have misled the cache.
+        let may_have_rotted = matches!(
+            scanned,
+            Err(Failure::Scan(ScanError::Corrupt { .. } | ScanError::Panicked(_) | ScanError::Internal(_)))
+        );
+        let mut damaged = None;
+        for (file, source) in &sources {
+            if !self.is_intact(source) || may_have_rotted && self.is_corrupt(source).await {
+                self.segment_cache.suspect(*file);
+                self.winners.forget();
+                damaged = Some(format!("its copy of {} is damaged or gone", file.id));
+            }
+        }
+        let why = match (damaged, scanned) {
+            (Some(why), _) => why,
+            (None, Ok(scanned)) => return answer.add(&*self.env, &self.pool, scanned).await,
+            (None, Err(Failure::Scan(error))) => return Err(refusal(error)),
+            (None, Err(Failure::Unreadable(error))) => error.to_string(),
+        };
+        asked.iter().for_each(|(position, _)| answer.decline(*position, why.clone()));
+        Ok(())
+    }
+
+    async fn winning_inputs(
+        &self,
+        history: &Arc<History>,
+        pieces: &[&KeyPiece],
+        sources: &mut Sources,
+    ) -> Result<Vec<Input>, Failure> {
+        let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
+        let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
+        self.open_all(needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources).await?;
+        let open: Arc<OpenFiles> = Arc::new(sources.iter().map(|(file, it)| (*file, it.segment().clone())).collect());
+        let finding: Vec<_> = pieces.iter().map(|piece| self.winners.find(&piece.base, history, &open)).collect();
+        let winners = try_join_all(finding).await.map_err(Failure::Scan)?;
+        let winners: Vec<_> = winners.iter().map(|winners| winners.after(history)).collect();
+        let others = winners.iter().flatten().map(|(file, _)| *file).filter(|file| !open.contains_key(file));
+        self.open_all(others.collect(), sources).await?;
+
+        // Each file of changes has rows of all pieces, and is scanned once for them.
+        let mut masks = BTreeMap::<(FileRef, usize), (&Intervals, Arc<RowMask>)>::new();
+        for (piece, files) in pieces.iter().zip(winners) {
+            let first_alike = pieces.iter().position(|it| it.intervals == piece.intervals).unwrap_or_default();
+            for (file, mut rows) in files {
+                if piece.share != KeyPiece::WHOLE {
+                    let (piece, history, segment) =
+                        ((*piece).clone(), history.clone(), sources[&file].segment().clone());
+                    let share = move || contained(|| share_of(&piece, &history.rules, file, &segment, &rows));
+                    rows = Arc::new(self.env.background(share).await.map_err(Failure::Scan)?);
+                }
+                let merged = masks.entry((file, first_alike)).and_modify(|(_, all)| Arc::make_mut(all).add_all(&rows));
+                merged.or_insert((&piece.intervals, rows));
+            }
+        }
+        let input = |((file, _), (intervals, rows)): ((FileRef, _), (&Intervals, _))| Input {
+            intervals: intervals.clone(),
+            only: Some(rows),
+            ..Input::whole(sources[&file].segment().clone(), 0)
+        };
+        Ok(masks.into_iter().map(input).map(Input::without_full_mask).collect())
+    }
+
+    async fn open_all(&self, files: BTreeSet<FileRef>, sources: &mut Sources) -> Result<(), Failure> {
+        let mut opening = Vec::new();
+        for file in files {
+            match self.winners.fetched(file).or_else(|| self.segment_cache.opened(&file).map(OpenSegment::Disk)) {
+                Some(source) => drop(sources.insert(file, source)),
+                None => opening.push(async move { Ok((file, self.open_and_keep(file).await?)) }),
+            }
+        }
+        let opened: Result<Vec<_>, _> = stream::iter(opening).buffer_unordered(FETCHES_AT_ONCE).try_collect().await;
+        sources.extend(opened.map_err(Failure::Unreadable)?);
+        Ok(())
+    }
+
+    /// Every query reads every file of changes, so one that is fetched is kept: in memory if there is room, or else on disk.
+    async fn open_and_keep(&self, file: FileRef) -> Result<OpenSegment, CopyError> {
+        if let Ok(own) = self.open(file, false).await {
+            return Ok(own);
+        }
+        let fetch = async || {
+            let _until_kept = self.read_through_cache.reserve(file.bytes).await;
+            let source = self.open(file, true).await?;
+            let memory = self.winners.room_for(source.segment());
+            Ok(match (source, &memory) {
+                (OpenSegment::DeepStore(segment), None) => {
+                    (OpenSegment::Disk(Arc::new(self.segment_cache.spill(file, &segment).await?)), None)
+                }
+                (source, _) => (source, memory),
+            })
+        };
+        self.winners.fetch_once(file, fetch).await
+    }
+}
+
+fn contained<T>(work: impl FnOnce() -> Result<T, ScanError>) -> Result<T, ScanError> {
+    contain(work).unwrap_or_else(|message| Err(ScanError::Panicked(message)))
+}
