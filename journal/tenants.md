@@ -84,8 +84,19 @@ Three runs of 716d079 on eight quiet EPYC cores gave these geometric means, with
 
 `z` was 1.48, -0.02 and -0.74. 720d608 did not finish the script in the 100 s that it was given.
 
+## The length of hidden strings
+
+At first a tenant's values were measured only in columns whose longest value was over 128 or 1,024 bytes, so the time showed whether a hidden one was.
+Reading for other uses of that length found four more: whether a small scan stays on its caller's thread, the memory that a lane reports (and so how many lanes run),
+whether an expression gets a table of its results, and the pace at which the table of hashes is filled. None of the five depends on it now.
+
+| Option | Why or why not |
+|---|---|
+| A bitmap of the long codes, made once for each open column | Making it only where there are any is the same leak, once. Making it always has a tiny tenant decode everybody's strings. Not built |
+| Notice a long value when it is decoded | By then a batch is half added to the groups. Not built |
+| **Always measure the tenant's own values** | Chosen. A length needs no decoding, unless the value has more symbols than an eighth of the limit. A code that was measured costs one bit test a row |
+
 ## What is left
 
-- The time of a scan shows whether a column of a file has a value of over 128 or 1,024 bytes, as it shows how the column is compressed.
 - Tenants get no estimates. A level could be chosen from their own rows, but the bounds go by the table's greatest values.
 - A summary's sums of doubles are made from all rows together, so their last digits depend on where blocks end.

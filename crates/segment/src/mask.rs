@@ -39,6 +39,12 @@ impl Mask {
         mask
     }
 
+    /// The rows whose place has its bit set in `bitmap`. Places beyond the bitmap have none.
+    #[inline]
+    pub fn of_bits(bitmap: &[u32], places: &[u32]) -> Self {
+        pack::test_bits(Simd::best(), bitmap, places)
+    }
+
     #[inline]
     pub(crate) fn read(bytes: &[u8; MASK_BYTES]) -> Self {
         Self(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i])))

@@ -310,7 +310,7 @@ impl<'a> Aggregator<'a> {
         let [selecting, adding] =
             [bound_scan.selector.cost, bound_scan.output_cost].map(|it| it.held_bytes(self.budget));
         match &bound_scan.own_rows {
-            // Those costs go by the longest values of all rows, but only short ones are read in place.
+            // The sizes of tables follow from all rows, so they must not be able to refuse the scan.
             Some(own) => {
                 [selecting, adding, own.held_bytes(self.budget)].map(|it| it.min(self.budget.most_held())).iter().sum()
             }

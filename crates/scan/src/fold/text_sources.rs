@@ -156,14 +156,17 @@ impl<'a> HashedCodes<'a> {
 /// `rows`. The entry of null counts how far they have come.
 fn completed(table: Arc<[AtomicU32]>, column: &Column, rows: usize) -> Option<Arc<[AtomicU32]>> {
     const CODES_PER_ROW: usize = 4;
-    let dictionary = column.dictionary();
-    let filled = table[0].load(Acquire) as usize;
-    let last = (table.len() - 1).min(filled + CODES_PER_ROW * rows.min(dictionary.values_per_chunk()));
-    if filled < last {
-        dictionary.for_each(filled as u32 + 1..last as u32 + 1, |code, text| {
+    const MOST_BYTES: usize = 1 << 20;
+    let (dictionary, mut filled, mut bytes) = (column.dictionary(), table[0].load(Acquire) as usize, 0);
+    let last = (table.len() - 1).min(filled + CODES_PER_ROW * rows);
+    while filled < last && bytes < MOST_BYTES {
+        let next = last.min(filled + dictionary.values_per_chunk());
+        dictionary.for_each(filled as u32 + 1..next as u32 + 1, |code, text| {
             table[code as usize].store(sparse_entry(hash_text(text)), Relaxed);
+            bytes += text.len();
         });
-        table[0].fetch_max(last as u32, Release);
+        table[0].fetch_max(next as u32, Release);
+        filled = next;
     }
-    (last == table.len() - 1).then_some(table)
+    (filled == table.len() - 1).then_some(table)
 }

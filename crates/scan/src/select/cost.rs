@@ -69,11 +69,18 @@ pub(crate) struct RowCost {
     table_allowance: usize,
     /// Set if `nanos` holds only for ordinary rows. See [`baton_types::functions::Kernel::may_overrun`].
     pub may_overrun: bool,
+    /// Set for [shared](super::Columns::Shared) columns, whose longest values may be hidden ones. It then only grants tables,
+    /// and no length may go into their sizes. A [`Price`](super::price::Price) says what a row costs.
+    pub is_of_shared: bool,
 }
 
 impl RowCost {
     pub fn within(budget: StepBudget) -> Self {
         Self { table_allowance: TABLE_STEPS * budget.bytes, ..Self::default() }
+    }
+
+    pub fn of_shared(budget: StepBudget) -> Self {
+        Self { is_of_shared: true, ..Self::within(budget) }
     }
 
     /// Adds what is spent on each row.
@@ -134,7 +141,8 @@ impl RowCost {
 
     /// What stays allocated between steps: the tables, and the buffers for one batch of rows.
     pub fn held_bytes(&self, budget: StepBudget) -> usize {
-        self.fixed_bytes.saturating_add(self.bytes.saturating_mul(self.rows_within(budget).min(BLOCK)))
+        let rows = if self.is_of_shared { 0 } else { self.rows_within(budget).min(BLOCK) };
+        self.fixed_bytes.saturating_add(self.bytes.saturating_mul(rows))
     }
 
     /// Refuses the scan if even a step of one row could take too much time or memory.

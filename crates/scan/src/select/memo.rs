@@ -153,7 +153,8 @@ impl<'a> Memoized<'a> {
 
     pub fn add_cost(&mut self, cost: &mut RowCost) {
         let longest = self.longest();
-        let all_bytes = self.memo.slots().saturating_mul(size_of::<i64>() + size_of::<bool>() + longest);
+        let text_bytes = if cost.is_of_shared && self.known.is_text { Self::MAX_KNOWN_BYTES } else { longest };
+        let all_bytes = self.memo.slots().saturating_mul(size_of::<i64>() + size_of::<bool>() + text_bytes);
         // A vector has up to twice the capacity that it needs.
         self.memo.add_cost(2 * all_bytes.min(Self::MAX_KNOWN_BYTES), cost, |cost| self.bound_expr.add_cost(cost));
         cost.add_text(2 * longest);

@@ -435,7 +435,7 @@ pub(super) fn within(keys: &[i64], (min, max): (i64, i64)) -> &[i64] {
 fn add_cost_of_like(pattern: &Pattern, longest: usize, cost: &mut RowCost) {
     cost.add_search(longest, pattern.passes());
     // It may keep a copy of the last string, with its case folded.
-    cost.add_fixed(pattern.heap_bytes() + longest);
+    cost.add_fixed(pattern.heap_bytes() + if cost.is_of_shared { 0 } else { longest });
 }
 
 fn is_like(pattern: &mut Pattern, cell: Cell) -> bool {

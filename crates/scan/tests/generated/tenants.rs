@@ -13,9 +13,14 @@ use baton_scan::{Input, Limits, Pool, Stats, run_here, summary};
 use baton_segment::{Compression, Split};
 use baton_types::{
     ColumnType, Interval, Level, QueryError, TIME, TableSpec, Value,
-    scan::{Filter, Priority, Scan},
+    scan::{Filter, Output, Priority, Scan},
+    work_budget,
 };
-use std::sync::Arc;
+use std::{
+    pin::pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
 
 fn text(text: &str) -> Value {
     Value::String(text.into())
@@ -168,6 +173,38 @@ fn hidden_values_do_not_decide_which_blocks_are_read() {
         assert_eq!(of_nobody, of_others);
         assert!(of_others.unwrap().blocks <= 4, "the tenant's own blocks were not skipped: {of_others:?}");
         assert!(disguised[0].iter().any(|row| reference::holds(&is("name", "n1x"), row).unwrap()));
+    }
+}
+
+/// Steps of the work budget count the values that are measured. A scan whose first poll ends it has run on its caller.
+#[test]
+fn the_length_of_a_hidden_string_decides_neither_the_work_nor_its_thread() {
+    let (mut draw, pool) = (Draw::new(2), Pool::new(1, 1 << 30));
+    let (mut hidden, own, spec) = (rows_of(&mut draw, "a", 10), rows_of(&mut draw, "m", 500), table(&mut draw));
+    let worlds = [1, 129, 1_025].map(|length| {
+        hidden[0].extend(["name", "word"].map(|name| (name, Value::String("~".repeat(length)))));
+        file(&spec, &[&hidden, &own])
+    });
+    let work = |scan: &Scan, input: &Input| {
+        let steps = work_budget::within(u64::MAX, || {
+            _ = reply(scan, std::slice::from_ref(input));
+            u64::MAX - work_budget::left()
+        });
+        steps.unwrap()
+    };
+    let keys = vec![column("name", ColumnType::String)];
+    let by_name = Scan { output: Output::Groups { keys, aggregates: Vec::new() }, ..Scan::count(Filter::TRUE) };
+    let by_name = restricted(&is("tenant", "m"), by_name);
+    for world in &worlds {
+        assert!(work(&by_name, world) > own.len() as u64, "the tenant's strings were not measured");
+        let limits = Limits { priority: Priority::Dashboard, ..Limits::default() };
+        let run = pin!(pool.run(Arc::new(by_name.clone()), vec![world.clone()], limits));
+        assert!(matches!(run.poll(&mut Context::from_waker(Waker::noop())), Poll::Ready(Ok(_))));
+    }
+    for _ in 0..200 {
+        let scan = restricted(&is("tenant", "m"), scan_for(&mut draw, &own));
+        let steps = worlds.each_ref().map(|world| work(&scan, world));
+        assert_eq!(steps, [steps[0]; 3], "{scan:?}");
     }
 }
 

@@ -185,6 +185,19 @@ impl Dictionary {
         }
     }
 
+    /// Whether any of `codes` has a value of over `limit` bytes. It looks at each even if [`Self::longest`] could tell, and may
+    /// reorder them. What it reads is not checked for rot, so the answer must decide nothing but how the values are read.
+    pub fn has_longer(&self, codes: &mut [u32], limit: usize) -> bool {
+        match &self.encoding {
+            Encoding::Absent => false,
+            // Ids all have one length.
+            Encoding::Ids(_) => codes.iter().any(|&code| code != 0) && self.longest() > limit,
+            Encoding::Plain(plain) => plain.has_longer(codes, self.longest(), limit),
+            Encoding::Symbols(symbols) => symbols.has_longer(codes, limit),
+            Encoding::Pages(pages) => pages.has_longer(codes, self.longest(), limit),
+        }
+    }
+
     /// Visits some codes and their values, in order.
     pub fn for_each(&self, codes: Range<u32>, mut visit: impl FnMut(u32, &[u8])) {
         let Ok(()) = self.try_for_each_chunk::<std::convert::Infallible>(codes, |first, ends, bytes| {

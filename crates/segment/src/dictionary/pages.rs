@@ -101,6 +101,12 @@ impl Pages {
         Some((position, entries[position..].first_chunk()?))
     }
 
+    pub fn has_longer(&self, codes: &mut [u32], longest: usize, limit: usize) -> bool {
+        codes.sort_unstable();
+        let mut reader = Reader::new(self, longest);
+        codes.iter().any(|&code| reader.get(code as usize).is_some_and(|value| value.len() > limit))
+    }
+
     /// Decodes the codes in ascending order, so that each page is decompressed once, and then puts the values back in
     /// the order of `codes`.
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {

@@ -61,6 +61,11 @@ impl Plain {
         &self.values[self.locate(self.starts(), code, longest)]
     }
 
+    pub fn has_longer(&self, codes: &[u32], longest: usize, limit: usize) -> bool {
+        let starts = self.starts();
+        codes.iter().any(|&code| self.locate(starts, code as usize, longest).len() > limit)
+    }
+
     /// Gives `note` the places of all bytes on which the value of `code` depends.
     pub fn places(&self, code: usize, longest: usize, note: impl Fn(Range<usize>)) {
         let after = |start: usize, place: Range<usize>| start + place.start..start + place.end;

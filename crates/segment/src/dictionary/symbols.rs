@@ -135,6 +135,16 @@ impl Symbols {
         );
     }
 
+    pub fn has_longer(&self, codes: &[u32], limit: usize) -> bool {
+        let (table, mut rest) = (self.bytes.first_chunk().expect("checked when opened"), Vec::new());
+        let located = codes.iter().filter_map(|&code| self.locate(code as usize));
+        located.filter(|value| value.prefix + value.symbol_count * SYMBOL_BYTES > limit).any(|value| {
+            rest.clear();
+            decode(table, &self.lengths, &self.bytes[value.symbols..], value.symbol_count, &mut rest);
+            value.prefix + rest.len() > limit
+        })
+    }
+
     /// Gives `note` the places of all bytes on which value `index` depends: the table, and its group.
     pub fn places(&self, index: usize, note: impl Fn(Range<usize>)) {
         let entry = TABLE_BYTES + index / GROUP * DIRECTORY_ENTRY_BYTES;

@@ -76,6 +76,8 @@ fn values_are_gathered_walked_and_found() {
         for (index, value) in values.iter().enumerate().step_by(values.len().div_ceil(50)) {
             assert_eq!(dictionary.code(value.as_bytes()), Some(index as u32 + 1));
             assert_eq!(dictionary.code(&[value.as_bytes(), b"\xfe"].concat()), None);
+            let is_longer = |limit| dictionary.has_longer(&mut [index as u32 + 1, 0], limit);
+            assert!(!is_longer(value.len()) && value.len().checked_sub(1).is_none_or(is_longer));
             let prefix = &value.as_bytes()[..value.len() / 2];
             let starting = (1..=values.len() as i64).filter(|&code| expected(code as usize).starts_with(prefix));
             assert!(dictionary.with_prefix(prefix).eq(starting));

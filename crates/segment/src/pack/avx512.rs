@@ -229,6 +229,28 @@ pub fn look_up<T: Lane>(table: &[T; BLOCK], entries: usize, places: &[u32], to: 
     to[done..].iter_mut().zip(rest).for_each(|(to, &place)| *to = table[place as usize % BLOCK]);
 }
 
+/// A bitmap that fits two registers is picked from there.
+pub fn test_bits(bitmap: &[u32], places: &[u32]) -> Mask {
+    let (mut bytes, mut small) = ([0; MASK_BYTES], [0u32; 32]);
+    small.iter_mut().zip(bitmap).for_each(|(to, word)| *to = *word);
+    // SAFETY: each half has 64 bytes.
+    let [low, high] = [0, 16].map(|half| unsafe { _mm512_loadu_si512(small[half..].as_ptr().cast()) });
+    for (places, bytes) in places.chunks(16).zip(bytes.as_chunks_mut().0) {
+        let live = ((1u32 << places.len()) - 1) as u16;
+        // SAFETY: the load touches only the live lanes.
+        let places = unsafe { _mm512_maskz_loadu_epi32(live, places.as_ptr().cast()) };
+        let at = _mm512_srli_epi32::<5>(places);
+        let within = _mm512_mask_cmplt_epu32_mask(live, at, splat::<4>(bitmap.len() as u64));
+        let words = match bitmap.len() {
+            ..=32 => _mm512_permutex2var_epi32(low, at, high),
+            // SAFETY: it loads only words that are within the bitmap.
+            _ => unsafe { _mm512_mask_i32gather_epi32::<4>(_mm512_setzero_si512(), within, at, bitmap.as_ptr().cast()) },
+        };
+        *bytes = _mm512_mask_test_epi32_mask(within, _mm512_rorv_epi32(words, places), splat::<4>(1)).to_le_bytes();
+    }
+    Mask::read(&bytes)
+}
+
 pub fn expand<T: Lane>(values: &[T; BLOCK], mask: &Mask, other: T, to: &mut [T; BLOCK]) {
     let (lanes, other, mut taken) = (64 / size_of::<T>(), other.into() as u64, 0);
     for i in 0..BLOCK / lanes {

@@ -236,6 +236,13 @@ pub fn look_up<T: Lane>(simd: Simd, table: &[T; BLOCK], entries: usize, places: 
     to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[place as usize % BLOCK]);
 }
 
+/// The positions of up to [`BLOCK`] places at which `bitmap` has a bit that is set.
+pub fn test_bits(simd: Simd, bitmap: &[u32], places: &[u32]) -> Mask {
+    assert!(places.len() <= BLOCK && bitmap.len() <= 1 << 27);
+    on!(simd, Avx512 => avx512::test_bits(bitmap, places));
+    Mask::of(places, |place| bitmap.get(place as usize / 32).unwrap_or(&0) >> (place % 32) & 1 == 1)
+}
+
 /// Writes the entry of a tiny table at each place, modulo its length.
 pub fn translate(table: &[u32; 16], places: &[u32], to: &mut [u32]) {
     let (simd, to) = (Simd::best(), &mut to[..places.len()]);

@@ -129,3 +129,17 @@ fn rows_are_picked_alike_at_all_levels() {
         }
     }
 }
+
+#[test]
+fn bits_are_tested_alike_at_all_levels() {
+    let random = &mut StdRng::seed_from_u64(5);
+    for words in 0..100 {
+        let bitmap: Vec<u32> = (0..words).map(|_| random.random()).collect();
+        let mut places: Vec<_> = (0..random.random_range(0..BLOCK)).map(|_| random.random_range(0..4_000)).collect();
+        places.push(u32::MAX);
+        let expected = Mask::of(&places, |it| it < 32 * words && bitmap[it as usize / 32] & 1 << (it % 32) != 0);
+        for simd in levels() {
+            assert_eq!(test_bits(simd, &bitmap, &places), expected);
+        }
+    }
+}

@@ -55,10 +55,13 @@ struct Stages<'a> {
     aggregation: Option<InPlace<'a>>,
 }
 
-impl Stages<'_> {
+impl<'a> Stages<'a> {
+    fn in_place(&self) -> impl Iterator<Item = &InPlace<'a>> {
+        self.test.iter().map(|(it, ..)| it).chain(&self.aggregation)
+    }
+
     fn most_rows(&self) -> usize {
-        let in_place = self.test.iter().map(|(it, ..)| it).chain(&self.aggregation);
-        in_place.fold(STEP_ROWS, |most, it| most.min(it.most_rows))
+        self.in_place().fold(STEP_ROWS, |most, it| most.min(it.most_rows))
     }
 }
 
@@ -74,7 +77,9 @@ impl<'a> OwnRows<'a> {
     }
 
     pub fn held_bytes(&self, budget: StepBudget) -> usize {
-        self.stages.iter().flat_map(|it| &it.test).map(|(.., cost)| cost.held_bytes(budget)).sum()
+        let Some(stages) = &self.stages else { return 0 };
+        let tables = stages.test.iter().map(|(.., cost)| cost.held_bytes(budget));
+        tables.chain(stages.in_place().map(|it| it.price.cost.held_bytes(budget))).sum()
     }
 
     fn add_tests(&self, price: &mut Price) -> Option<()> {
@@ -94,9 +99,11 @@ impl<'a> OwnRows<'a> {
             let mut test = None;
             if let Some(price) = Price::within(budget, |it| self.add_tests(it)).filter(|_| !self.remaining.is_empty()) {
                 let each = self.remaining.iter().map(|it| Predicate::bind(it, Columns::Shared(section)));
-                let (mut predicate, mut cost) = (Predicate::all(each)?, RowCost::within(budget));
+                let (mut predicate, mut cost) = (Predicate::all(each)?, RowCost::of_shared(budget));
                 predicate.add_cost(&mut cost);
-                test = Some((InPlace::new(price, budget, section, &tested)?, predicate, cost));
+                let mut read = ColumnsRead::default();
+                self.remaining.iter().for_each(|it| read.add_filter(it));
+                test = Some((InPlace::new(price, budget, section, &read)?, predicate, cost));
             }
             let price = Price::within(budget, |it| self.add_output(it));
             let aggregation = price.map(|price| InPlace::new(price, budget, section, &aggregated)).transpose()?;
@@ -125,10 +132,16 @@ impl<'a> Aggregator<'a> {
         let price = Price::at(SHORT_BYTES, |it| own.add_tests(it).and(own.add_output(it)));
         let nanos = price.map_or(usize::MAX, |it| it.cost.nanos.saturating_mul(own.found.len()));
         let has_tests = !own.remaining.is_empty();
-        let Stages { test, aggregation, .. } = own.stages(self.budget)?;
-        let is_short = test.as_ref().map_or(!has_tests, |(it, ..)| it.is_all_short)
-            && aggregation.as_ref().is_some_and(|it| it.is_all_short);
-        if !is_short || nanos > self.budget.nanos {
+        own.stages(self.budget)?;
+        let Stages { test, aggregation, .. } = own.stages.as_mut().expect("just made");
+        let mut is_short = |stage: Option<&mut InPlace>| match stage {
+            Some(stage) => stage.are_all_short(&own.found, &mut self.batch),
+            None => Ok(false),
+        };
+        if nanos > self.budget.nanos
+            || has_tests && !is_short(test.as_mut().map(|(it, ..)| it))?
+            || !is_short(aggregation.as_mut())?
+        {
             self.stats = before;
             return Ok(false);
         }
@@ -212,7 +225,7 @@ impl<'a> Aggregator<'a> {
         let Stages { tested, test, aggregated, aggregation } = own.stages(self.budget)?;
         let (mut done, mut passed) = (rows.len(), None);
         if let Some((in_place, predicate, _)) = test
-            && in_place.admits(rows, &mut self.batch)
+            && in_place.admits(rows, &mut self.batch)?
         {
             let mut blocks = rows.blocks().to_vec();
             predicate.narrow(&mut blocks)?;
@@ -226,7 +239,7 @@ impl<'a> Aggregator<'a> {
             return Ok(done);
         }
         if let Some(in_place) = aggregation
-            && in_place.admits(passed, &mut self.batch)
+            && in_place.admits(passed, &mut self.batch)?
         {
             return self.add_in_place(bound_scan, passed).map(|()| done);
         }
@@ -240,7 +253,7 @@ impl<'a> Aggregator<'a> {
     fn add_in_place(&mut self, bound_scan: &mut BoundScan<'a>, rows: &RowSet) -> Result<()> {
         let columns = Columns::Shared(bound_scan.selector.section);
         if bound_scan.outputs.is_none() {
-            // This cost only grants tables. It follows from all rows, so it must not size a step or refuse the scan.
+            bound_scan.output_cost = RowCost::of_shared(self.budget);
             let outputs = bound_scan.outputs.insert(Outputs::bind(bound_scan.scan, columns)?);
             outputs.add_cost(bound_scan.scan, columns, &mut bound_scan.output_cost)?;
         }
