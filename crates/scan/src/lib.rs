@@ -38,3 +38,4 @@ pub use partial::{Partial, Reserve, cells::Cells};
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
 pub use select::{Input, RowMask, fold_case, visible_rows};
 pub use sketch::{Moments, Quantiles};
+pub use vector::values_of;

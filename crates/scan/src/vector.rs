@@ -57,6 +57,19 @@ impl<'a> From<&'a Value> for Cell<'a> {
     }
 }
 
+/// The values in a column of a scan's result.
+pub fn values_of(array: &ArrayRef, kind: ColumnType) -> Vec<Value> {
+    let vector = Vector::from_arrow(array, kind);
+    let value = |row| match (vector.get(row), kind.stored()) {
+        (Cell::Null, _) => Value::Null,
+        (Cell::Word(word), ColumnType::Double) => Value::Double(to_double(word)),
+        (Cell::Word(word), ColumnType::Boolean) => Value::Boolean(word != 0),
+        (Cell::Word(word), _) => Value::Long(word),
+        (Cell::Text(text), _) => Value::String(String::from_utf8_lossy(text).into()),
+    };
+    (0..vector.len()).map(value).collect()
+}
+
 /// A column of decoded values in memory, which are either all words or all strings.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Vector {

@@ -1,5 +1,7 @@
 //! Doubles as keys: by their bits, or as scaled integers where a whole column allows it.
 
+use crate::{pack::Simd, vectorized};
+
 pub const MAX_DECIMALS: u8 = 9;
 /// Scaled keys stay within this, so that different keys give different doubles.
 pub const MAX_SCALED: i64 = 1 << 50;
@@ -27,6 +29,32 @@ pub fn value(key: i64, decimals: Option<u8>) -> f64 {
         None => f64::from_bits(flip(key) as u64),
         Some(decimals) => key as f64 / POWERS[usize::from(decimals)],
     }
+}
+
+/// Replaces each key with what `convert` makes of its [`value`].
+#[inline(always)]
+pub fn convert_all(keys: &mut [i64], decimals: Option<u8>, convert: impl Fn(f64) -> i64) {
+    /// Adding a scaled key to this double's bits adds it to its value. Any vector unit can convert so.
+    const WHOLE: f64 = (3u64 << 51) as f64;
+    let can_multiply = Simd::best().has_fused_multiply();
+    vectorized(
+        #[inline(always)]
+        move || match decimals {
+            None => keys.iter_mut().for_each(|key| *key = convert(value(*key, None))),
+            Some(decimals) if can_multiply => {
+                // Dividing takes five times as long. The remainder of the estimate is exact, and no quotient of a scaled key
+                // lies so near the middle between two doubles that the correction could round it otherwise.
+                let power = POWERS[usize::from(decimals)];
+                let inverse = 1.0 / power;
+                for key in keys {
+                    let whole = f64::from_bits(WHOLE.to_bits().wrapping_add_signed(*key)) - WHOLE;
+                    let estimate = whole * inverse;
+                    *key = convert(estimate.mul_add(-power, whole).mul_add(inverse, estimate));
+                }
+            }
+            Some(_) => keys.iter_mut().for_each(|key| *key = convert(value(*key, decimals))),
+        },
+    );
 }
 
 /// Scales an unscaled key: returns its double times ten to the `decimals`, if that integer gives the double back
@@ -63,4 +91,22 @@ pub fn scale(keys: &mut Vec<i64>) -> Option<u8> {
     let decimals = keys.iter().try_fold(0, fewest)?;
     *keys = keys.iter().map(|&key| scaled(key, decimals)).collect::<Option<_>>()?;
     Some(decimals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn multiplying_gives_the_bits_that_dividing_does() {
+        let random = &mut StdRng::seed_from_u64(1);
+        let drawn = (0..200_000).map(|nth| random.random_range(-MAX_SCALED..=MAX_SCALED) >> (nth % 40));
+        let keys: Vec<_> = drawn.chain(-20_000..20_000).chain([-MAX_SCALED, MAX_SCALED]).collect();
+        for decimals in (0..=MAX_DECIMALS).map(Some) {
+            let mut converted = keys.clone();
+            convert_all(&mut converted, decimals, |double| double.to_bits() as i64);
+            assert!(keys.iter().map(|&key| value(key, decimals).to_bits() as i64).eq(converted), "{decimals:?}");
+        }
+    }
 }

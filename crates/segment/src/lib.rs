@@ -25,7 +25,7 @@ pub use dictionary::{Dictionary, split_at_ends};
 pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use keys::{KeyBatch, KeyHash, KeyPart, SortedKeys};
 pub use mask::Mask;
-pub use pack::{Lane, prefetch, translate, vectorized};
+pub use pack::{Lane, Quad, add_to_quads, count_bytes, gather_entries, prefetch, translate, vectorized};
 pub use read::{
     Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE, is_long_run,
 };

@@ -6,8 +6,18 @@ use crate::{
 };
 use std::ops::{BitAndAssign, BitOrAssign};
 
+/// For each byte of a mask, a byte for each of its bits: -1 if that is set, and otherwise 0.
+static FLAGS: [[i8; 8]; 256] = {
+    let (mut table, mut n) = ([[0; 8]; 256], 0);
+    while n < 256 * 8 {
+        table[n / 8][n % 8] = -(((n / 8) >> (n % 8) & 1) as i8);
+        n += 1;
+    }
+    table
+};
+
 /// A set of the rows of one block. Row `r` is bit `r % 64` of word `r / 64`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mask(pub [u64; BLOCK / 64]);
 
 impl Mask {
@@ -129,6 +139,45 @@ impl Mask {
     #[inline]
     pub fn at_ranks(&self, ranks: &Self) -> Self {
         pack::deposit(Simd::best(), ranks, self)
+    }
+
+    /// Replaces each item with what `new` makes of it and of a word that is all ones if the mask has its row, and otherwise 0.
+    #[inline(always)]
+    pub fn update(&self, items: &mut [i64], new: impl Fn(i64, i64) -> i64) {
+        static UNUSED: [i64; BLOCK] = [0; BLOCK];
+        self.combine(&UNUSED, items, move |_, item, ones| new(item, ones));
+    }
+
+    /// As [`Self::update`], but `new` is first given the row's item of `others`.
+    #[inline(always)]
+    pub fn combine(&self, others: &[i64], items: &mut [i64], new: impl Fn(i64, i64, i64) -> i64) {
+        self.combine_and_note(others, items, move |other, item, ones| (new(other, item, ones), 0));
+    }
+
+    /// As [`Self::combine`], but `new` also gives some bits. Returns all those that any row gave.
+    #[inline(always)]
+    pub fn combine_and_note(
+        &self,
+        others: &[i64],
+        items: &mut [i64],
+        new: impl Fn(i64, i64, i64) -> (i64, i64),
+    ) -> i64 {
+        pack::vectorized(
+            #[inline(always)]
+            move || {
+                // The compiler vectorizes a loop over bytes, but none over bits.
+                let (mut flags, mut noted) = ([[0; 8]; MASK_BYTES], 0);
+                for (flags, &byte) in flags.iter_mut().zip(self.0.map(u64::to_le_bytes).as_flattened()) {
+                    *flags = FLAGS[usize::from(byte)];
+                }
+                for ((&other, item), &flag) in others[..items.len()].iter().zip(items).zip(flags.as_flattened()) {
+                    let (changed, bits) = new(other, *item, flag.into());
+                    *item = changed;
+                    noted |= bits;
+                }
+                noted
+            },
+        )
     }
 
     #[inline]

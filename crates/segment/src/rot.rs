@@ -10,14 +10,14 @@ use std::{
     ops::Range,
     sync::{
         Mutex, PoisonError,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
 };
 
 /// About the size of a block. The checksums take 0.4% of an extent's size in memory.
 const CHUNK_BYTES: usize = 1 << 10;
-/// Noting where values lie is repeated for each batch, so it pays only if an extent has so many chunks for each of them.
-const MIN_CHUNKS_PER_NOTED_VALUE: usize = 4;
+/// Once a value has been read for every so many chunks, checking all costs less than noting where further values lie.
+const CHUNKS_PER_NOTED_VALUE: usize = 2;
 
 /// The CRC of the bytes that have the CRC `before`, followed by `bytes`.
 fn continued(before: u32, bytes: &[u8]) -> u32 {
@@ -89,6 +89,8 @@ pub(crate) struct Lookups {
     chunks: Chunks,
     /// A bit for each chunk.
     unchecked: Box<[AtomicU64]>,
+    /// How many values have been read since the last check. If they are [many](Self::are_many), no chunk counts as checked.
+    values: AtomicUsize,
     /// It is held during a check, so that no scan takes a chunk for intact while another is still checking it. Once it is
     /// an error it stays one.
     outcome: Mutex<Result<()>>,
@@ -97,41 +99,42 @@ pub(crate) struct Lookups {
 impl Lookups {
     pub fn new(chunks: Chunks) -> Self {
         let unchecked = (0..chunks.checksums.len().div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
-        Self { chunks, unchecked, outcome: Mutex::new(Ok(())) }
+        Self { chunks, unchecked, values: AtomicUsize::new(0), outcome: Mutex::new(Ok(())) }
     }
 
     /// Records that these bytes have just been read.
     #[inline]
     pub fn note(&self, place: Range<usize>) {
         for chunk in self.chunks.holding(place) {
-            self.note_bits(chunk / 64, 1 << (chunk % 64));
+            let (word, bit) = (&self.unchecked[chunk / 64], 1 << (chunk % 64));
+            // Loading first keeps the cache line shared among the threads of a scan.
+            if word.load(SeqCst) & bit == 0 {
+                word.fetch_or(bit, SeqCst);
+            }
         }
     }
 
     #[inline]
-    fn note_bits(&self, word: usize, bits: u64) {
-        // Loading first keeps the cache line shared among the threads of a scan.
-        if self.unchecked[word].load(SeqCst) & bits != bits {
-            self.unchecked[word].fetch_or(bits, SeqCst);
-        }
+    fn are_many(&self, values: usize) -> bool {
+        values * CHUNKS_PER_NOTED_VALUE > self.chunks.checksums.len()
     }
 
     /// Records that so many values have just been read. `note_each` notes their places, unless they are so many that
     /// they may as well have been everywhere.
     #[inline]
     pub fn note_values(&self, count: usize, note_each: impl FnOnce()) {
-        let chunks = self.chunks.checksums.len();
-        if count < chunks.div_ceil(MIN_CHUNKS_PER_NOTED_VALUE) {
-            return note_each();
-        }
-        for word in 0..self.unchecked.len() {
-            self.note_bits(word, u64::MAX >> 64usize.saturating_sub(chunks - 64 * word));
+        if !self.are_many(self.values.load(SeqCst)) && !self.are_many(self.values.fetch_add(count, SeqCst) + count) {
+            note_each();
         }
     }
 
     /// Checks all that has been read so far.
     pub fn check(&self) -> Result<()> {
         let mut outcome = self.outcome.lock().unwrap_or_else(PoisonError::into_inner);
+        if self.are_many(self.values.swap(0, SeqCst)) && outcome.is_ok() {
+            self.unchecked.iter().for_each(|word| word.store(0, SeqCst));
+            *outcome = self.chunks.check_run(0..self.chunks.checksums.len());
+        }
         for (position, word) in self.unchecked.iter().enumerate().filter(|(_, word)| word.load(SeqCst) != 0) {
             let left = std::iter::successors(Some(word.swap(0, SeqCst)), |bits| Some(bits & bits.wrapping_sub(1)));
             let chunks = left.take_while(|bits| *bits != 0).map(|bits| 64 * position + bits.trailing_zeros() as usize);

@@ -22,7 +22,7 @@ use crate::{
         predicate::Predicate,
     },
     summary,
-    vector::Vector,
+    vector::{Vector, to_word},
 };
 use baton_segment::{BLOCK, Column, Kind, Mask, Section, vectorized};
 use baton_types::{
@@ -32,8 +32,8 @@ use baton_types::{
 
 /// The worst-case time and memory of one aggregate in one row, apart from its text. That is a row that starts a new
 /// group.
-const AGGREGATE_NANOS: usize = 5;
-const AGGREGATE_BYTES: usize = 32;
+pub(super) const AGGREGATE_NANOS: usize = 5;
+pub(super) const AGGREGATE_BYTES: usize = 32;
 /// Sets and sketches take this much longer.
 const SKETCH_NANOS: usize = 50;
 /// A stored sketch is up to this many times larger once it has been read.
@@ -56,8 +56,8 @@ enum AggregateInput<'a> {
     Pairs(Box<[BoundExpr<'a>; 2]>),
     /// For a sum of longs that are mostly 0. Only the other values are read.
     Nonzero(&'a Column),
-    /// For `MIN` or `MAX` of longs. Only the blocks whose bounds beat the value so far are read.
-    ExtremeLong(&'a Column),
+    /// For `MIN` or `MAX` of numbers. Only the blocks whose bounds beat the value so far are read.
+    ExtremeNumber(&'a Column),
     /// For a sum of a column of longs plus a constant, which cannot overflow in any row.
     Shifted(&'a Column, i64),
     ExtremeText(ExtremeCodes<'a>),
@@ -191,6 +191,11 @@ impl<'a> Feed<'a> {
         Ok(Self { filter: (!filter.is_true()).then(|| Predicate::bind(filter, columns)).transpose()?, source })
     }
 
+    /// Whether it would read less than every value.
+    pub fn has_shortcut(function: &'a Function, columns: Columns<'a>) -> bool {
+        AggregateInput::shortcut(function, columns).is_some()
+    }
+
     /// Adds the most that one row can cost, in the aggregate of `function`.
     pub fn add_cost(&mut self, function: &Function, columns: Columns, cost: &mut RowCost) -> Result<()> {
         cost.add(AGGREGATE_NANOS, AGGREGATE_BYTES);
@@ -287,11 +292,9 @@ impl<'a> AggregateInput<'a> {
             (Kind::String, Function::Min(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, false, columns))),
             (Kind::String, Function::Max(_)) => Some(Self::ExtremeText(ExtremeCodes::new(column, true, columns))),
             (Kind::String, Function::ApproxDistinct(_)) => Some(Self::DistinctText(HashedCodes::new(column, columns))),
-            _ if column.has_nulls() => None,
+            _ if column.has_nulls() || columns.are_shared() => None,
             (Kind::Long, Function::Sum(_) | Function::Avg(_)) if column.is_mostly_zero() => Some(Self::Nonzero(column)),
-            (Kind::Long, Function::Min(_) | Function::Max(_)) if !columns.are_shared() => {
-                Some(Self::ExtremeLong(column))
-            }
+            (Kind::Long | Kind::Double, Function::Min(_) | Function::Max(_)) => Some(Self::ExtremeNumber(column)),
             _ => None,
         }
     }
@@ -340,10 +343,13 @@ impl<'a> AggregateInput<'a> {
                 rows.adjust(values);
                 state.add(groups, targets.listed(positions, &mut room.targets), values, None);
             }
-            Self::ExtremeLong(column) => {
-                let matter = state.may_change(targets);
+            Self::ExtremeNumber(column) => {
+                let may_change = state.may_change(targets);
+                let word = |key| if column.kind() == Kind::Double { to_word(column.double(key)) } else { key };
+                let matter = |(min, max)| may_change((word(min), word(max)));
                 values.clear_text(false);
                 if matter((column.min(), column.max())) && batch.keys_where(column, matter, &mut values.words) {
+                    column.unscale(&mut values.words);
                     state.add(groups, targets, values, None);
                 }
             }

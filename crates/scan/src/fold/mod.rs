@@ -7,14 +7,17 @@
 mod bounds;
 mod computed_key;
 mod feed;
+mod feeds;
 pub(crate) mod group_limit;
 mod key;
+mod lengths;
 mod lookup_key;
 mod own_rows;
 mod partition;
 mod rows;
 mod sift;
 mod stage;
+mod sums;
 pub(crate) mod tables;
 mod text_sources;
 pub(crate) mod vocabulary;
@@ -38,10 +41,11 @@ use crate::{
 use baton_segment::{Column, Kind, Section};
 use baton_types::{
     ColumnType, TIME,
-    scan::{Aggregate, Expr, Order, Output, Scan},
+    scan::{Expr, Order, Output, Scan},
 };
 use bounds::Bounds;
-use feed::{Feed, FeedScratch, Grouped};
+use feed::Grouped;
+use feeds::{Feeds, FeedsScratch};
 use group_limit::GroupLimit;
 use key::{Key, KeyScratch};
 use own_rows::OwnRows;
@@ -108,7 +112,7 @@ pub(crate) struct BoundScan<'a> {
 /// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
 /// stands for.
 enum Outputs<'a> {
-    Groups { keys: Vec<Key<'a>>, feeds: Vec<Feed<'a>>, weights: Option<&'a Column> },
+    Groups { keys: Vec<Key<'a>>, feeds: Feeds<'a>, weights: Option<&'a Column> },
     Rows(Vec<BoundExpr<'a>>),
 }
 
@@ -147,11 +151,9 @@ impl<'a> Outputs<'a> {
     /// Adds the most that one row can cost.
     fn add_cost(&mut self, scan: &Scan, columns: Columns, cost: &mut RowCost) -> Result<()> {
         match (self, &scan.output) {
-            (Self::Groups { keys, feeds, .. }, Output::Groups { aggregates, .. }) => {
+            (Self::Groups { keys, feeds, .. }, Output::Groups { .. }) => {
                 keys.iter_mut().for_each(|key| key.add_cost(cost));
-                for (feed, aggregate) in feeds.iter_mut().zip(aggregates) {
-                    feed.add_cost(&aggregate.function, columns, cost)?;
-                }
+                feeds.add_cost(columns, cost)?;
             }
             (Self::Rows(bound_exprs), _) => {
                 for bound_expr in bound_exprs {
@@ -167,16 +169,11 @@ impl<'a> Outputs<'a> {
 
     fn bind(scan: &'a Scan, columns: Columns<'a>) -> Result<Self> {
         Ok(match &scan.output {
-            Output::Groups { keys, aggregates } => {
-                let feed = |(i, it): (usize, &'a Aggregate)| {
-                    Feed::bind(&it.function, &it.filter, aggregates[..i].last(), columns)
-                };
-                Self::Groups {
-                    keys: keys.iter().map(|key| Key::bind(key, columns)).collect::<Result<_>>()?,
-                    feeds: aggregates.iter().enumerate().map(feed).collect::<Result<_>>()?,
-                    weights: columns.summary().map(|section| full_column(section, summary::ROWS)).transpose()?,
-                }
-            }
+            Output::Groups { keys, aggregates } => Self::Groups {
+                keys: keys.iter().map(|key| Key::bind(key, columns)).collect::<Result<_>>()?,
+                feeds: Feeds::bind(aggregates, columns)?,
+                weights: columns.summary().map(|section| full_column(section, summary::ROWS)).transpose()?,
+            },
             Output::Rows(_) if columns.summary().is_some() => {
                 return Err(crate::ScanError::Internal("a summary has no raw rows".into()));
             }
@@ -190,7 +187,7 @@ impl<'a> Outputs<'a> {
     fn forget_ids(&mut self) {
         if let Self::Groups { keys, feeds, .. } = self {
             keys.iter_mut().for_each(Key::forget_ids);
-            feeds.iter_mut().for_each(Feed::forget_groups);
+            feeds.forget_groups();
         }
     }
 }
@@ -239,7 +236,7 @@ struct Scratch {
     ids: Vec<u32>,
     weights: Vec<i64>,
     key: KeyScratch,
-    feed: FeedScratch,
+    feeds: FeedsScratch,
     rows: RowScratch,
 }
 
@@ -408,8 +405,8 @@ impl<'a> Aggregator<'a> {
                 own_rows::fill_batches(&mut self.batch);
             }
         }
-        while !self.is_satisfied() && self.batch.advance() {
-            self.add_batch(outputs.as_mut().expect("bound once a row is selected"))?;
+        if self.batch.selected_blocks() > 0 {
+            self.add_batches(outputs.as_mut().expect("bound once a row is selected"))?;
         }
         if columns.are_shared() {
             self.measure_keys();
@@ -475,6 +472,17 @@ impl<'a> Aggregator<'a> {
         Ok(true)
     }
 
+    /// Adds the selected rows of a step.
+    fn add_batches(&mut self, outputs: &mut Outputs) -> Result<()> {
+        while !self.is_satisfied() && self.batch.advance() {
+            self.add_batch(outputs)?;
+        }
+        if let (Outputs::Groups { feeds, .. }, Body::Groups(groups)) = (outputs, &mut self.partial.0) {
+            feeds.flush(groups, &mut self.scratch.feeds);
+        }
+        Ok(())
+    }
+
     fn add_batch(&mut self, outputs: &mut Outputs) -> Result<()> {
         let Self { scan, batch, scratch, hashes, .. } = self;
         match (outputs, &mut self.partial.0) {
@@ -521,7 +529,7 @@ fn add_to_groups(
     partial: &mut Groups,
     batch: &Batch,
     (keys, numberings): (&mut [Key], &mut [Option<Numbering>]),
-    feeds: &mut [Feed],
+    feeds: &mut Feeds,
     weights: Option<&Column>,
     hashes: &CodeHashes,
     scratch: &mut Scratch,
@@ -544,7 +552,5 @@ fn add_to_groups(
         scratch.weights.as_slice()
     });
     let rows = Grouped { batch, targets, weights, groups: partial.grow(), hashes, ignores_negatives: false };
-    partial.rows.add_rows(rows.groups, targets, weights);
-    let mut fed = feeds.iter_mut().zip(&mut partial.states).filter(|(_, state)| state.owner().is_none());
-    fed.try_for_each(|(feed, state)| feed.feed(state, rows, &mut scratch.feed))
+    feeds.add(partial, rows, &mut scratch.feeds)
 }

@@ -61,9 +61,7 @@ impl<'a> Aggregator<'a> {
         let mut picked: Vec<_> = blocks.map(|block| Picked::among(block, &rows)).collect();
         bound_stage.predicate.narrow(&mut picked)?;
         self.batch.select(&picked);
-        while !self.is_satisfied() && self.batch.advance() {
-            self.add_batch(&mut bound_stage.outputs)?;
-        }
+        self.add_batches(&mut bound_stage.outputs)?;
         if self.is_table_full() {
             self.write_run()?;
             bound_stage.outputs.forget_ids();

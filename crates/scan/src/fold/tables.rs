@@ -8,7 +8,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU16, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -74,6 +74,7 @@ pub(crate) struct CodeHashes {
     pub for_sieves: CodeTables<u32>,
     /// The entries that sketches of distinct values use, and classes plus 1. They are 0 until a scan meets their code.
     pub entries: CodeTables<AtomicU32>,
+    lengths: CodeTables<AtomicU16>,
     /// Once the tables take this many bytes, no further table of `entries` is cached.
     budget: usize,
 }
@@ -84,7 +85,7 @@ impl CodeHashes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.for_sieves.bytes() + self.entries.bytes()
+        self.for_sieves.bytes() + self.entries.bytes() + self.lengths.bytes()
     }
 
     /// The table of the codes' classes that scans share. If there is none, it is made if that `is_worthwhile` and there is room.
@@ -93,6 +94,15 @@ impl CodeHashes {
         match is_worthwhile && self.bytes() < self.budget {
             true => Some(self.entries.get_or_make_of(Some(lookup), column, make)),
             false => self.entries.get_of(Some(lookup), column),
+        }
+    }
+
+    /// The table of [`Lengths`](super::lengths::Lengths). If there is none and one `is_worthwhile`, it is made, and shared if there is room.
+    pub fn lengths_for(&self, column: &Column, is_worthwhile: bool) -> Option<Arc<[AtomicU16]>> {
+        let make = || (0..=column.max()).map(|_| AtomicU16::new(0)).collect();
+        match is_worthwhile && self.bytes() < self.budget {
+            true => Some(self.lengths.get_or_make(column, make)),
+            false => self.lengths.get(column).or_else(|| is_worthwhile.then(make)),
         }
     }
 

@@ -7,7 +7,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     vector::{Cell, Vector},
 };
-use baton_segment::{BLOCK, prefetch, translate, vectorized};
+use baton_segment::{BLOCK, gather_entries, prefetch, translate, vectorized};
 use baton_types::ColumnType;
 use foldhash::fast::RandomState;
 use std::hash::{BuildHasher, Hasher};
@@ -41,9 +41,7 @@ pub(crate) fn look_up(table: &[u32], places: &[u32], ids: &mut [u32]) -> bool {
                     return true;
                 }
             } else {
-                // SAFETY: no place is beyond `last`. Without a check for each, this becomes vector gathers.
-                let entry = |place: u32| unsafe { *table.get_unchecked(place as usize) };
-                ids.iter_mut().zip(places).for_each(|(id, &place)| *id = entry(place));
+                gather_entries(&table[first as usize..], first, places, ids);
             }
             ids.iter().fold(0, |max, &id| id.max(max)) != UNKNOWN
         },

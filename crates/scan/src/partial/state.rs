@@ -233,7 +233,7 @@ impl AggregateState {
             Accumulator::LongSum(sums) => {
                 targets.for_each(|row, group| sums.add(group, i128::from(words[row]) * i128::from(weight(row))));
             }
-            Accumulator::DoubleSum(sums) if weights.is_none() => add_doubles(sums, targets, words),
+            Accumulator::DoubleSum(sums) if weights.is_none() => add_doubles(sums, targets, words, to_double),
             Accumulator::DoubleSum(sums) => {
                 targets.for_each(|row, group| sums[group as usize] += to_double(words[row]) * weight(row) as f64);
             }
@@ -289,6 +289,15 @@ impl AggregateState {
             Accumulator::Earliest(each) => add_to_picked(each, targets, pairs),
             Accumulator::Latest(each) => add_to_picked(each, targets, pairs),
             _ => unreachable!("it takes single values"),
+        }
+    }
+
+    /// As [`Self::add`] for a sum, given the bits of [`Numbers`](crate::select::numbers::Numbers).
+    pub fn add_numbers(&mut self, groups: usize, targets: Targets, bits: &[i64]) {
+        match &mut self.accumulator {
+            Accumulator::LongSum(sums) => sums.add_rows(groups, targets, bits),
+            Accumulator::DoubleSum(sums) => add_doubles(sums, targets, bits, crate::select::numbers::double_of),
+            _ => unreachable!("it keeps a sum"),
         }
     }
 

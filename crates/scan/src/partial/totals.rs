@@ -3,14 +3,18 @@
 use crate::{
     codec::{Malformed, Reader, Writer},
     select::batch::compress,
-    vector::to_double,
 };
-use baton_segment::{BLOCK, Mask, vectorized};
+use baton_segment::{BLOCK, Mask, count_bytes, vectorized};
+use std::ops::Range;
 
 /// Up to this many neighbouring groups are [`Targets::Few`].
 const FEW: usize = 64;
 /// How many copies of the totals [`Targets::Few`] uses.
 const COPIES: usize = 4;
+/// Up to this many groups are counted by comparing all rows with each.
+const COMPARED_GROUPS: usize = 32;
+/// Up to this many are counted in narrow copies.
+const COPIED_GROUPS: usize = 256;
 
 /// The groups that some rows belong to.
 #[derive(Clone, Copy)]
@@ -24,16 +28,22 @@ pub(crate) enum Targets<'a> {
     Each(&'a [u32]),
 }
 
+/// The least range that has all these groups.
+pub(crate) fn span_of(groups: &[u32]) -> Range<u32> {
+    let bounds = |(min, max): (u32, u32), &group: &u32| (min.min(group), max.max(group));
+    let (first, last) = vectorized(
+        #[inline(always)]
+        || groups.iter().fold((u32::MAX, 0), bounds),
+    );
+    first..last + 1
+}
+
 impl<'a> Targets<'a> {
     pub fn of(groups: &'a [u32]) -> Self {
-        let bounds = |(min, max): (u32, u32), &group: &u32| (min.min(group), max.max(group));
-        let (first, last) = vectorized(
-            #[inline(always)]
-            || groups.iter().fold((u32::MAX, 0), bounds),
-        );
-        match last.checked_sub(first).map(|span| span as usize + 1) {
-            Some(1) => Self::Same { group: first, rows: groups.len() },
-            Some(count @ ..=FEW) if groups.len() >= 2 * FEW => Self::Few { each: groups, first, count },
+        let span = span_of(groups);
+        match span.len() {
+            1 => Self::Same { group: span.start, rows: groups.len() },
+            count @ ..=FEW if groups.len() >= 2 * FEW => Self::Few { each: groups, first: span.start, count },
             _ => Self::Each(groups),
         }
     }
@@ -143,7 +153,7 @@ fn visit_if_few(each: &[u32], values: &[i64], matters: impl Fn(i64) -> bool, mut
 }
 
 /// Adds the doubles that `words` stand for to their groups' sums.
-pub(crate) fn add_doubles(sums: &mut [f64], targets: Targets, words: &[i64]) {
+pub(crate) fn add_doubles(sums: &mut [f64], targets: Targets, words: &[i64], to_double: impl Fn(i64) -> f64) {
     // The compiler must keep the order of additions of doubles, so it vectorizes only sums that are independent.
     const LANES: usize = 16;
     let Targets::Same { group, .. } = targets else {
@@ -216,6 +226,12 @@ impl Counts {
         match (weights, targets) {
             (Some(weights), _) => targets.fold(self.first(groups), (weights, |it| it), (0, i64::wrapping_add)),
             (None, Targets::Same { group, rows }) => self.add(group, rows as i64),
+            (None, Targets::Few { each, first, count: count @ ..=COMPARED_GROUPS }) => {
+                count_by_comparing(&mut self.first(groups)[first as usize..][..count], first, each);
+            }
+            (None, Targets::Each(each)) if groups <= COPIED_GROUPS && (2 * groups..=BLOCK).contains(&each.len()) => {
+                count_in_copies(&mut self.first(groups)[..groups], each);
+            }
             (None, Targets::Few { each, .. } | Targets::Each(each)) => {
                 targets.fold(self.first(groups), (each, |_| 1), (0, i64::wrapping_add));
             }
@@ -265,6 +281,39 @@ impl Counts {
         let counts = from.words()?;
         Malformed::unless(counts.len() <= groups).map(|()| Self(counts))
     }
+}
+
+/// Adds to the counts of a few groups, from the `first` on, how often each occurs.
+fn count_by_comparing(counts: &mut [i64], first: u32, each: &[u32]) {
+    for each in each.chunks(BLOCK) {
+        vectorized(
+            #[inline(always)]
+            || {
+                let mut narrow = [u8::MAX; BLOCK];
+                narrow.iter_mut().zip(each).for_each(|(to, group)| *to = (group - first) as u8);
+                for (count, group) in counts.iter_mut().zip(0u8..) {
+                    *count += count_bytes(&narrow, group) as i64;
+                }
+            },
+        );
+    }
+}
+
+/// Adds to each group's count how often it occurs among up to [`BLOCK`].
+fn count_in_copies(counts: &mut [i64], each: &[u32]) {
+    let (mut copies, (whole, rest)) = ([[0u32; COPIED_GROUPS]; COPIES], each.as_chunks::<COPIES>());
+    for groups in whole {
+        copies.iter_mut().zip(groups).for_each(|(copy, &group)| copy[group as usize % COPIED_GROUPS] += 1);
+    }
+    rest.iter().for_each(|&group| counts[group as usize] += 1);
+    vectorized(
+        #[inline(always)]
+        || {
+            for (count, group) in counts.iter_mut().zip(0..COPIED_GROUPS) {
+                *count += i64::from(copies.iter().map(|copy| copy[group]).sum::<u32>());
+            }
+        },
+    );
 }
 
 /// An upper bound on the words' absolute values, which is at most twice too high.

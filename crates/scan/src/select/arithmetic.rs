@@ -1,11 +1,10 @@
 //! The five operators, over two vectors of one kind. Each gets a loop of its own, which the compiler can vectorize.
 
-use super::batch::Batch;
-use crate::{
-    ScanError,
-    error::Result,
-    vector::{Vector, to_double, to_word},
+use super::{
+    batch::Batch,
+    numbers::{Numbers, bits_of, double_of},
 };
+use crate::{ScanError, error::Result};
 use baton_segment::{Column, Kind, vectorized};
 use baton_types::scan::Operator;
 
@@ -35,43 +34,31 @@ impl<'a> Linear<'a> {
 
     /// Replaces `to` with each row's value. The batch caches the keys, so several expressions of one column unpack it
     /// only once.
-    pub fn eval(&self, batch: &Batch, to: &mut Vector) {
+    pub fn numbers(&self, batch: &Batch, to: &mut Numbers) {
+        to.present = batch.valid(self.column);
         let (keys, factor, offset) = (batch.cached_keys(self.column), self.factor, self.offset);
-        to.clear_text(false);
-        to.words.resize(keys.len(), 0);
-        vectorized(
-            #[inline(always)]
-            || {
-                to.words
-                    .iter_mut()
-                    .zip(&*keys)
-                    .for_each(|(to, key)| *to = key.wrapping_mul(factor).wrapping_add(offset))
-            },
-        );
-        drop(keys);
-        batch.mark_nulls(self.column, to);
+        to.bits.resize(keys.len(), 0);
+        pairwise(&mut to.bits, &keys, move |_, key| key.wrapping_mul(factor).wrapping_add(offset));
     }
 }
 
-/// Makes `left` null wherever `right` is.
-fn spread_nulls(left: &mut Vector, right: &Vector) {
-    if left.nulls.len() < right.nulls.len() {
-        left.nulls.resize(right.nulls.len(), false);
-    }
-    left.nulls.iter_mut().zip(&right.nulls).for_each(|(left, right)| *left |= right);
+#[inline(always)]
+fn pairwise(left: &mut [i64], right: &[i64], operation: impl Fn(i64, i64) -> i64) {
+    vectorized(
+        #[inline(always)]
+        move || left.iter_mut().zip(right).for_each(|(a, &b)| *a = operation(*a, b)),
+    );
 }
 
 /// Replaces `left` with the result.
-pub(super) fn of_doubles(left: &mut Vector, operator: Operator, right: &Vector) {
+pub(super) fn of_doubles(left: &mut Numbers, operator: Operator, right: &Numbers) {
     #[inline(always)]
     fn apply(left: &mut [i64], right: &[i64], operation: impl Fn(f64, f64) -> f64) {
-        vectorized(
-            #[inline(always)]
-            || left.iter_mut().zip(right).for_each(|(a, &b)| *a = to_word(operation(to_double(*a), to_double(b)))),
-        );
+        // There is only one zero, so dividing by a result never depends on how it came about.
+        pairwise(left, right, move |a, b| bits_of(operation(double_of(a), double_of(b)) + 0.0));
     }
-    spread_nulls(left, right);
-    let (left, right) = (&mut left.words, &right.words);
+    left.present &= &right.present;
+    let (left, right) = (&mut left.bits, &right.bits);
     match operator {
         Operator::Add => apply(left, right, |a, b| a + b),
         Operator::Subtract => apply(left, right, |a, b| a - b),
@@ -82,24 +69,29 @@ pub(super) fn of_doubles(left: &mut Vector, operator: Operator, right: &Vector) 
 }
 
 /// Replaces `left` with the result. Overflow and division by zero are errors, unless the row is null.
-pub(super) fn of_longs(left: &mut Vector, operator: Operator, right: &Vector) -> Result<()> {
+pub(super) fn of_longs(left: &mut Numbers, operator: Operator, right: &Numbers) -> Result<()> {
+    /// Dividing as doubles is exact for such numbers, and several times faster.
     #[inline(always)]
-    fn wrapping(left: &mut [i64], right: &[i64], operation: impl Fn(i64, i64) -> i64) {
-        vectorized(
-            #[inline(always)]
-            || left.iter_mut().zip(right).for_each(|(a, &b)| *a = operation(*a, b)),
-        );
+    fn quotient(a: i64, b: i64) -> i64 {
+        // SAFETY: it is finite, and no further from 0 than `a`.
+        unsafe { (a as f64 / if b == 0 { 1.0 } else { b as f64 }).to_int_unchecked() }
     }
-    spread_nulls(left, right);
-    let right = &right.words;
-    let (left_bits, right_bits) = (magnitude_bits(&left.words), magnitude_bits(right));
+    left.present &= &right.present;
+    let right = &right.bits;
+    let (left_bits, right_bits) = (magnitude_bits(&left.bits), magnitude_bits(right));
+    let can_divide = || {
+        let nonzero = || super::batch::nonzero_positions(right);
+        left_bits.max(right_bits) < f64::MANTISSA_DIGITS - 1 && left.present.without(&nonzero()).is_empty()
+    };
     let sums_fit = left_bits.max(right_bits) < i64::BITS - 2;
     match operator {
-        Operator::Add if sums_fit => wrapping(&mut left.words, right, i64::wrapping_add),
-        Operator::Subtract if sums_fit => wrapping(&mut left.words, right, i64::wrapping_sub),
+        Operator::Add if sums_fit => pairwise(&mut left.bits, right, i64::wrapping_add),
+        Operator::Subtract if sums_fit => pairwise(&mut left.bits, right, i64::wrapping_sub),
         Operator::Multiply if left_bits + right_bits < i64::BITS - 1 => {
-            wrapping(&mut left.words, right, i64::wrapping_mul);
+            pairwise(&mut left.bits, right, i64::wrapping_mul);
         }
+        Operator::Divide if can_divide() => pairwise(&mut left.bits, right, quotient),
+        Operator::Remainder if can_divide() => pairwise(&mut left.bits, right, |a, b| a - quotient(a, b) * b),
         Operator::Add => checked(left, right, i64::checked_add)?,
         Operator::Subtract => checked(left, right, i64::checked_sub)?,
         Operator::Multiply => checked(left, right, i64::checked_mul)?,
@@ -118,11 +110,11 @@ fn magnitude_bits(numbers: &[i64]) -> u32 {
     i64::BITS - all.leading_zeros()
 }
 
-fn checked(left: &mut Vector, right: &[i64], operation: impl Fn(i64, i64) -> Option<i64>) -> Result<()> {
+fn checked(left: &mut Numbers, right: &[i64], operation: impl Fn(i64, i64) -> Option<i64>) -> Result<()> {
     for (row, &right) in right.iter().enumerate() {
-        match operation(left.words[row], right) {
-            Some(result) => left.words[row] = result,
-            None if left.is_null(row) => {}
+        match operation(left.bits[row], right) {
+            Some(result) => left.bits[row] = result,
+            None if !left.present.contains(row) => {}
             None if right == 0 => return Err(ScanError::Invalid("division by zero; guard it with NULLIF".into())),
             None => return Err(ScanError::Invalid("arithmetic overflows 64 bits; cast to DOUBLE first".into())),
         }

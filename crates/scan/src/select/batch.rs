@@ -3,6 +3,7 @@
 //! A batch spans as many blocks as it needs to fill up, so that the fixed costs of each batch are spread over many
 //! rows. The data of the next rows is prefetched while the current ones are read.
 
+use super::numbers::Numbers;
 use crate::{error::Result, partial::totals::exact_sum, vector::Vector};
 use baton_segment::{BLOCK, Block, Column, Kind, Lane, Mask, is_long_run, vectorized};
 use std::{
@@ -27,7 +28,9 @@ const THIN: usize = 8;
 const MASKED: usize = 64;
 /// With at least this many of a block's rows, unpacking the whole block and dropping the others is faster than
 /// gathering them.
-const DENSE: usize = 3 * BLOCK / 8;
+const DENSE: usize = BLOCK / 4;
+/// A batch remembers the keys of so many columns.
+const CACHED_COLUMNS: usize = 4;
 
 /// Some rows of one block.
 #[derive(Clone, Copy)]
@@ -71,6 +74,9 @@ struct Run {
     mask: Option<u16>,
 }
 
+/// A column's serial, and its keys.
+type CachedKeys = (Cell<Option<u64>>, RefCell<Vec<i64>>);
+
 /// All the selected rows of a step, and a cursor over them. The rows under the cursor are the current batch.
 ///
 /// Invariant: the current batch has at most [`BLOCK`] rows, so a [`Mask`] can name its *positions*.
@@ -89,8 +95,9 @@ pub(crate) struct Batch {
     loading: Range<usize>,
     /// The numbers of this batch's rows in the section, if the batch is [`THIN`]. Otherwise it is empty.
     spread: Vec<u32>,
-    /// A column's serial, and its keys. The filters of several aggregates often share it.
-    cached: RefCell<(Option<u64>, Vec<i64>)>,
+    /// The columns that were read last, and how many have been read. Expressions often share them.
+    cached: [CachedKeys; CACHED_COLUMNS],
+    columns_read: Cell<usize>,
     /// A column's serial, and the sum of its keys.
     summed: Cell<Option<(u64, i128)>>,
     /// A cache of each row's inverse probability of being sampled, as words, with the identity of the call that
@@ -111,6 +118,11 @@ impl Batch {
     /// The number of selected rows, in all batches together.
     pub fn selected(&self) -> usize {
         self.runs.iter().map(|run| run.len as usize).sum()
+    }
+
+    /// The number of rows in this batch and the later ones.
+    pub fn rows_ahead(&self) -> usize {
+        self.runs[self.current.start..].iter().map(|run| run.len as usize).sum()
     }
 
     /// The number of blocks that have selected rows.
@@ -188,7 +200,8 @@ impl Batch {
         self.current = start..end;
         let horizon = self.runs.len().min(end + (end - start + 1).min(AHEAD));
         self.loading = self.loading.end..horizon.max(self.loading.end);
-        self.cached.get_mut().0 = None;
+        self.cached.iter().for_each(|(serial, _)| serial.set(None));
+        self.columns_read.set(0);
         self.summed.set(None);
         self.inverse_probabilities.get_mut().0 = None;
         self.spread.clear();
@@ -339,7 +352,7 @@ impl Batch {
                     (Ok(_), _) => {}
                     _ if !matters => to.fill(block.min()),
                     _ if is_long_run(self.rows_of(run)) => block.unpack_from(0, self.rows_of(run)[0].into(), to),
-                    (_, Some(rows)) if run.len as usize >= DENSE => unpack_rows(|all| block.unpack(all), rows, to),
+                    (_, Some(rows)) if run.len as usize >= DENSE => block.unpack_rows(0, rows, to),
                     _ => block.gather(self.rows_of(run), to),
                 }
             },
@@ -365,9 +378,7 @@ impl Batch {
                 match (<&mut [u32; BLOCK]>::try_from(&mut *to), self.mask_of(run)) {
                     (Ok(whole), _) => block.unpack_u32(base, whole),
                     _ if is_long_run(self.rows_of(run)) => block.unpack_from(base, self.rows_of(run)[0].into(), to),
-                    (_, Some(rows)) if run.len as usize >= DENSE => {
-                        unpack_rows(|all| block.unpack_u32(base, all), rows, to);
-                    }
+                    (_, Some(rows)) if run.len as usize >= DENSE => block.unpack_rows(base, rows, to),
                     _ => block.gather_u32(base, self.rows_of(run), to),
                 }
             },
@@ -409,15 +420,14 @@ impl Batch {
 
     /// The positions whose key is in `keys`.
     pub fn between(&self, column: &Column, keys: &RangeInclusive<i64>) -> Mask {
-        if self.current.len() == 1 && self.len == BLOCK {
-            let mut found = Mask::NONE;
-            self.read(
+        let has_mask = |run: &Run| run.mask.is_some() || run.len as usize == BLOCK;
+        if self.len >= DENSE * self.current.len() && self.runs[self.current.clone()].iter().all(has_mask) {
+            return self.positions(
                 column,
                 |_| true,
                 #[inline(always)]
-                |block, _, _| found = block.between(keys),
+                |block| block.between(keys),
             );
-            return found;
         }
         let (all, mut found, low, high) = (self.cached_keys(column), self.valid(column), *keys.start(), *keys.end());
         vectorized(
@@ -427,13 +437,33 @@ impl Batch {
         found
     }
 
+    fn find_cached(&self, column: &Column) -> Option<&RefCell<Vec<i64>>> {
+        self.cached.iter().find(|(serial, _)| serial.get() == Some(column.serial())).map(|(_, keys)| keys)
+    }
+
+    /// Each row's key. They must be given back before those of another column are asked for.
     pub fn cached_keys(&self, column: &Column) -> Ref<'_, [i64]> {
-        if self.cached.borrow().0 != Some(column.serial()) {
-            let (serial, keys) = &mut *self.cached.borrow_mut();
-            *serial = Some(column.serial());
-            self.keys(column, keys);
+        let keys = self.find_cached(column).unwrap_or_else(|| {
+            let (serial, keys) = &self.cached[self.columns_read.replace(self.columns_read.get() + 1) % CACHED_COLUMNS];
+            serial.set(Some(column.serial()));
+            self.keys(column, &mut keys.borrow_mut());
+            keys
+        });
+        Ref::map(keys.borrow(), Vec::as_slice)
+    }
+
+    /// Each row's number, in a column that is not coded.
+    pub fn numbers(&self, column: &Column, to: &mut Numbers) {
+        // Unpacking a block again takes about as long as copying its keys twice.
+        if self.current.len() == 1 && self.find_cached(column).is_none() {
+            self.keys(column, &mut to.bits);
+        } else {
+            self.cached_keys(column)[..].clone_into(&mut to.bits);
         }
-        Ref::map(self.cached.borrow(), |it| it.1.as_slice())
+        if column.kind() == Kind::Double {
+            column.to_bits(&mut to.bits);
+        }
+        to.present = self.valid(column);
     }
 
     pub fn cached_sum(&self, column: &Column) -> i128 {
@@ -453,21 +483,31 @@ impl Batch {
             return Mask::first(self.len);
         }
         let is_coded = column.kind().is_coded();
-        if is_coded && (self.len < MASKED * self.current.len() || self.cached.borrow().0 == Some(column.serial())) {
+        if is_coded && (self.len < MASKED * self.current.len() || self.find_cached(column).is_some()) {
             return nonzero_positions(&self.cached_keys(column));
         }
-        let mut found = Mask::NONE;
-        self.read(
+        self.positions(
             column,
             |(min, max)| is_coded && min == 0 && max > 0,
             #[inline(always)]
-            |block, run, first| match self.mask_of(run) {
-                _ if run.len as usize == BLOCK => found = block.valid(),
-                Some(rows) => rows.number(&block.valid(), first, &mut found),
-                None => {
-                    let valid = block.valid();
+            |block| block.valid(),
+        )
+    }
+
+    /// The positions of the rows that `passing` gives for their block. See [`Self::read`] for `reads`.
+    #[inline(always)]
+    fn positions(&self, column: &Column, reads: impl Fn((i64, i64)) -> bool, passing: impl Fn(Block) -> Mask) -> Mask {
+        let mut found = Mask::NONE;
+        self.read(
+            column,
+            reads,
+            #[inline(always)]
+            |block, run, first| match (passing(block), self.mask_of(run)) {
+                (passing, _) if run.len as usize == BLOCK => found = passing,
+                (passing, Some(rows)) => rows.number(&passing, first, &mut found),
+                (passing, None) => {
                     for (position, &row) in (first..).zip(self.rows_of(run)) {
-                        found.0[position / 64] |= u64::from(valid.contains(row.into())) << (position % 64);
+                        found.0[position / 64] |= u64::from(passing.contains(row.into())) << (position % 64);
                     }
                 }
             },
@@ -503,14 +543,6 @@ impl Batch {
     }
 }
 
-/// Writes the keys of some of a block's rows, given a way to unpack them all.
-#[inline(never)]
-fn unpack_rows<T: Lane + Default>(unpack: impl FnOnce(&mut [T; BLOCK]), rows: &Mask, to: &mut [T]) {
-    let mut all = [T::default(); BLOCK];
-    unpack(&mut all);
-    rows.compress(&all, to);
-}
-
 pub(crate) fn nonzero_positions<T: Lane>(keys: &[T]) -> Mask {
     vectorized(
         #[inline(always)]
@@ -519,7 +551,7 @@ pub(crate) fn nonzero_positions<T: Lane>(keys: &[T]) -> Mask {
 }
 
 /// Replaces `taken` with the `items` at some positions.
-pub(crate) fn compress<T: Lane + Default>(items: &[T], positions: &Mask, taken: &mut Vec<T>) {
+pub(crate) fn compress<T: Lane>(items: &[T], positions: &Mask, taken: &mut Vec<T>) {
     taken.resize(positions.count(), T::default());
     positions.compress(items, taken);
 }

@@ -8,6 +8,7 @@ use super::{
     cost::{self, RowCost},
     draw_column, find_column,
     memo::Memoized,
+    numbers::{Numbers, bits_of},
     predicate::Predicate,
     sample::BoundSampleCall,
     time_column,
@@ -16,7 +17,7 @@ use crate::{
     ScanError,
     error::Result,
     frame::Frame,
-    vector::{Cell, Vector, to_word},
+    vector::{Cell, Vector, to_double},
 };
 use baton_segment::{BLOCK, Column, Mask};
 use baton_types::{
@@ -30,6 +31,10 @@ const VALUE_NANOS: usize = 3;
 const TIME_NANOS: usize = 30;
 /// The further time to find a row's time bucket in a time zone.
 const ZONED_TIME_NANOS: usize = 200;
+/// A cheap `CASE` with up to so many conditions is computed sooner than it is looked up.
+const FEW_BRANCHES: usize = 4;
+/// Picking a row out of a batch takes about as long as computing a cheap expression in so many.
+const ROWS_PER_PICKED_ROW: usize = 16;
 
 /// An [`Expr`] whose column names have been resolved, so that it can be evaluated.
 pub(crate) enum BoundExpr<'a> {
@@ -47,9 +52,10 @@ pub(crate) enum BoundExpr<'a> {
         sides: Box<[Self; 2]>,
         operator: Operator,
         of_doubles: bool,
+        right: Box<Numbers>,
     },
-    /// The last branch's predicate always holds.
-    Case(Vec<Branch<'a, Self>>, ColumnType),
+    /// The last branch's predicate always holds. The numbers are room for those of a branch.
+    Case(Vec<Branch<'a, (Self, Partly)>>, ColumnType, Box<Numbers>),
 }
 
 /// One branch of a `CASE`.
@@ -75,12 +81,64 @@ impl<'a, T> Branch<'a, T> {
 
     /// Takes the rows that come to this branch out of `rest`, and lists their positions in the batch.
     pub fn take<'r>(&mut self, batch: &Batch, rest: &mut Mask, room: &'r mut [u16; BLOCK]) -> Result<&'r [u16]> {
+        Ok(self.take_mask(batch, rest)?.list(room))
+    }
+
+    fn take_mask(&mut self, batch: &Batch, rest: &mut Mask) -> Result<Mask> {
         let passed = self.when.passing(batch, *rest)?;
         *rest = rest.without(&passed);
-        let positions = passed.list(room);
-        cost::meter(positions.len(), self.nanos);
-        Ok(positions)
+        cost::meter(passed.count(), self.nanos);
+        Ok(passed)
     }
+}
+
+/// Computes an expression that is wanted only in some rows of a batch, and must not fail for the others.
+pub(crate) struct Partly {
+    of_doubles: bool,
+    /// Whether to compute it in all rows, unless few are wanted. That ends when it first fails.
+    tries_all: bool,
+}
+
+impl Partly {
+    pub fn of(expr: &Expr) -> Self {
+        Self { of_doubles: expr.kind() == ColumnType::Double, tries_all: is_cheap(expr) }
+    }
+
+    /// As [`BoundExpr::numbers`]. Returns the positions at which they are right: at least the `wanted`.
+    pub fn numbers(&mut self, of: &mut BoundExpr, batch: &Batch, wanted: &Mask, to: &mut Numbers) -> Result<Mask> {
+        let count = wanted.count();
+        if count == batch.len() || self.tries_all && count * ROWS_PER_PICKED_ROW >= batch.len() {
+            match of.numbers(batch, self.of_doubles, to) {
+                Err(ScanError::Invalid(_)) if count < batch.len() => self.tries_all = false,
+                outcome => return outcome.map(|()| Mask::first(batch.len())),
+            }
+        }
+        self.pick(of, batch, wanted, to).map(|()| *wanted)
+    }
+
+    #[inline(never)]
+    fn pick(&self, of: &mut BoundExpr, batch: &Batch, wanted: &Mask, to: &mut Numbers) -> Result<()> {
+        let (room, mut picked) = (&mut [0; BLOCK], Batch::default());
+        let listed = wanted.list(room);
+        if !listed.is_empty() {
+            batch.subset(listed, &mut picked);
+            of.numbers(&picked, self.of_doubles, to)?;
+        }
+        to.spread(wanted, listed, batch.len());
+        Ok(())
+    }
+}
+
+/// Whether an expression has nothing but numbers, their operators and `CASE`.
+pub(crate) fn is_cheap(expr: &Expr) -> bool {
+    let mut is_cheap = true;
+    expr.walk(&mut |part| {
+        is_cheap &= match part {
+            Expr::Column(_) | Expr::Literal(..) => part.kind().stored() != ColumnType::String,
+            _ => matches!(part, Expr::ToDouble(_) | Expr::Arithmetic(..) | Expr::Case(..)),
+        };
+    });
+    is_cheap
 }
 
 /// Whether evaluating `expr` can return an error.
@@ -144,16 +202,32 @@ impl<'a> BoundExpr<'a> {
                 {
                     return Ok(Self::Linear(linear));
                 }
-                Self::Arithmetic { sides, operator: *operator, of_doubles: expr.kind() == ColumnType::Double }
+                Self::Arithmetic {
+                    sides,
+                    operator: *operator,
+                    of_doubles: expr.kind() == ColumnType::Double,
+                    right: Box::default(),
+                }
             }
             Expr::Case(branches, otherwise) => {
                 let mut bound = Vec::with_capacity(branches.len() + 1);
                 for (when, then) in branches {
                     same_kind(then, otherwise)?;
-                    bound.push(Branch::new(Predicate::bind(when, columns)?, Self::bind(then, columns)?));
+                    bound.push(Branch::new(
+                        Predicate::bind(when, columns)?,
+                        (Self::bind(then, columns)?, Partly::of(then)),
+                    ));
                 }
-                bound.push(Branch::new(Predicate::Always(true), Self::bind(otherwise, columns)?));
-                Memoized::wrap(Self::Case(bound, expr.kind()), expr, columns)?
+                bound.push(Branch::new(
+                    Predicate::Always(true),
+                    (Self::bind(otherwise, columns)?, Partly::of(otherwise)),
+                ));
+                let case = Self::Case(bound, expr.kind(), Box::default());
+                if branches.len() <= FEW_BRANCHES && is_cheap(expr) {
+                    case
+                } else {
+                    Memoized::wrap(case, expr, columns)?
+                }
             }
         })
     }
@@ -166,7 +240,7 @@ impl<'a> BoundExpr<'a> {
             Self::Earlier(frame, position) => frame.longest(*position),
             Self::Call(call) => call.longest(),
             Self::Memoized(memoized) => memoized.longest(),
-            Self::Case(branches, _) => branches.iter().map(|it| it.then.longest()).max().unwrap_or(0),
+            Self::Case(branches, ..) => branches.iter().map(|it| it.then.0.longest()).max().unwrap_or(0),
             Self::Constant(..)
             | Self::TimeFloor(..)
             | Self::Sample(_)
@@ -190,8 +264,8 @@ impl<'a> BoundExpr<'a> {
             Self::Linear(_) => {}
             Self::ToDouble(inner) => inner.add_cost(cost),
             Self::Arithmetic { sides, .. } => sides.iter_mut().for_each(|side| side.add_cost(cost)),
-            Self::Case(branches, _) => {
-                branches.iter_mut().for_each(|branch| branch.add_cost(cost, Self::add_cost));
+            Self::Case(branches, ..) => {
+                branches.iter_mut().for_each(|branch| branch.add_cost(cost, |(then, _), cost| then.add_cost(cost)));
                 // The branches' values are put end to end, and then into the order of the rows.
                 cost.add_text(2 * self.longest());
             }
@@ -208,7 +282,6 @@ impl<'a> BoundExpr<'a> {
                     cell => (0..batch.len()).for_each(|_| to.push(cell)),
                 }
             }
-            Self::Linear(linear) => linear.eval(batch, to),
             Self::Call(call) => call.eval(batch, to)?,
             Self::Sample(call) => call.eval(batch, to)?,
             Self::Memoized(memoized) => memoized.eval(batch, to)?,
@@ -227,35 +300,110 @@ impl<'a> BoundExpr<'a> {
                     *word = floor;
                 }
             }
-            Self::ToDouble(inner) => {
-                inner.eval(batch, to)?;
-                to.words.iter_mut().for_each(|word| *word = to_word(*word as f64));
+            Self::Case(branches, kind, _) if kind.stored() == ColumnType::String => {
+                choose_texts(branches, *kind, batch, to)?
             }
-            Self::Arithmetic { sides, operator, of_doubles } => {
-                let mut right = Vector::default();
-                sides[0].eval(batch, to)?;
-                sides[1].eval(batch, &mut right)?;
+            &mut Self::Case(_, kind, _) => self.eval_as_numbers(batch, kind == ColumnType::Double, to)?,
+            &mut Self::Arithmetic { of_doubles, .. } => self.eval_as_numbers(batch, of_doubles, to)?,
+            Self::Linear(_) => self.eval_as_numbers(batch, false, to)?,
+            Self::ToDouble(_) => self.eval_as_numbers(batch, true, to)?,
+        }
+        Ok(())
+    }
+
+    fn eval_as_numbers(&mut self, batch: &Batch, of_doubles: bool, to: &mut Vector) -> Result<()> {
+        let mut numbers = Numbers { bits: std::mem::take(&mut to.words), present: Mask::NONE };
+        self.numbers(batch, of_doubles, &mut numbers).map(|()| numbers.give(to, of_doubles))
+    }
+
+    /// As [`Self::eval`], given whether the expression is a double. Of strings it tells only which are present.
+    pub fn numbers(&mut self, batch: &Batch, of_doubles: bool, to: &mut Numbers) -> Result<()> {
+        match self {
+            Self::Constant(cell, _) => {
+                to.present = if *cell == Cell::Null { Mask::NONE } else { Mask::first(batch.len()) };
+                to.bits.resize(batch.len(), 0);
+                let bits = bits_of_cell(*cell, of_doubles);
+                to.map(move |_| bits);
+            }
+            Self::Column(column) if !column.kind().is_coded() => batch.numbers(column, to),
+            Self::Linear(linear) => linear.numbers(batch, to),
+            Self::ToDouble(inner) => {
+                inner.numbers(batch, false, to)?;
+                to.map(|long| bits_of(long as f64));
+            }
+            Self::Arithmetic { sides, operator, of_doubles, right } => {
+                sides[0].numbers(batch, *of_doubles, to)?;
+                sides[1].numbers(batch, *of_doubles, right)?;
                 if *of_doubles {
-                    arithmetic::of_doubles(to, *operator, &right);
+                    arithmetic::of_doubles(to, *operator, right);
                 } else {
-                    arithmetic::of_longs(to, *operator, &right)?;
+                    arithmetic::of_longs(to, *operator, right)?;
                 }
             }
-            Self::Case(branches, kind) => choose(branches, *kind, batch, to)?,
+            Self::Case(branches, _, room) => choose_numbers(branches, of_doubles, batch, room, to)?,
+            _ => {
+                let mut values = Vector { words: std::mem::take(&mut to.bits), ..Vector::default() };
+                self.eval(batch, &mut values)?;
+                to.take(&mut values, of_doubles);
+            }
         }
         Ok(())
     }
 }
 
-/// Evaluates a `CASE`. Each branch is evaluated only in the rows that take it, so it cannot fail on the others.
-fn choose(branches: &mut [Branch<BoundExpr>], kind: ColumnType, batch: &Batch, to: &mut Vector) -> Result<()> {
+fn bits_of_cell(cell: Cell, is_double: bool) -> i64 {
+    match cell {
+        Cell::Word(word) if is_double => bits_of(to_double(word)),
+        Cell::Word(word) => word,
+        Cell::Null | Cell::Text(_) => 0,
+    }
+}
+
+/// Evaluates a `CASE` of numbers. No branch can fail on a row that does not take it.
+fn choose_numbers(
+    branches: &mut [Branch<(BoundExpr, Partly)>],
+    of_doubles: bool,
+    batch: &Batch,
+    room: &mut Numbers,
+    to: &mut Numbers,
+) -> Result<()> {
+    let mut rest = Mask::first(batch.len());
+    to.bits.resize(batch.len(), 0);
+    to.present = Mask::NONE;
+    for branch in branches {
+        let mut taken = branch.take_mask(batch, &mut rest)?;
+        match &mut branch.then {
+            _ if taken.is_empty() => continue,
+            (BoundExpr::Constant(Cell::Null, _), _) => continue,
+            (BoundExpr::Constant(cell, _), _) => {
+                let bits = bits_of_cell(*cell, of_doubles);
+                taken.update(&mut to.bits, move |other, ones| bits & ones | other & !ones);
+            }
+            (then, partly) => {
+                partly.numbers(then, batch, &taken, room)?;
+                taken.combine(&room.bits, &mut to.bits, |bits, other, ones| bits & ones | other & !ones);
+                taken &= &room.present;
+            }
+        }
+        to.present |= &taken;
+    }
+    Ok(())
+}
+
+/// Evaluates a `CASE` of strings. Each branch is evaluated only in the rows that take it.
+fn choose_texts(
+    branches: &mut [Branch<(BoundExpr, Partly)>],
+    kind: ColumnType,
+    batch: &Batch,
+    to: &mut Vector,
+) -> Result<()> {
     let mut rest = Mask::first(batch.len());
     let mut taken = Batch::default();
     let room = &mut [0; BLOCK];
     // The branches' values end to end, and where among them each row's is.
     let (mut all, mut places) = (Vector::new(kind), vec![0; batch.len()]);
     for branch in branches {
-        let (positions, then) = (branch.take(batch, &mut rest, room)?, &mut branch.then);
+        let (positions, then) = (branch.take(batch, &mut rest, room)?, &mut branch.then.0);
         if positions.is_empty() {
             continue;
         }

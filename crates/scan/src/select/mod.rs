@@ -15,6 +15,7 @@ mod key_set;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
+pub(crate) mod numbers;
 mod own_blocks;
 pub(crate) mod predicate;
 pub(crate) mod price;

@@ -31,7 +31,7 @@ use std::{
 };
 
 /// Up to this many keys are each compared with the packed block; more are looked up row by row.
-const FEW_KEYS: usize = 12;
+const FEW_KEYS: usize = 6;
 /// How many blocks ahead of the one being tested a column is prefetched.
 const BLOCKS_AHEAD: usize = 4;
 /// The worst-case time for one row whose value is computed and checked.
@@ -353,7 +353,7 @@ impl<'a> Predicate<'a> {
                 set.narrow_batch(keys, column, batch, &mut picked[0].rows)
             }
             (Self::BlindList(column, keys, set), None) => {
-                stream(column, picked, |_| true, |block, rows| set.narrow_block(keys, column, block, rows));
+                stream(column, picked, |_| true, |block, rows| set.narrow_block_blindly(keys, column, block, rows));
             }
             (Self::Computed(computed), _) => {
                 picked.iter_mut().filter(|it| !it.rows.is_empty()).try_for_each(|it| computed.narrow(batch, it))?;

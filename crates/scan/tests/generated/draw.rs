@@ -319,6 +319,20 @@ impl Draw {
         Scan { filter, output: Output::Groups { keys, aggregates }, top: None, sieve: None }
     }
 
+    /// Many counts and sums, which share a few filters and operands.
+    pub fn scan_of_sums(&mut self) -> Scan {
+        let mut filters = self.several(3, |it| it.filter(1));
+        filters.extend(filters.clone().into_iter().map(|it| Filter::Not(Box::new(it))).chain([Filter::TRUE]));
+        let numbers = [0, 0, 1, 3].map(|depth| self.expr(&[ColumnType::Long, ColumnType::Double], depth).0);
+        let functions: [fn(Expr) -> Function; 4] = [|_| Function::Rows, Function::Count, Function::Avg, Function::Avg];
+        let aggregates = self.several(16, |it| Aggregate {
+            function: it.pick(&functions)(it.pick(&numbers)),
+            filter: it.pick(&filters),
+        });
+        let keys = self.several(2, |it| it.expr(&[], 1).0);
+        Scan { filter: self.pick(&filters), output: Output::Groups { keys, aggregates }, top: None, sieve: None }
+    }
+
     pub fn summary(&mut self) -> (Summary, Level) {
         let mut by = self.several(3, |it| it.pick(&["tenant", "word", "small", "flag", "ratio"]).to_owned());
         by.sort();

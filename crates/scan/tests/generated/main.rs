@@ -8,6 +8,7 @@ mod reference;
 mod rot;
 mod row_filters;
 mod sieve;
+mod sums;
 mod tenants;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};

@@ -17,7 +17,10 @@ use bytes::Bytes;
 use ids::Ids;
 use pages::Pages;
 use plain::Plain;
-use std::ops::{Range, RangeInclusive};
+use std::{
+    cell::RefCell,
+    ops::{Range, RangeInclusive},
+};
 use symbols::Symbols;
 
 /// The size of the header, which has the number of values, the length of the longest, and the encoding's tag.
@@ -92,14 +95,29 @@ impl Dictionary {
         let note = |place: Range<usize>| {
             lookups.note(place.start.saturating_add(HEADER_BYTES)..place.end.saturating_add(HEADER_BYTES));
         };
-        let note_one = |&code: &i64| match (&self.encoding, (code as usize).checked_sub(1)) {
+        if let [first @ (1..), _, .., last] = *codes
+            && codes.iter().copied().eq(first..=last)
+        {
+            // Each part of a value lies between the same parts of the values around it.
+            let places = RefCell::new(Vec::new());
+            [first, last].into_iter().for_each(|code| self.places(code, |place| places.borrow_mut().push(place)));
+            let places = places.into_inner();
+            let (of_first, of_last) = places.split_at(places.len() / 2);
+            let between = of_first.iter().zip(of_last).map(|(first, last)| first.start..last.end);
+            return between.chain(places.iter().cloned()).for_each(note);
+        }
+        lookups.note_values(codes.len(), || codes.iter().for_each(|&code| self.places(code, note)));
+    }
+
+    /// Gives `note` the places of all bytes after the header on which the value of `code` depends.
+    fn places(&self, code: i64, note: impl Fn(Range<usize>)) {
+        match (&self.encoding, (code as usize).checked_sub(1)) {
             (Encoding::Plain(plain), _) => plain.places(code as usize, self.longest(), note),
             (Encoding::Absent, _) | (_, None) => {}
             (Encoding::Ids(ids), Some(index)) => ids.places(index, note),
             (Encoding::Symbols(symbols), Some(index)) => symbols.places(index, note),
             (Encoding::Pages(pages), Some(index)) => pages.places(index, note),
-        };
-        lookups.note_values(codes.len(), || codes.iter().for_each(note_one));
+        }
     }
 
     /// Checks that the values ascend, that they take the bytes that the footer says, and that strings are UTF-8.

@@ -27,7 +27,7 @@ static TINY: [[[u16; 8]; 2]; 9] = {
     table
 };
 
-#[target_feature(enable = "avx2,bmi1,bmi2,lzcnt,popcnt")]
+#[target_feature(enable = "avx2,bmi1,bmi2,fma,lzcnt,popcnt")]
 pub fn run<R>(work: impl FnOnce() -> R) -> R {
     work()
 }

@@ -105,26 +105,60 @@ fn between_in<const SIZE: usize>(packed: Packed<'_>, low: u64, range: u64) -> Ma
     Mask::read(&bytes)
 }
 
-pub fn compress<T: Lane>(items: &[T], mask: &Mask, to: &mut [T]) {
-    assert!(items.len() <= BLOCK && mask.without(&Mask::first(items.len())).is_empty() && mask.count() <= to.len());
-    let (lanes, mut written) = (64 / size_of::<T>(), 0);
-    for i in 0..items.len().div_ceil(lanes) {
-        let bits = mask.0[i * lanes / 64] >> (i * lanes % 64) & ((1 << lanes) - 1);
-        let taken = (1u32 << bits.count_ones()) - 1;
-        // SAFETY: by the assertion, the loads touch only items, and the stores only as many places as the mask has
-        // rows.
-        unsafe {
-            let (from, to) = (items.as_ptr().add(i * lanes), to.as_mut_ptr().add(written));
-            if size_of::<T>() == 4 {
-                let items = _mm512_maskz_loadu_epi32(bits as u16, from.cast());
-                _mm512_mask_storeu_epi32(to.cast(), taken as u16, _mm512_mask_compress_epi32(items, bits as u16, items));
-            } else {
-                let items = _mm512_maskz_loadu_epi64(bits as u8, from.cast());
-                _mm512_mask_storeu_epi64(to.cast(), taken as u8, _mm512_mask_compress_epi64(items, bits as u8, items));
-            }
+/// A mask's bits for each vector of `T`s.
+#[inline]
+fn lane_bits<T>(mask: &Mask, i: usize) -> u16 {
+    // SAFETY: a mask has a bit for each of a block's rows, with the first in its first byte.
+    unsafe {
+        match size_of::<T>() {
+            4 => *mask.0.as_ptr().cast::<u16>().add(i % (BLOCK / 16)),
+            _ => (*mask.0.as_ptr().cast::<u8>().add(i % (BLOCK / 8))).into(),
         }
-        written += bits.count_ones() as usize;
     }
+}
+
+/// Writes the lanes that have their bit set to `to`, from place `written` on, and counts them there.
+#[inline]
+fn append<T: Lane>(vector: __m512i, bits: u16, to: &mut [T], written: &mut usize) {
+    let count = bits.count_ones() as usize;
+    let vector = match size_of::<T>() {
+        4 => _mm512_mask_compress_epi32(vector, bits, vector),
+        _ => _mm512_mask_compress_epi64(vector, bits as u8, vector),
+    };
+    match to.get_mut(*written..*written + 64 / size_of::<T>()) {
+        Some(room) => store(vector, 0, room),
+        None => {
+            let (room, live) = (to[*written..][..count].as_mut_ptr(), (1u32 << (count * size_of::<T>() / 4)) - 1);
+            // SAFETY: it touches only the `count` items of the room.
+            unsafe { _mm512_mask_storeu_epi32(room.cast(), live as u16, vector) };
+        }
+    }
+    *written += count;
+}
+
+pub fn compress<T: Lane>(items: &[T], mask: &Mask, to: &mut [T]) {
+    assert!(items.len() <= BLOCK && mask.without(&Mask::first(items.len())).is_empty());
+    let (whole, to, mut written) = (items.chunks_exact(64 / size_of::<T>()), &mut to[..mask.count()], 0);
+    let (last, rest) = (whole.len(), whole.remainder());
+    for (i, items) in whole.enumerate() {
+        // SAFETY: the items have 64 bytes.
+        append(unsafe { _mm512_loadu_si512(items.as_ptr().cast()) }, lane_bits::<T>(mask, i), to, &mut written);
+    }
+    if !rest.is_empty() {
+        // SAFETY: it touches only the bytes of the rest.
+        let rest = unsafe { _mm512_maskz_loadu_epi32((1 << (size_of_val(rest) / 4)) - 1, rest.as_ptr().cast()) };
+        append(rest, lane_bits::<T>(mask, last), to, &mut written);
+    }
+}
+
+pub fn unpack_rows<T: Lane>(packed: Packed<'_>, base: T, rows: &Mask, to: &mut [T]) -> bool {
+    let (base, mut written) = (base.into() as u64, 0);
+    let mut keep = |i, values| append(values, lane_bits::<T>(rows, i), to, &mut written);
+    match size_of::<T>() {
+        4 => vectors::<4>(packed, |i, values| keep(i, _mm512_add_epi32(values, splat::<4>(base)))),
+        _ => vectors::<8>(packed, |i, values| keep(i, _mm512_add_epi64(values, splat::<8>(base)))),
+    }
+    true
 }
 
 /// Needs as many positions as `to` is long.
@@ -227,6 +261,37 @@ pub fn look_up<T: Lane>(table: &[T; BLOCK], entries: usize, places: &[u32], to: 
         store(found, i, to);
     }
     to[done..].iter_mut().zip(rest).for_each(|(to, &place)| *to = table[place as usize % BLOCK]);
+}
+
+pub fn count_bytes(bytes: &[u8; BLOCK], wanted: u8) -> usize {
+    // SAFETY: each chunk has 64 bytes.
+    let vectors = bytes.as_chunks::<64>().0.iter().map(|bytes| unsafe { _mm512_loadu_si512(bytes.as_ptr().cast()) });
+    vectors.map(|bytes| _mm512_cmpeq_epi8_mask(bytes, splat::<1>(wanted.into())).count_ones() as usize).sum()
+}
+
+/// A table of up to four registers is picked from there. It must have from 1 to 2^31 entries.
+pub fn gather_entries(table: &[u32], first: u32, places: &[u32], to: &mut [u32]) {
+    let mut small = [0u32; 64];
+    small.iter_mut().zip(table).for_each(|(to, entry)| *to = *entry);
+    // SAFETY: each quarter has 64 bytes.
+    let quarter = |nth: usize| unsafe { _mm512_loadu_si512(small.as_chunks::<16>().0[nth].as_ptr().cast()) };
+    let ((whole, rest), (rooms, last_room)) = (places.as_chunks::<16>(), to.as_chunks_mut::<16>());
+    for (places, room) in whole.iter().zip(rooms) {
+        // SAFETY: the places have 64 bytes.
+        let places = unsafe { _mm512_loadu_si512(places.as_ptr().cast()) };
+        let at = _mm512_min_epu32(_mm512_sub_epi32(places, splat::<4>(first.into())), splat::<4>(table.len() as u64 - 1));
+        let entries = match table.len() {
+            ..=64 => {
+                let low = _mm512_permutex2var_epi32(quarter(0), at, quarter(1));
+                let high = _mm512_permutex2var_epi32(quarter(2), at, quarter(3));
+                _mm512_mask_mov_epi32(low, _mm512_test_epi32_mask(at, splat::<4>(32)), high)
+            }
+            // SAFETY: no place is beyond the table's last.
+            _ => unsafe { _mm512_i32gather_epi32::<4>(at, table.as_ptr().cast()) },
+        };
+        store(entries, 0, room);
+    }
+    last_room.iter_mut().zip(rest).for_each(|(to, &place)| *to = table[(place - first) as usize]);
 }
 
 /// A bitmap that fits two registers is picked from there.

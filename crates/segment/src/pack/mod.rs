@@ -6,6 +6,7 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod quads;
 mod simd;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use crate::{
     BLOCK, Mask,
     format::{MASK_BYTES, word},
 };
+pub use quads::{Quad, add_to_quads};
 use simd::on;
 pub use simd::{Simd, prefetch, vectorized};
 use std::ops::Range;
@@ -132,6 +134,15 @@ impl<'a> Packed<'a> {
         to.iter_mut().enumerate().for_each(|(i, to)| *to = base.plus(middle.get(i)));
     }
 
+    /// Fills `to` with `base` plus the values in the mask's rows, if the processor can do that in one pass.
+    #[inline]
+    pub fn unpack_rows<T: Lane>(self, simd: Simd, base: T, rows: &Mask, to: &mut [T]) -> bool {
+        assert!(self.count <= BLOCK && usize::from(self.width) <= 8 * size_of::<T>());
+        on!(simd, Avx512 => avx512::unpack_rows(self, base, rows, to));
+        let _ = (base, rows, to);
+        false
+    }
+
     /// Writes `base` plus the values at some positions, which must be below [`Self::len`] to mean anything.
     #[inline(always)]
     pub fn gather<T: Lane>(self, simd: Simd, base: T, positions: &[u16], to: &mut [T]) {
@@ -160,8 +171,19 @@ impl<'a> Packed<'a> {
 }
 
 /// What values are unpacked into: four or eight plain bytes.
-pub trait Lane: Copy + Into<i64> {
+pub trait Lane: Copy + Default + Into<i64> {
     fn plus(self, value: u64) -> Self;
+}
+
+/// Room for a block's values, in which no vector straddles two cache lines.
+#[repr(align(64))]
+pub struct Aligned<T>(pub [T; BLOCK]);
+
+impl<T: Lane> Aligned<T> {
+    #[inline(always)]
+    pub fn zeroed() -> Self {
+        Self([T::default(); BLOCK])
+    }
 }
 
 impl Lane for u32 {
@@ -241,6 +263,22 @@ pub fn test_bits(simd: Simd, bitmap: &[u32], places: &[u32]) -> Mask {
     assert!(places.len() <= BLOCK && bitmap.len() <= 1 << 27);
     on!(simd, Avx512 => avx512::test_bits(bitmap, places));
     Mask::of(places, |place| bitmap.get(place as usize / 32).unwrap_or(&0) >> (place % 32) & 1 == 1)
+}
+
+/// How many of the bytes are `wanted`.
+#[inline]
+pub fn count_bytes(bytes: &[u8; BLOCK], wanted: u8) -> usize {
+    on!(Simd::best(), Avx512 => avx512::count_bytes(bytes, wanted));
+    Mask::of(bytes, |byte| byte == wanted).count()
+}
+
+/// Writes the entry at each place, of a table that starts at the place `first`. The places must be within it.
+pub fn gather_entries(table: &[u32], first: u32, places: &[u32], to: &mut [u32]) {
+    let to = &mut to[..places.len()];
+    if (1..1 << 31).contains(&table.len()) {
+        on!(Simd::best(), Avx512 => avx512::gather_entries(table, first, places, to));
+    }
+    to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[(place - first) as usize]);
 }
 
 /// Writes the entry of a tiny table at each place, modulo its length.

@@ -34,6 +34,12 @@ impl Simd {
         Self(most.min(detect()))
     }
 
+    /// Whether [`f64::mul_add`] is one instruction within [`vectorized`].
+    #[inline]
+    pub fn has_fused_multiply(self) -> bool {
+        self.0 > Level::Portable || cfg!(target_arch = "aarch64")
+    }
+
     #[inline]
     pub fn level(self) -> Level {
         self.0
@@ -46,7 +52,7 @@ fn detect() -> Level {
         macro_rules! has {
             ($($feature:tt)*) => { $(is_x86_feature_detected!($feature))&&* };
         }
-        if has!("avx2" "bmi1" "bmi2" "lzcnt" "popcnt") {
+        if has!("avx2" "bmi1" "bmi2" "fma" "lzcnt" "popcnt") {
             let has_avx512 = has!("avx512vl" "avx512dq" "avx512cd" "avx512vbmi" "avx512vbmi2");
             return if has_avx512 { Level::Avx512 } else { Level::Avx2 };
         }

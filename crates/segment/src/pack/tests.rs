@@ -27,6 +27,11 @@ fn check_reads<T: Lane + PartialEq + std::fmt::Debug>(
         packed.unpack_from(simd, base, first, &mut part);
         assert_eq!(part, to[first..last]);
     }
+    let (mut mask, mut picked) = (Mask::NONE, vec![base; rows.len()]);
+    rows.iter().for_each(|&row| mask.insert(row.into()));
+    if packed.unpack_rows(simd, base, &mask, &mut picked) {
+        assert!(rows.iter().map(|&row| to[usize::from(row)]).eq(picked));
+    }
     to.fill(base);
     packed.gather(simd, base, rows, &mut to[..rows.len()]);
     assert_eq!(to[..rows.len()], rows.iter().map(|&row| base.plus(values[usize::from(row)])).collect::<Vec<_>>());
@@ -140,6 +145,26 @@ fn bits_are_tested_alike_at_all_levels() {
         let expected = Mask::of(&places, |it| it < 32 * words && bitmap[it as usize / 32] & 1 << (it % 32) != 0);
         for simd in levels() {
             assert_eq!(test_bits(simd, &bitmap, &places), expected);
+        }
+    }
+}
+
+#[test]
+fn quads_are_added_up_alike_at_all_levels() {
+    let random = &mut StdRng::seed_from_u64(6);
+    for (width, rows) in (1..=4).flat_map(|width| [0, 3, 64, 1_021].map(|rows| (width, rows))) {
+        let places: Vec<u32> = (0..rows).map(|_| random.random_range(0..20)).collect();
+        let mut column = |_| (0..rows).map(|_| random.random::<f64>().to_bits() as i64).collect();
+        let (columns, mut expected): (Vec<Vec<_>>, _) = ((0..width).map(&mut column).collect(), [Quad::default(); 8]);
+        for (lane, column) in columns.iter().enumerate() {
+            for (&place, &bits) in places.iter().zip(column) {
+                expected[place as usize % 8].0[lane] += f64::from_bits(bits as u64);
+            }
+        }
+        for simd in levels() {
+            let mut totals = [Quad::default(); 8];
+            quads::add(simd, &mut totals, &places, &columns);
+            assert_eq!(totals, expected);
         }
     }
 }

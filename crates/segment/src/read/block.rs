@@ -4,7 +4,7 @@ use super::values::{Values, copy_from};
 use crate::{
     Mask,
     format::{BLOCK, BlockEntry, MASK_BYTES},
-    pack::{self, Lane, Simd},
+    pack::{self, Aligned, Lane, Simd},
 };
 use std::{hint::select_unpredictable, ops::RangeInclusive};
 
@@ -134,12 +134,26 @@ impl<'a> Block<'a> {
 
     /// Fills `to` with `key - base` of each row from the `first` on. That must fit a `T`, as in [`Self::unpack_u32`].
     #[inline]
-    pub fn unpack_from<T: Lane + Default>(&self, base: i64, first: usize, to: &mut [T]) {
+    pub fn unpack_from<T: Lane>(&self, base: i64, first: usize, to: &mut [T]) {
         let base = T::default().plus(self.min.wrapping_sub(base) as u64);
         match self.stored {
             _ if self.min >= self.max => to.fill(base),
             Stored::All => self.values.unpack_from(base, first, to),
             _ => copy_from(|all| self.unpack_onto(base, all), base, first, to),
+        }
+    }
+
+    /// Fills `to` with `key - base` of each of many `rows`. That must fit a `T`, as in [`Self::unpack_u32`].
+    pub fn unpack_rows<T: Lane>(&self, base: i64, rows: &Mask, to: &mut [T]) {
+        let base = T::default().plus(self.min.wrapping_sub(base) as u64);
+        match self.stored {
+            _ if self.min >= self.max => to.fill(base),
+            Stored::All if self.values.unpack_rows(base, rows, to) => {}
+            _ => {
+                let mut all = Aligned::zeroed();
+                self.unpack_onto(base, &mut all.0);
+                rows.compress(&all.0, to);
+            }
         }
     }
 
@@ -200,14 +214,14 @@ impl<'a> Block<'a> {
             _ if self.min >= self.max => to.fill(base),
             Stored::All => self.values.unpack(base, to),
             Stored::Sparse(present) => {
-                let mut stored = [base; BLOCK];
-                self.values.unpack(base, &mut stored);
-                pack::expand(Simd::best(), &stored, &Mask::read(present), base, to);
+                let Aligned(stored) = &mut Aligned::zeroed();
+                self.values.unpack(base, stored);
+                pack::expand(Simd::best(), stored, &Mask::read(present), base, to);
             }
             Stored::RunStarts(starts) => {
-                let mut stored = [base; BLOCK];
-                self.values.unpack(base, &mut stored);
-                pack::repeat(Simd::best(), &stored, starts, to);
+                let Aligned(stored) = &mut Aligned::zeroed();
+                self.values.unpack(base, stored);
+                pack::repeat(Simd::best(), stored, starts, to);
             }
         }
     }
@@ -229,8 +243,8 @@ impl<'a> Block<'a> {
 
     #[inline(never)]
     fn unpack_and_pick<T: Lane>(&self, base: T, rows: &[u16], to: &mut [T]) {
-        let mut all = [base; BLOCK];
-        self.unpack_onto(base, &mut all);
+        let Aligned(all) = &mut Aligned::zeroed();
+        self.unpack_onto(base, all);
         to.iter_mut().zip(rows).for_each(|(to, &row)| *to = all[usize::from(row) % BLOCK]);
     }
 

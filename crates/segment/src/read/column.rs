@@ -393,12 +393,14 @@ impl Column {
 
     /// Turns keys of a column of doubles into the unscaled keys of their values, which are the same in every file.
     pub fn unscale(&self, keys: &mut [i64]) {
-        if let Some(decimals) = self.decimals {
-            crate::vectorized(
-                #[inline(always)]
-                move || keys.iter_mut().for_each(|key| *key = double::key(double::value(*key, Some(decimals)))),
-            );
+        if self.decimals.is_some() {
+            double::convert_all(keys, self.decimals, double::key);
         }
+    }
+
+    /// Turns keys of a column of doubles into the bits of their values.
+    pub fn to_bits(&self, keys: &mut [i64]) {
+        double::convert_all(keys, self.decimals, |double| double.to_bits() as i64);
     }
 
     /// What one of its keys stands for. Binary values have no such form, and give null.

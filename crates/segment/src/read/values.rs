@@ -4,7 +4,7 @@
 use crate::{
     BLOCK, Mask, double,
     format::{BlockEntry, Coding, EXCEPTIONS_HEADER_BYTES, Line, NO_DECIMALS, word},
-    pack::{self, Lane, Packed, Simd},
+    pack::{self, Aligned, Lane, Packed, Simd},
 };
 
 /// The stored values of one block. All methods work on *offsets*, which are keys less the block's least key.
@@ -93,6 +93,12 @@ impl<'a> Values<'a> {
             Coding::Plain => self.packed.unpack_from(Simd::best(), base, first, to),
             _ => copy_from(|all| self.unpack(base, all), base, first, to),
         }
+    }
+
+    /// See [`Packed::unpack_rows`].
+    #[inline]
+    pub fn unpack_rows<T: Lane>(&self, base: T, rows: &Mask, to: &mut [T]) -> bool {
+        self.coding == Coding::Plain && self.packed.unpack_rows(Simd::best(), base, rows, to)
     }
 
     /// Writes `base` plus the offsets at some positions.
@@ -219,10 +225,10 @@ impl<'a> Table<'a> {
     }
 
     fn unpack<T: Lane>(&self, base: T, to: &mut [T; BLOCK]) {
-        let (mut keys, mut places) = ([base; BLOCK], [0u32; BLOCK]);
-        self.offsets.unpack(Simd::best(), base, &mut keys);
-        self.places.unpack(Simd::best(), 0, &mut places);
-        pack::look_up(Simd::best(), &keys, self.offsets.len(), &places[..self.places.len()], to);
+        let (Aligned(keys), Aligned(places)) = (&mut Aligned::zeroed(), &mut Aligned::<u32>::zeroed());
+        self.offsets.unpack(Simd::best(), base, keys);
+        self.places.unpack(Simd::best(), 0, places);
+        pack::look_up(Simd::best(), keys, self.offsets.len(), &places[..self.places.len()], to);
     }
 
     fn between(&self, low: u64, high: u64) -> Mask {
@@ -300,11 +306,12 @@ impl<'a> Exceptions<'a> {
     fn unpack<T: Lane>(&self, base: T, to: &mut [T; BLOCK]) {
         if self.decimals.is_some() {
             let mut narrow = [0i64; BLOCK];
-            self.narrow.unpack(Simd::best(), 0, &mut narrow);
-            let offset = |narrow: i64| self.key(narrow as u64).wrapping_sub(self.min) as u64;
+            self.narrow.unpack(Simd::best(), self.base, &mut narrow);
+            let min = self.min;
+            double::convert_all(&mut narrow, self.decimals, move |double| double::key(double).wrapping_sub(min));
             pack::vectorized(
                 #[inline(always)]
-                || to.iter_mut().zip(narrow).for_each(|(to, narrow)| *to = base.plus(offset(narrow))),
+                || to.iter_mut().zip(&narrow).for_each(move |(to, &offset)| *to = base.plus(offset as u64)),
             );
         } else {
             self.narrow.unpack(Simd::best(), base.plus(self.base.wrapping_sub(self.min) as u64), to);
