@@ -17,6 +17,7 @@ pub mod quantile;
 mod regexp;
 mod rounding;
 mod scalar;
+mod simple_pattern;
 mod text;
 pub mod time;
 

@@ -3,7 +3,10 @@
 //! A search takes a few nanoseconds for each byte as a rule. At worst it steps through every state of the pattern for
 //! each byte. So each search is charged to the [`baton_types::work_budget`] at that worst case before it starts.
 
-use super::scalar::{Call, Definition, check_length, define};
+use super::{
+    scalar::{Call, Definition, check_length, define},
+    simple_pattern::SimplePattern,
+};
 use crate::error::{invalid, spend, too_large};
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
@@ -13,7 +16,7 @@ use datafusion::error::Result;
 use regex_automata::{
     Input, PatternID,
     meta::{Cache, Regex},
-    util::captures::Captures,
+    util::{captures::Captures, primitives::NonMaxUsize},
 };
 use regex_syntax::ast::{
     self, Ast, ClassBracketed, ClassSet, ClassSetItem, Flag, Flags, RepetitionKind, RepetitionRange,
@@ -60,6 +63,8 @@ struct Compiled {
     states: usize,
     cache: Cache,
     groups: Captures,
+    /// With room for the ends of its groups.
+    simple: Option<(SimplePattern, Vec<Option<usize>>)>,
 }
 
 thread_local! {
@@ -193,7 +198,20 @@ impl Compiled {
             return Err(too_big());
         }
         let (cache, groups) = (regex.create_cache(), regex.create_captures());
-        Ok(Self { pattern: pattern.to_owned(), regex, states, cache, groups })
+        let simple = SimplePattern::new(&unquoted).map(|simple| (simple, vec![None; groups.slots().len()]));
+        Ok(Self { pattern: pattern.to_owned(), regex, states, cache, groups, simple })
+    }
+
+    /// Sets its `groups` to those of the first match at or after the byte `from`.
+    fn find_groups(&mut self, text: &str, from: usize) {
+        if let Some((simple, slots)) = &mut self.simple
+            && let Ok(is_found) = simple.find(text, from, slots)
+        {
+            self.groups.set_pattern(is_found.then_some(PatternID::ZERO));
+            self.groups.slots_mut().iter_mut().zip(slots).for_each(|(to, at)| *to = at.and_then(NonMaxUsize::new));
+            return;
+        }
+        self.regex.search_captures_with(&mut self.cache, &Input::new(text).range(from..), &mut self.groups);
     }
 
     fn heap_bytes(&self) -> usize {
@@ -241,7 +259,7 @@ fn extract(call: &Call) -> Result<Value> {
     with_pattern(call, |compiled| {
         let text = call.text(0);
         compiled.spend(text.len())?;
-        compiled.regex.search_captures_with(&mut compiled.cache, &Input::new(text), &mut compiled.groups);
+        compiled.find_groups(text, 0);
         let group = usize::try_from(call.long(2)).ok().filter(|&group| group < compiled.groups.group_len());
         let span = group.and_then(|group| compiled.groups.get_group(group));
         Ok(span.map_or(Value::Null, |span| Value::String(text[span.range()].into())))
@@ -256,8 +274,7 @@ fn replace(call: &Call, reads_on: bool) -> Result<Value> {
         while from <= text.len() {
             // Finding the next match may read all the rest of the text.
             compiled.spend(text.len() - copied)?;
-            let rest = Input::new(text).range(from..);
-            compiled.regex.search_captures_with(&mut compiled.cache, &rest, &mut compiled.groups);
+            compiled.find_groups(text, from);
             let Some(found) = compiled.groups.get_match() else { break };
             // As in Java and PostgreSQL, an empty match may follow one that is not empty.
             let next_character = text[found.end()..].chars().next().map_or(1, char::len_utf8);
