@@ -123,6 +123,9 @@ pub(crate) struct GroupBy<'a> {
 impl GroupBy<'_> {
     /// Returns the whole result. It starts again if a node fails.
     pub async fn answer(&self) -> Result<RecordBatch, QueryError> {
+        if let Some(rows) = crate::any_groups::answer(self.reader, self.intervals).await {
+            return Ok(rows);
+        }
         let mut attempts = 0;
         loop {
             let attempt = async { self.finish(&self.make_groups().await?, 0..PARTITIONS).await };

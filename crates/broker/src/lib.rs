@@ -5,6 +5,7 @@
 //!          one version  cached partials  each piece once  by `peers`' health
 //! ```
 
+mod any_groups;
 mod busy;
 mod corrections;
 mod door;
