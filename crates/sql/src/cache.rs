@@ -7,7 +7,7 @@ use crate::{
     joins::{KnownSizes, Rewritten, Sizes},
     parse::Mode,
     plan::{Attempt, Planner, QueryPlan},
-    shape::{self, Argument, Lift, Shape},
+    shape::{self, Argument, CutOff, Lift, Shape},
 };
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, ViewSpec, work_budget};
 use datafusion::error::Result;
@@ -30,10 +30,10 @@ pub struct BoundPlan {
 }
 
 impl BoundPlan {
-    fn new(plan: Arc<QueryPlan>, slots: &[Value]) -> Result<Self> {
+    fn new(plan: Arc<QueryPlan>, slots: &[Value], cut_off: &[CutOff]) -> Result<Self> {
         let before = work_budget::left();
         let scans = plan.sources.iter().map(|source| match &source.origin {
-            SourceKind::Scan(template) => template.bind(slots).map(Some),
+            SourceKind::Scan(template) => template.bind(slots, cut_off).map(Some),
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
@@ -144,7 +144,7 @@ impl PlanCache {
             join_rewrites: statement.options.join_rewrites,
         };
         let before = work_budget::left();
-        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[])?;
+        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[], &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
     }
 
@@ -167,10 +167,15 @@ impl PlanCache {
                 && entry.plan.iter().flat_map(|plan| &plan.views).all(is_current_view)
                 && entry.plan.iter().all(|plan| plan.sizes == Sizes::of(&plan.tables, snapshot))
         };
-        for lift in [Lift::Values, Lift::Times] {
+        let mut has_cut_lists = false;
+        for lift in [Lift::Lists, Lift::Values, Lift::Times] {
+            if lift == Lift::Values && !has_cut_lists {
+                continue;
+            }
             let mut slots = Vec::with_capacity(parameters.len() + 8);
             slots.extend(parameters.iter().map(Parameter::value));
-            let shape = shape::of(sql, parameters, *options, lift, &mut slots)?;
+            let (shape, cut_off) = shape::with_cut_lists(sql, parameters, *options, lift, &mut slots)?;
+            has_cut_lists |= !cut_off.is_empty();
             slots.push(Value::Long(snapshot.now()));
             let mut key = Key { shape, known_sizes: KnownSizes::None };
             let found = [KnownSizes::None, KnownSizes::All, KnownSizes::Some].into_iter().find_map(|known_sizes| {
@@ -182,8 +187,9 @@ impl PlanCache {
                 None if lookup == Lookup::CachedOnly => return None,
                 None => self.plan_and_keep(key.shape, snapshot)?,
             };
-            if let Some(plan) = entry.plan {
-                return BoundPlan::new(plan, &slots).ok();
+            match entry.plan.map(|plan| BoundPlan::new(plan, &slots, &cut_off)) {
+                Some(bound) if bound.is_ok() || cut_off.is_empty() => return bound.ok(),
+                _ => {}
             }
         }
         None

@@ -32,6 +32,7 @@ mod implied_time;
 mod information;
 mod input_names;
 mod joins;
+mod long_lists;
 mod nested;
 mod optimizer;
 mod parse;

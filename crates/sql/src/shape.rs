@@ -20,10 +20,16 @@ use std::collections::BTreeSet;
 
 /// A statement longer than this, counting its string parameters, gets no shape and so is never cached.
 const MAX_TEXT_BYTES: usize = 64 << 10;
+/// It may be this long if the rest is in lists that are cut short.
+const MAX_BYTES_WITH_LISTS: usize = 512 << 10;
+/// A list that is cut short keeps so many values. The planner would turn a few into comparisons.
+const LISTED: usize = 5;
 
 /// Which values are lifted, that is, replaced by placeholders in the shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lift {
+    /// As `Values`, but a long `IN` list is cut short, so that its plan is quick to make and serves any length.
+    Lists,
     /// Every value that something is compared with, and every parameter.
     Values,
     /// Only times. For queries with a compared value that the plan does depend on.
@@ -44,6 +50,13 @@ pub struct Shape {
     pub dialect: Dialect,
     /// See [`Options::join_rewrites`].
     pub join_rewrites: bool,
+}
+
+/// The values that were cut from the end of an `IN` list.
+pub struct CutOff {
+    /// The slot of the last value that the list has kept.
+    pub after: usize,
+    pub values: Vec<Value>,
 }
 
 /// What planning is told about a parameter.
@@ -78,13 +91,29 @@ pub fn text_bytes(sql: &str, parameters: &[Parameter]) -> usize {
 /// The shape of a statement, or `None` if the text is too long or the lexer gives up on it. The lifted literals are
 /// appended to `slots`.
 pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slots: &mut Vec<Value>) -> Option<Shape> {
+    with_cut_lists(sql, parameters, options, lift, slots).map(|(shape, _)| shape)
+}
+
+/// As [`of`], and also returns what [`Lift::Lists`] has cut off.
+pub fn with_cut_lists(
+    sql: &str,
+    parameters: &[Parameter],
+    options: Options,
+    lift: Lift,
+    slots: &mut Vec<Value>,
+) -> Option<(Shape, Vec<CutOff>)> {
     let Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = options;
-    if text_bytes(sql, parameters) > MAX_TEXT_BYTES {
+    let is_long = text_bytes(sql, parameters) > MAX_TEXT_BYTES;
+    if is_long && (lift != Lift::Lists || sql.len() > MAX_BYTES_WITH_LISTS) {
         return None;
     }
-    let mut lexer =
-        Lexer { sql, zone, lift, slots, text: String::with_capacity(sql.len()), copied: 0, inspected: BTreeSet::new() };
+    let (text, inspected, cut_off) = (String::with_capacity(sql.len()), BTreeSet::new(), Vec::new());
+    let mut lexer = Lexer { sql, zone, lift, slots, text, copied: 0, inspected, cut_off };
     lexer.run()?;
+    let kept_bytes = || text_bytes(&lexer.text, parameters) + lexer.slots.iter().map(Value::text_bytes).sum::<usize>();
+    if is_long && (lexer.cut_off.is_empty() || kept_bytes() > MAX_TEXT_BYTES) {
+        return None;
+    }
     let argument = |(place, parameter): (usize, &Parameter)| match parameter.kind() {
         Some(ColumnType::Timestamp) => Argument::Slot(Some(ColumnType::Timestamp)),
         _ if matches!(parameter, Parameter::FineTime(_)) => Argument::TimeText,
@@ -98,10 +127,10 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it) || may_be_another_day(it, zone)) => {
             Argument::Known(parameter.clone())
         }
-        Some(kind) if lift == Lift::Values => Argument::Slot(Some(kind)),
+        Some(kind) if lift != Lift::Times => Argument::Slot(Some(kind)),
         _ => Argument::Known(parameter.clone()),
     };
-    Some(Shape {
+    let shape = Shape {
         parameters: parameters.iter().enumerate().map(argument).collect(),
         text: lexer.text,
         zone,
@@ -109,7 +138,8 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
         row_limit,
         dialect,
         join_rewrites: options.join_rewrites,
-    })
+    };
+    Some((shape, lexer.cut_off))
 }
 
 /// The token before this one, as far as it matters.
@@ -151,6 +181,7 @@ struct Lexer<'a> {
     copied: usize,
     /// The places of the parameters that stand where planning may look at a literal's value. They must be known to it.
     inspected: BTreeSet<usize>,
+    cut_off: Vec<CutOff>,
 }
 
 fn is_word(byte: u8) -> bool {
@@ -197,6 +228,9 @@ impl Lexer<'_> {
                     PreviousToken::Open
                 }
                 b')' => {
+                    if self.lift == Lift::Lists && here.opened_after == PreviousToken::In {
+                        self.cut_list(start);
+                    }
                     here = outer.pop()?;
                     PreviousToken::Other
                 }
@@ -229,6 +263,22 @@ impl Lexer<'_> {
         }
         self.text.push_str(&sql[self.copied..]);
         Some(())
+    }
+
+    /// Cuts short the list that closes at `end`, if it has nothing but many lifted literals of one type.
+    fn cut_list(&mut self, end: usize) {
+        if !self.sql[self.copied..end].trim_ascii_start().is_empty() {
+            return;
+        }
+        let Some((before, list)) = self.text.rsplit_once('(') else { return };
+        let items = list.split(',').map(str::trim_ascii);
+        let Some((tag, _)) = TAGS.iter().find(|(tag, _)| items.clone().all(|item| item == *tag)) else { return };
+        if let Some(cut @ 1..) = items.count().checked_sub(LISTED) {
+            let values = self.slots.split_off(self.slots.len() - cut);
+            self.cut_off.push(CutOff { after: self.slots.len() - 1, values });
+            self.text.replace_range(before.len() + 1.., &[*tag; LISTED].join(" , "));
+            self.text.push(' ');
+        }
     }
 
     /// The end of the quoted text that opens at `start`.
@@ -290,7 +340,7 @@ impl Lexer<'_> {
             (PreviousToken::Open, PreviousToken::TemplateTimeParser)
                 if quoted.is_some() && self.sql[end..].starts_with(',') => {}
             (PreviousToken::Comparison, _) | (PreviousToken::Open | PreviousToken::Comma, PreviousToken::In)
-                if about_time || self.lift == Lift::Values => {}
+                if about_time || self.lift != Lift::Times => {}
             _ => return,
         }
         if let Some(text) = quoted {

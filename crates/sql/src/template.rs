@@ -7,6 +7,7 @@
 use crate::{
     buckets,
     functions::{Scalar, kernel, time},
+    shape::CutOff,
     values,
 };
 use baton_types::{
@@ -16,6 +17,7 @@ use baton_types::{
 };
 use datafusion::error::Result;
 use std::{
+    borrow::Cow,
     ops::Bound::{self, Excluded, Included, Unbounded},
     sync::Arc,
 };
@@ -36,7 +38,7 @@ pub struct Template {
 }
 
 /// A value that is known once the query's literals, parameters and time are.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Hole {
     Literal(Value),
     Slot(usize),
@@ -122,8 +124,10 @@ impl Template {
     }
 
     /// Fills the holes from `slots`, and returns the scan to run.
-    pub fn bind(&self, slots: &[Value]) -> Result<TableScan> {
-        let (intervals, filter) = split(self.condition.bind(slots)?);
+    pub fn bind(&self, slots: &[Value], cut_off: &[CutOff]) -> Result<TableScan> {
+        let mut condition = Cow::Borrowed(&self.condition);
+        cut_off.iter().try_for_each(|cut| condition.to_mut().extend_lists(cut))?;
+        let (intervals, filter) = split(condition.bind(slots)?);
         let known = self.since_1970.as_ref().filter(|_| intervals.hull().from >= 0).unwrap_or(&self.scan);
         let scan = if filter == known.filter {
             known.clone()

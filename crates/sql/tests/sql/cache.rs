@@ -53,6 +53,33 @@ async fn no_literal_of_an_earlier_query_survives() {
 }
 
 #[tokio::test]
+async fn every_value_of_a_long_list_counts() {
+    let fixture = Fixture::sample();
+    // Only values beyond those that a shape keeps are in any row.
+    let lists = |unused: &str, ends: [&str; 4]| ends.map(|end| format!("{}{end}", format!("{unused}, ").repeat(5)));
+    let strings = lists("'?'", ["'de'", "'fr', '(,)','us'", "NULL, 'de'", "'1', '20'"]);
+    let numbers = lists("777777", ["0", "1, 5, 10, 20", "0.5, 10", "1 + 9"]);
+    let times = lists("TIMESTAMP '2000-01-01 00:00:00'", ["TIMESTAMP '2026-01-01 00:00:00'"; 4]);
+    for (values, lists) in [
+        (&["Country", "LOWER(Country)", "cost", "'de'"][..], strings),
+        (&["cost", "cost * 0.5", "CAST(cost AS VARCHAR)", "CASE WHEN cost > 1 THEN 10 ELSE 0 END", "10"], numbers),
+        (&["TIME_FLOOR(__time, 'P1Y')", "CAST(__time AS DATE)"], times),
+    ] {
+        for sql in [
+            "SELECT COUNT(*) FROM events WHERE # IN (@)",
+            "SELECT COUNT(*) FROM events WHERE # NOT IN (@ ) AND cost <> 3",
+            "SELECT COUNT(*) FROM events WHERE (# IN (@)) IS NULL OR NOT # NOT IN (@)",
+            "SELECT COUNT(*) FROM events WHERE CASE WHEN # IN (@) THEN 1 END = 1",
+            "SELECT COUNT(*) FROM (SELECT * FROM events ORDER BY cost, __time LIMIT 900) WHERE # IN (@)",
+        ] {
+            for (value, list) in values.iter().flat_map(|value| lists.iter().map(move |list| (value, list))) {
+                ask(&fixture, &sql.replace('#', value), &[&[list, list]]).await;
+            }
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_lexer_finds_literals_where_the_parser_does() {
     let fixture = Fixture::sample();
     for gap in [
