@@ -14,8 +14,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// With a higher limit, the lists of several keys could let many more groups through.
 const MAX_GROUPS: u64 = 1_000;
-/// Neighbouring rows often share a group, so this many are read for each.
-const ROWS_PER_GROUP: u64 = 32;
+/// Neighbouring rows often share a group, so this many are read for each, and so many more.
+const ROWS_PER_GROUP: u64 = 4;
+const SPARE_ROWS: u64 = 512;
 
 /// The result of the reader's scan, which has too many groups to be read whole. `None` if it must make them all.
 pub(crate) async fn answer(reader: &Reader<'_>, intervals: &Intervals) -> Option<RecordBatch> {
@@ -28,7 +29,7 @@ pub(crate) async fn answer(reader: &Reader<'_>, intervals: &Intervals) -> Option
     if !order.is_empty() || keys.is_empty() || keys.iter().any(|key| key.as_column().is_none()) {
         return None;
     }
-    let top = Some(Top { order: Vec::new(), limit: Some(limit * ROWS_PER_GROUP) });
+    let top = Some(Top { order: Vec::new(), limit: Some(limit * ROWS_PER_GROUP + SPARE_ROWS) });
     let rows =
         read(reader, Scan { output: Output::Rows(keys.clone()), top, ..Scan::clone(reader.scan) }, intervals).await?;
     let columns: Vec<_> = rows.columns().iter().zip(keys).map(|(column, key)| values_of(column, key.kind())).collect();

@@ -1,0 +1,23 @@
+# Lengths, regular expressions, and groups in no order
+
+ClickBench's queries 18, 28 and 29 took two to ten times ClickHouse's CPU. Each stands for a class.
+
+## A limit without an order (18)
+
+| Option | Why or why not |
+|---|---|
+| Each node keeps its least keys | Caches merge and subtract partials, which must have all their groups. Not built |
+| Always read a few rows' keys first | BI tools add such a limit to small group-bys, which would lose their cache. Not built |
+| **Do that once the scan has proved too large for one table** | Chosen (`broker/src/any_groups.rs`). The keys become an ordinary filter |
+
+## The length of a string (28)
+
+Each distinct string was decoded in the order of the rows, a cache miss or two each, and then located a second time for the check for rot. Now a table has two bytes for each code,
+within the budget of the other tables of codes. It is filled as rows come, so the first query still decodes. Storing the lengths would help that one too, but needs a new format.
+
+Noting where values lie took a fifth of any `LIKE` too. A run of codes is now noted by its ends, and after many values the whole dictionary counts as read.
+
+## Regular expressions (29)
+
+An optional `www.` keeps a pattern from the library's one-pass engine, and its backtracker takes a step for each byte. Most patterns repeat only classes of characters,
+so `sql/src/functions/simple_pattern.rs` passes over each run in one loop. It gives up after eight steps a byte, and the library then decides.
