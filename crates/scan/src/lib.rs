@@ -34,7 +34,7 @@ pub use family::{FamilyScan, Panel};
 pub use fold::Stats;
 pub use frame::run_stage;
 pub use lookup::{Classes, LookupTable, classify};
-pub use partial::{Partial, Reserve, cells::Cells};
+pub use partial::{Partial, Reserve, cells::Cells, funnels::Funnels};
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
 pub use select::{Input, RowMask, fold_case, visible_rows};
 pub use sketch::{Moments, Quantiles};

@@ -136,5 +136,7 @@ fn wrong_arguments(message: &str) -> Option<String> {
     .iter()
     .fold(call.to_owned(), |call, (theirs, ours)| call.replace(theirs, ours));
     let remedy = reasons.split_once("External error: ").map_or("cast its arguments", |(_, ours)| ours);
-    Some(format!("there is no function {call}; {remedy}"))
+    // The query wrote that call in another way.
+    let is_rewritten = call.starts_with(crate::functions::funnel::NAME);
+    Some(if is_rewritten { remedy.into() } else { format!("there is no function {call}; {remedy}") })
 }

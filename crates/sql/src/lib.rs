@@ -24,6 +24,7 @@ mod estimate;
 mod exact;
 mod execute;
 mod explain;
+mod first_rows;
 mod formulas;
 mod from_clause;
 mod functions;

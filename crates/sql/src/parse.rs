@@ -220,14 +220,18 @@ fn rewrite_listing(statement: &mut Vec<TokenWithSpan>) -> Result<bool> {
     Ok(true)
 }
 
-/// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING` or `DISTINCT`. Everything that such a
+/// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING`, `QUALIFY` or `DISTINCT`. Everything that such a
 /// query computes is needed for its result.
 pub fn is_plain(query: &Query) -> bool {
     let SetExpr::Select(select) = &*query.body else { return false };
     let [TableWithJoins { relation: TableFactor::Table { args: None, .. }, joins }] = &select.from[..] else {
         return false;
     };
-    query.with.is_none() && joins.is_empty() && select.having.is_none() && select.distinct.is_none()
+    query.with.is_none()
+        && joins.is_empty()
+        && select.having.is_none()
+        && select.qualify.is_none()
+        && select.distinct.is_none()
 }
 
 pub fn only_queries() -> datafusion::error::DataFusionError {

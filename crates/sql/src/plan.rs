@@ -10,7 +10,7 @@ use crate::{
     direct::{self, DirectPlan},
     error::{self, invalid, unsupported},
     estimate::{Estimable, Obstacle, marks},
-    exact,
+    exact, first_rows,
     from_clause::{self, Relations},
     functions::Library,
     input_names,
@@ -397,6 +397,7 @@ impl Planner {
 
     /// Checks a plan and resolves its types. Also gives the columns of the result as a client is shown them.
     fn analyze(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
+        let plan = first_rows::distinct_on_as_window(plan)?;
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         literals::refuse_quoted_numbers(&plan)?;
@@ -472,7 +473,8 @@ impl Planner {
                     (true, false) => Regrouping::OverOneTable,
                     (true, true) => Regrouping::All(&sizes),
                 };
-                let (logical, regroups) = pushdown::push_down(subqueries::group(logical)?, regrouping)?;
+                let (logical, regroups) =
+                    pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;
                 (logical, regroups || may_need_guards)
             }

@@ -7,7 +7,10 @@ use crate::{
     estimate::{self, Decision},
     joins::Reading,
 };
-use baton_types::{QueryError, Snapshot, scan::Output};
+use baton_types::{
+    QueryError, Snapshot,
+    scan::{Function, Output},
+};
 use datafusion::{
     common::tree_node::TreeNodeRecursion,
     logical_expr::{Expr, LogicalPlan},
@@ -22,6 +25,8 @@ use std::{
 pub const ESTIMATE_ADVICE: &str =
     ". Counts, sums and averages can be estimated from a sample: send \"estimate\": true, or write ESTIMATE(...)";
 const EXPORT_ADVICE: &str = ". `baton export` can give any number of these rows";
+const FUNNEL_ADVICE: &str =
+    ". FUNNEL keeps a group's rows together until they take all its steps: leave out the busiest key, or null";
 
 /// What the plan of a refused query shows.
 #[derive(Serialize, Deserialize)]
@@ -108,6 +113,9 @@ impl Engine {
             let tables = Vec::from_iter(tables).join(" and ");
             advice += &format!(". For {operator}, one broker gets every selected row of {tables}");
         }
+        if bound.scans.iter().flatten().any(|it| has_funnel(&it.scan.output)) {
+            advice += FUNNEL_ADVICE;
+        }
         if !snapshot.is_long() && bound.row_wise_scan().is_some_and(|it| it.is_plain_rows() || it.is_divisible()) {
             advice += EXPORT_ADVICE;
         }
@@ -120,6 +128,10 @@ impl Engine {
         }
         Ok(Diagnosis { has_join_rewrites: has_join_rewrites(&bound), advice })
     }
+}
+
+fn has_funnel(output: &Output) -> bool {
+    matches!(output, Output::Groups { aggregates, .. } if aggregates.iter().any(|it| matches!(it.function, Function::Funnel(..))))
 }
 
 fn has_join_rewrites(BoundPlan { plan, .. }: &BoundPlan) -> bool {

@@ -1,6 +1,7 @@
 //! Rewrites the syntax tree of a query in our dialect, which is Druid's, into one that DataFusion can plan.
 
 mod clauses;
+mod funnel;
 mod intervals;
 pub mod patterns;
 mod sketches;
@@ -121,6 +122,7 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calend
 pub fn function_behind(name: &str) -> &str {
     match name {
         "array_concat_agg" => "array_agg",
+        "funnel" => crate::functions::funnel::NAME,
         "ds_hll" | "ds_theta" => "approx_count_distinct",
         "ds_quantiles_sketch" | "tdigest_generate_sketch" => "approx_percentile_cont",
         _ => {
@@ -164,6 +166,7 @@ impl VisitorMut for Rewriter<'_> {
                 clauses::fix_frame(window);
             }
         }
+        flow(clauses::resolve_distinct_on(select))?;
         flow(clauses::flatten_groups(select))?;
         flow(self.spell_out_grouping_sets(select))?;
         flow(self.resolve_ordinals(select))
@@ -451,6 +454,7 @@ impl Rewriter<'_> {
             (EMPTY_TO_NULL, [Expr::Function(inner)]) if inner.name.to_string() == EMPTY_TO_NULL => {
                 return Ok(Expr::Function(inner.clone()));
             }
+            ("funnel", _) => return self.funnel(function),
             ("lookup", _) => {
                 return Err(unsupported("there are no lookups; load the pairs as a table, and join it"));
             }

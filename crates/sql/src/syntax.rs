@@ -85,7 +85,12 @@ fn query(query: &Query) -> Result<()> {
         }
     }
     if let Some(OrderBy { kind, interpolate }) = order_by {
-        absent([(interpolate.is_some(), "INTERPOLATE")])?;
+        // DataFusion would let it replace the order that chooses the rows.
+        let reorders = matches!(&**body, SetExpr::Query(inner) if is_distinct_on(inner));
+        absent([
+            (interpolate.is_some(), "INTERPOLATE"),
+            (reorders, "ORDER BY after the brackets around a DISTINCT ON"),
+        ])?;
         match kind {
             OrderByKind::Expressions(keys) => order(keys)?,
             OrderByKind::All(_) => refuse("ORDER BY ALL")?,
@@ -100,6 +105,14 @@ fn query(query: &Query) -> Result<()> {
     // The rewriter makes a `LIMIT` of it, or refuses it.
     if let Some(Fetch { with_ties: _, percent: _, quantity: _ }) = fetch {}
     set_operations(body)
+}
+
+fn is_distinct_on(query: &Query) -> bool {
+    match &*query.body {
+        SetExpr::Select(select) => matches!(select.distinct, Some(Distinct::On(_))),
+        SetExpr::Query(inner) => is_distinct_on(inner),
+        _ => false,
+    }
 }
 
 fn set_operations(body: &SetExpr) -> Result<()> {
@@ -181,12 +194,7 @@ fn select(select: &Select) -> Result<()> {
         (value_table_mode.is_some(), "SELECT AS"),
         (*flavor != SelectFlavor::Standard, "FROM before SELECT"),
     ])?;
-    match distinct {
-        None | Some(Distinct::All | Distinct::Distinct) => {}
-        Some(Distinct::On(_)) => {
-            return Err(unsupported("DISTINCT ON is not supported; use LATEST_BY, or ROW_NUMBER() with QUALIFY"));
-        }
-    }
+    let (None | Some(Distinct::All | Distinct::Distinct | Distinct::On(_))) = distinct;
     let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = group_by;
     modifiers.first().map_or(Ok(()), refuse)?;
     for NamedWindowDefinition(_, definition) in named_window {

@@ -112,6 +112,7 @@ pub(crate) fn summary_for(family: &[&Scan], columns: &[FilterColumn]) -> Option<
                 keys.push(value.clone());
                 keys.extend(filter_columns(&aggregate.filter).into_iter().cloned().map(Expr::Column));
             }
+            Function::Funnel(..) | Function::FirstRow(..) => return None,
             Function::Rows if aggregate.filter == Filter::FALSE => {}
             _ => aggregates.push(aggregate.clone()),
         }

@@ -11,7 +11,7 @@ mod text;
 mod zone_rules;
 
 pub use claim::Claim;
-pub use function::{Function, Precision, SetForm, Statistic};
+pub use function::{Direction, Function, Funnel, Precision, RowOrder, SetForm, Statistic};
 pub use lookup::{Classified, Demand, Dimension, KeyClasses, Lookup, LookupId, Partners};
 pub use text::Sql;
 

@@ -9,7 +9,7 @@ from _durable import *
 def refusals_and_casts(c):
     c.create("t", {"n": "long", "s": "string"}, source={"partitions": 1})
     c.load("t", [{"__time": now_ms(), "n": n, "s": s} for n, s in [(1, "7"), (1, "x"), (None, None)]])
-    for sql in ["SELECT n FROM t EXCEPT ALL SELECT n FROM t", "SELECT n FROM t INTERSECT ALL SELECT n FROM t", "SELECT DISTINCT ON (n) s FROM t",
+    for sql in ["SELECT n FROM t EXCEPT ALL SELECT n FROM t", "SELECT n FROM t INTERSECT ALL SELECT n FROM t", "SELECT DISTINCT ON (n) s FROM t ORDER BY s",
                 "SELECT n FROM t TABLESAMPLE BERNOULLI (50)", "SELECT n FROM t a FULL JOIN t b USING (n)", "SELECT * FROM t a LEFT JOIN t b USING (n)",
                 "SELECT REGEXP_LIKE(s, '(?=x)') FROM t", "SELECT CAST(s AS BIGINT) FROM t", "SELECT N FROM t"]:
         promised(c.sql(sql)[0] == 400, f"Q15: {sql} got {c.sql(sql)}")

@@ -10,7 +10,7 @@ use crate::{
     ScanError,
     error::Result,
     partial::{
-        state::{AggregateState, operand},
+        state::{AggregateState, is_of_same_row, operand},
         totals::Targets,
     },
     select::{
@@ -54,6 +54,8 @@ enum AggregateInput<'a> {
     Values(BoundExpr<'a>),
     /// For a function of two arguments.
     Pairs(Box<[BoundExpr<'a>; 2]>),
+    /// For a function of any number of arguments, with a buffer for each.
+    Columns(Vec<BoundExpr<'a>>, Vec<Vector>),
     /// For a sum of longs that are mostly 0. Only the other values are read.
     Nonzero(&'a Column),
     /// For `MIN` or `MAX` of numbers. Only the blocks whose bounds beat the value so far are read.
@@ -170,7 +172,15 @@ impl<'a> Feed<'a> {
             None => None,
         };
         let source = match (operand(function), stored) {
+            // Its state is that of the aggregate before, so it is never fed.
+            (None, None) if before.is_some_and(|it| is_of_same_row(&it.function, function) && it.filter == *filter) => {
+                AggregateInput::Rows
+            }
             (None, None) => match function.arguments() {
+                all if matches!(function, Function::FirstRow(..)) => AggregateInput::Columns(
+                    all.iter().map(|it| BoundExpr::bind(it, columns)).collect::<Result<_>>()?,
+                    vec![Vector::default(); all.len()],
+                ),
                 [first, second] => AggregateInput::Pairs(Box::new([
                     BoundExpr::bind(first, columns)?,
                     BoundExpr::bind(second, columns)?,
@@ -216,14 +226,8 @@ impl<'a> Feed<'a> {
                 bound_expr.add_cost(cost);
                 cost.add_text(bound_expr.longest());
             }
-            (AggregateInput::Pairs(pair), _) => {
-                for bound_expr in pair.iter_mut() {
-                    bound_expr.add_cost(cost);
-                    cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
-                    // The state may keep a copy.
-                    cost.add_text(2 * bound_expr.longest());
-                }
-            }
+            (AggregateInput::Pairs(pair), _) => add_cost_of_arguments(&mut **pair, cost),
+            (AggregateInput::Columns(all, _), _) => add_cost_of_arguments(all, cost),
             (AggregateInput::ExtremeText(codes), _) => {
                 cost.add_value_of(codes.column);
                 // The state keeps a copy.
@@ -335,6 +339,10 @@ impl<'a> AggregateInput<'a> {
                 pair[1].eval(batch, spare)?;
                 state.add_pairs(targets, [values, spare], rows.weights);
             }
+            Self::Columns(all, buffers) => {
+                all.iter_mut().zip(&mut *buffers).try_for_each(|(bound_expr, to)| bound_expr.eval(batch, to))?;
+                state.add_rows(targets, buffers);
+            }
             Self::SameAsPrevious => feed_values(state, rows, scratch),
             Self::Nonzero(column) => {
                 let (positions, keys) = batch.nonzero(column, &mut scratch.nonzero);
@@ -387,6 +395,15 @@ impl<'a> AggregateInput<'a> {
             }
         }
         Ok(())
+    }
+}
+
+fn add_cost_of_arguments(arguments: &mut [BoundExpr], cost: &mut RowCost) {
+    for bound_expr in arguments {
+        bound_expr.add_cost(cost);
+        cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
+        // The state may keep a copy.
+        cost.add_text(2 * bound_expr.longest());
     }
 }
 

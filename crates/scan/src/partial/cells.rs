@@ -11,9 +11,9 @@ use baton_types::{
 };
 use std::ops::Range;
 
-/// Whether the aggregate's state can be taken group by group. The sets of an exact distinct count are kept for all together.
+/// Whether the aggregate's state can be taken group by group. Those listed here are kept for all groups together.
 pub(crate) fn can_hold(aggregate: &Aggregate) -> bool {
-    !matches!(aggregate.function, Function::CountDistinct(..))
+    !matches!(aggregate.function, Function::CountDistinct(..) | Function::Funnel(..) | Function::FirstRow(..))
 }
 
 /// What a family's scan has made of some rows.

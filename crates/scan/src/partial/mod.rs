@@ -6,6 +6,8 @@
 pub(crate) mod ceilings;
 pub(crate) mod cells;
 pub(crate) mod dictionary;
+mod first_rows;
+pub(crate) mod funnels;
 pub(crate) mod keys;
 mod rowwise;
 pub(crate) mod state;

@@ -3,6 +3,8 @@
 
 use super::{
     dictionary::{Dictionary, Pairs},
+    first_rows::FirstRows,
+    funnels::Funnels,
     rowwise::{add_to_moments, add_to_picked, add_to_sets, change_set, finish_moments, finish_picked},
     totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
@@ -25,6 +27,7 @@ use std::ops::Add;
 pub(crate) fn operand(function: &Function) -> Option<&Expr> {
     match function {
         Function::Sum(Expr::ToDouble(long)) | Function::Avg(Expr::ToDouble(long)) => Some(long),
+        Function::FirstRow(..) => None,
         _ => {
             if let [only] = function.arguments() {
                 Some(only)
@@ -72,6 +75,8 @@ enum Accumulator {
     Comoments(Sketches<Moments<2>>, [bool; 2]),
     Earliest(Sketches<Picked<false>>),
     Latest(Sketches<Picked<true>>),
+    Funnels(Box<Funnels>),
+    FirstRows(Box<FirstRows>),
     /// Nothing, since the state at this position serves this aggregate too.
     SameAs(usize),
 }
@@ -145,14 +150,18 @@ fn add_to_quantiles(
     );
 }
 
-/// Whether two aggregates are quantiles of the same values, so that one sketch serves both.
+/// Whether two aggregates are quantiles of the same values, or columns of the same row, so that one state serves both.
 pub(crate) fn share_a_sketch(first: &Aggregate, second: &Aggregate) -> bool {
     match (&first.function, &second.function) {
         (Function::ApproxQuantile(a, _, of_a), Function::ApproxQuantile(b, _, of_b)) => {
             (a, of_a) == (b, of_b) && first.filter == second.filter
         }
-        _ => false,
+        (a, b) => is_of_same_row(a, b) && first.filter == second.filter,
     }
+}
+
+pub(crate) fn is_of_same_row(first: &Function, second: &Function) -> bool {
+    matches!((first, second), (Function::FirstRow(a, _), Function::FirstRow(b, _)) if a == b)
 }
 
 impl AggregateState {
@@ -198,6 +207,8 @@ impl AggregateState {
             }
             (Function::Earliest(_), _) => Accumulator::Earliest(Sketches::default()),
             (Function::Latest(_), _) => Accumulator::Latest(Sketches::default()),
+            (&Function::Funnel(_, funnel), _) => Accumulator::Funnels(Box::new(Funnels::new(funnel))),
+            (Function::FirstRow(order, _), _) => Accumulator::FirstRows(Box::new(FirstRows::new(order))),
             (&Function::ApproxQuantile(.., precision), _) => Accumulator::Quantiles {
                 sketches: Sketches::default(),
                 of_doubles: kind == ColumnType::Double,
@@ -212,6 +223,8 @@ impl AggregateState {
             Accumulator::Nothing | Accumulator::SameAs(_) | Accumulator::LongSum(_) | Accumulator::Values(_) => {}
             Accumulator::DoubleSum(sums) => sums.resize(groups, 0.0),
             Accumulator::Extreme { words, .. } => words.resize(groups, i64::MIN),
+            Accumulator::Funnels(it) => it.grow(groups),
+            Accumulator::FirstRows(it) => it.grow(groups),
         );
     }
 
@@ -265,6 +278,7 @@ impl AggregateState {
             Accumulator::Comoments(..) | Accumulator::Earliest(_) | Accumulator::Latest(_) => {
                 unreachable!("it takes pairs")
             }
+            Accumulator::Funnels(_) | Accumulator::FirstRows(_) => unreachable!("it takes several values"),
         }
     }
 
@@ -288,6 +302,7 @@ impl AggregateState {
             Accumulator::Comoments(each, of_doubles) => add_to_moments(each, targets, (pairs, *of_doubles), weights),
             Accumulator::Earliest(each) => add_to_picked(each, targets, pairs),
             Accumulator::Latest(each) => add_to_picked(each, targets, pairs),
+            Accumulator::Funnels(it) => it.add(targets, pairs),
             _ => unreachable!("it takes single values"),
         }
     }
@@ -299,6 +314,12 @@ impl AggregateState {
             Accumulator::DoubleSum(sums) => add_doubles(sums, targets, bits, crate::select::numbers::double_of),
             _ => unreachable!("it keeps a sum"),
         }
+    }
+
+    /// As [`Self::add_pairs`], for all the arguments of a [`Function::FirstRow`].
+    pub fn add_rows(&mut self, targets: Targets, columns: &[Vector]) {
+        let Accumulator::FirstRows(rows) = &mut self.accumulator else { unreachable!("it keeps rows") };
+        rows.add(targets, columns);
     }
 
     /// As [`Self::add`] for a sum of longs, given the total of some values in one group.
@@ -416,6 +437,8 @@ impl AggregateState {
             (Accumulator::Comoments(mine, _), Accumulator::Comoments(theirs, _)) => mine.merge(theirs, targets),
             (Accumulator::Earliest(mine), Accumulator::Earliest(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Latest(mine), Accumulator::Latest(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Funnels(mine), Accumulator::Funnels(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::FirstRows(mine), Accumulator::FirstRows(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Words(mine, weights), Accumulator::Words(theirs, _)) => {
                 for (group, &target) in (0..).zip(targets) {
                     change_set(mine, weights, target, |set| set.merge(theirs.get(group)));
@@ -534,6 +557,11 @@ impl AggregateState {
             Accumulator::Comoments(each, _) => finish_moments(each, function, groups, &mut out),
             Accumulator::Earliest(each) => finish_picked(each, groups, &mut out)?,
             Accumulator::Latest(each) => finish_picked(each, groups, &mut out)?,
+            Accumulator::Funnels(it) => out.words.extend(groups.map(|group| it.steps_taken(group))),
+            Accumulator::FirstRows(it) => {
+                let &Function::FirstRow(_, column) = function else { panic!("finished with another scan") };
+                it.finish(column, groups, &mut out);
+            }
         }
         Ok(out)
     }
@@ -555,6 +583,7 @@ impl AggregateState {
         match &self.accumulator {
             Accumulator::Values(accumulator) => accumulator.1.as_slice().len(),
             Accumulator::Words(_, weights) => *weights,
+            Accumulator::Funnels(it) => it.weight(),
             _ => 0,
         }
     }
@@ -565,6 +594,8 @@ impl AggregateState {
             Accumulator::LongSum(sums) => sums.heap_bytes(),
             Accumulator::DoubleSum(sums) => sums.capacity() * 8,
             Accumulator::Extreme { words, .. } => words.capacity() * 8,
+            Accumulator::Funnels(it) => it.heap_bytes(),
+            Accumulator::FirstRows(it) => it.heap_bytes(),
             Accumulator::Values(accumulator) => accumulator.0.heap_bytes() + accumulator.1.heap_bytes(),
         );
         size_of::<Self>() + self.counted.heap_bytes() + accumulator
@@ -577,6 +608,8 @@ impl AggregateState {
             Accumulator::LongSum(sums) => sums.write(to),
             Accumulator::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
             Accumulator::Extreme { words, .. } => to.words(words.iter().copied()),
+            Accumulator::Funnels(it) => it.write(to),
+            Accumulator::FirstRows(it) => it.write(to),
             Accumulator::Values(accumulator) => {
                 accumulator.0.values().write(to);
                 accumulator.1.write(to);
@@ -592,6 +625,8 @@ impl AggregateState {
             Accumulator::LongSum(sums) => sums.write_groups(groups, to),
             Accumulator::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
             Accumulator::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
+            Accumulator::Funnels(it) => it.write_groups(groups, to),
+            Accumulator::FirstRows(it) => it.write_groups(groups, to),
             Accumulator::Values(_) => unreachable!("a partitioned scan has no distinct counts"),
         );
     }
@@ -605,6 +640,8 @@ impl AggregateState {
             Accumulator::LongSum(sums) => *sums = Sums::read(groups, from)?,
             Accumulator::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
             Accumulator::Extreme { words, .. } => *words = one_each(from)?,
+            Accumulator::Funnels(it) => it.read(groups, from)?,
+            Accumulator::FirstRows(it) => it.read(function.arguments(), groups, from)?,
             Accumulator::Values(accumulator) => {
                 accumulator.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
                 accumulator.1 = Pairs::read([groups, accumulator.0.len()], from)?;

@@ -109,6 +109,8 @@ impl<'a> CostModel<'a> {
             Function::CountDistinct(..) | Function::ApproxQuantile(..) => 2.0 * PER_SLOW_VALUE,
             Function::Moments(..) => 2.0 * PER_VALUE,
             Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => PER_SLOW_VALUE,
+            Function::Funnel(..) => 2.0 * PER_SLOW_VALUE,
+            Function::FirstRow(..) => PER_SLOW_VALUE,
             _ => PER_VALUE,
         };
         let per_row = match &scan.output {

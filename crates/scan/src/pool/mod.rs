@@ -573,6 +573,10 @@ pub(crate) fn check(scan: &Scan) -> Result<()> {
     if scan.top.iter().flat_map(|top| &top.order).any(|order| order.column >= columns) {
         return Err(ScanError::Internal("the scan is ordered by a column that it lacks".into()));
     }
+    if matches!(&scan.output, Output::Groups { aggregates, .. } if !aggregates.iter().all(|it| it.function.is_well_formed()))
+    {
+        return Err(ScanError::Internal("an aggregate of the scan is malformed".into()));
+    }
     let is_sound = |Sieve { bits, open }: &Sieve| {
         (1..=Sieve::MAX_BITS).contains(bits) && open.iter().all(|bucket| bucket >> bits == 0)
     };

@@ -48,6 +48,7 @@ pub(crate) fn state_of(name: &str) -> Option<&str> {
 fn state_field(function: &Function, column: &Column) -> Option<Field> {
     let (state, kind) = match function {
         Function::Rows | Function::Count(_) | Function::CountDistinct(..) => return None,
+        Function::Funnel(..) | Function::FirstRow(..) => return None,
         Function::Sum(_) | Function::Avg(_) => ("SUM", column.kind.into()),
         Function::Min(_) => ("MIN", column.kind.into()),
         Function::Max(_) => ("MAX", column.kind.into()),

@@ -167,7 +167,7 @@ impl Draw {
     }
 
     /// With the name of a column whose values suit it.
-    fn expr(&mut self, kinds: &[ColumnType], depth: usize) -> (Expr, String) {
+    pub fn expr(&mut self, kinds: &[ColumnType], depth: usize) -> (Expr, String) {
         let suitable: Vec<_> = self.columns.iter().filter(|it| kinds.is_empty() || kinds.contains(&it.kind)).collect();
         if suitable.is_empty() {
             let (name, kind) = *COLUMNS.iter().find(|it| kinds.is_empty() || it.1 == kinds[0]).unwrap();
@@ -189,7 +189,7 @@ impl Draw {
         (expr, name)
     }
 
-    fn filter(&mut self, depth: usize) -> Filter {
+    pub fn filter(&mut self, depth: usize) -> Filter {
         let (expr, like) = self.expr(&[], depth);
         let bound = |draw: &mut Self| match (draw.below(3), draw.value(&like)) {
             (0, _) => Bound::Unbounded,

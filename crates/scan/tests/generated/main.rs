@@ -3,6 +3,7 @@
 
 mod draw;
 mod families;
+mod ordered;
 mod partitioned;
 mod reference;
 mod rot;

@@ -3,7 +3,7 @@
 use baton_types::{
     ColumnType, TIME, Value, sample,
     scan::SampleFunction,
-    scan::{Aggregate, Expr, Filter, Function, Operator, Output, Precision, Scan, Statistic, Top},
+    scan::{Aggregate, Direction, Expr, Filter, Function, Funnel, Operator, Output, Precision, Scan, Statistic, Top},
 };
 use std::{
     cmp::Ordering,
@@ -149,6 +149,9 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Rows | Function::Count(_) => (Value::Long(count as i64), 0.0),
         Function::CountDistinct(..) => (Value::Long(distinct as i64), 0.0),
         Function::ApproxDistinct(_) => (Value::Long(distinct as i64), distinct as f64 * 0.04),
+        Function::Funnel(_, funnel) => (steps_taken(&arguments, *funnel), 0.0),
+        Function::FirstRow(..) if arguments.is_empty() => (Value::Null, 0.0),
+        Function::FirstRow(order, place) => (first_row(&arguments, &order.directions).swap_remove(*place), 0.0),
         _ if count == 0 => (Value::Null, 0.0),
         Function::Sum(it) if it.kind() == ColumnType::Double => total(1.0),
         Function::Avg(it) if it.kind() == ColumnType::Double => total(count as f64),
@@ -172,6 +175,38 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
             (double(at), if error == 0.0 { 0.0 } else { at.abs() * error })
         }
     })
+}
+
+/// From each start, takes each step as early as possible.
+fn steps_taken(rows: &[Vec<Value>], funnel: Funnel) -> Value {
+    let meeting = |step: u32| {
+        let time = |row: &Vec<Value>| match row[..] {
+            [Value::Long(time), Value::Long(bits)] if bits >> step & 1 == 1 => Some(i128::from(time)),
+            _ => None,
+        };
+        rows.iter().filter_map(time).collect::<BTreeSet<_>>()
+    };
+    let times: Vec<_> = (0..funnel.steps).map(meeting).collect();
+    let length = |&start: &i128| {
+        let chain = times[1..].iter().scan(start, |last, times| {
+            *last = *times.range(*last + 1..).next()?;
+            Some(*last)
+        });
+        1 + chain.take_while(|time| time - start < funnel.within_ms.into()).count() as i64
+    };
+    Value::Long(times[0].iter().map(length).max().unwrap_or(0))
+}
+
+fn first_row(rows: &[Vec<Value>], directions: &[Direction]) -> Vec<Value> {
+    let compare = |((a, b), it): ((&Value, &Value), &Direction)| match (*a == Value::Null, *b == Value::Null) {
+        (false, false) if it.descending => b.cmp(a),
+        (false, false) => a.cmp(b),
+        (a, b) if it.nulls_first => b.cmp(&a),
+        (a, b) => a.cmp(&b),
+    };
+    let first =
+        rows.iter().min_by(|a, b| a.iter().zip(*b).zip(directions).map(compare).fold(Ordering::Equal, Ordering::then));
+    first.unwrap().clone()
 }
 
 fn picked(pairs: &[Vec<Value>], better: fn(Value, Value) -> Value) -> Value {

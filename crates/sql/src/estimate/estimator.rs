@@ -138,7 +138,12 @@ impl SampleScan<'_> {
             Function::ApproxQuantile(value, fraction, precision) => self.quantile(value, *fraction, *precision, filter),
             Function::Min(_) | Function::Max(_) => return Err(Obstacle::Extreme),
             Function::CountDistinct(..) => return Err(Obstacle::ExactDistinct),
-            Function::Moments(..) | Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => {
+            Function::Moments(..)
+            | Function::Comoments(..)
+            | Function::Earliest(_)
+            | Function::Latest(_)
+            | Function::Funnel(..)
+            | Function::FirstRow(..) => {
                 return Err(Obstacle::AlwaysExact);
             }
         })

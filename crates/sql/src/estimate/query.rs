@@ -175,9 +175,12 @@ fn need(function: &Function) -> Result<Need, Obstacle> {
     match function {
         Function::Min(_) | Function::Max(_) | Function::ApproxQuantile(_, 0 | 1_000_000, _) => Err(Obstacle::Extreme),
         Function::CountDistinct(..) => Err(Obstacle::ExactDistinct),
-        Function::Moments(..) | Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => {
-            Err(Obstacle::AlwaysExact)
-        }
+        Function::Moments(..)
+        | Function::Comoments(..)
+        | Function::Earliest(_)
+        | Function::Latest(_)
+        | Function::Funnel(..)
+        | Function::FirstRow(..) => Err(Obstacle::AlwaysExact),
         Function::ApproxDistinct(value) => value
             .as_column()
             .filter(|it| Ladder::can_sample_values_of(it.kind))

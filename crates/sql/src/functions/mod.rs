@@ -5,6 +5,7 @@ mod array;
 pub mod calendar;
 pub mod canonical;
 pub mod conversion;
+pub mod funnel;
 mod java_pattern;
 pub mod json;
 pub mod kernel;
@@ -105,7 +106,9 @@ impl Library {
         let distinct = Arc::new(AggregateUDF::from(ApproxDistinct(Signature::any(1, Volatility::Immutable))));
         Self {
             scalars: by_name!(scalars.chain(rounding::functions()).chain(labels).chain([first_known])),
-            aggregates: by_name!(aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct])),
+            aggregates: by_name!(
+                aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct, funnel::aggregate()])
+            ),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
         }

@@ -2,7 +2,7 @@
 
 use super::{OperatorChain, Outputs, Translator};
 use crate::{
-    functions::{APPROX_DISTINCT, quantile},
+    functions::{APPROX_DISTINCT, funnel, quantile},
     summary::Kept,
     template,
 };
@@ -93,7 +93,13 @@ fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Func
             quantile::millionths(fraction, &call.order_by)?,
             scan::Precision::Fine,
         ),
-        ("first_value", _, false) => return pick(call, filter, table),
+        (funnel::NAME, [interval, steps, time, bits], false) => Function::Funnel(
+            Box::new([table.value(time)?, table.value(bits)?]),
+            funnel::described_by(interval.as_literal(), steps.as_literal())?,
+        ),
+        ("first_value", _, false) => {
+            return pick(call, filter.clone(), table).or_else(|| first_row(call, filter, table));
+        }
         (_, [value], false) if let Some(statistic) = Statistic::named(name, 1) => {
             Function::Moments(uncast(value)?, statistic)
         }
@@ -131,6 +137,16 @@ fn pick(call: &AggregateFunctionParams, mut filter: Filter, table: Translator) -
     }
     let pair = Box::new([value, time]);
     Some((if order.asc { Function::Earliest(pair) } else { Function::Latest(pair) }, filter))
+}
+
+/// Translates a `first_value` in any other order.
+fn first_row(call: &AggregateFunctionParams, mut filter: Filter, table: Translator) -> Option<(Function, Filter)> {
+    let ([value], [_, ..]) = (&call.args[..], &call.order_by[..]) else { return None };
+    let value = table.value(value)?;
+    if call.null_treatment == Some(NullTreatment::IgnoreNulls) {
+        filter = template::all([filter, template::not_null(&value)]);
+    }
+    Some((super::first_row::first_value(value, &call.order_by, table)?, filter))
 }
 
 /// Summaries serve a filtered aggregate of a column. So `SUM(CASE WHEN c THEN x END)` becomes `SUM(x) FILTER (WHERE c)`.

@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod distinct;
+mod first_row;
 mod joined;
 mod regroup;
 mod totals;
@@ -206,6 +207,9 @@ pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> 
 impl OperatorChain {
     /// Flattens `plan`, or returns `None` if it is not a chain of operators over one table that can be pushed down.
     fn of(plan: &LogicalPlan) -> Option<Self> {
+        if let Some((window, rows)) = crate::first_rows::chosen_by(plan) {
+            return first_row::chain(window, rows);
+        }
         let [input] = plan.inputs()[..] else {
             return if let LogicalPlan::TableScan(scan) = plan { Self::table(scan) } else { None };
         };

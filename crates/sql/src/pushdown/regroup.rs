@@ -155,6 +155,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
 && pushed.params.order_by.iter().all(|it| chain.may_precede_joins(&it.expr) && !(it.nulls_first && chain.may_be_absent()))
         && (sees_only_its_rows || !(filter.can_fail() || function.arguments().iter().any(scan::Expr::can_fail)))
         && !matches!(function, Function::CountDistinct(..) | Function::ApproxDistinct(_) | Function::ApproxQuantile(..))
+        && !matches!(function, Function::Funnel(..) | Function::FirstRow(..))
     {
         return Some(Step::Merge(function, filter, above));
     }

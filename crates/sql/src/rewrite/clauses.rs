@@ -159,3 +159,19 @@ pub fn fix_frame(window: &mut WindowSpec) {
         _ => {}
     }
 }
+
+/// Replaces the positions in `DISTINCT ON (1, 2)`, which DataFusion would take for constants.
+pub(super) fn resolve_distinct_on(select: &mut Select) -> Result<()> {
+    let Some(ast::Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
+    for key in keys {
+        let Some(digits) = super::digits(key) else { continue };
+        let mut items = select.projection.iter().map_while(|item| match item {
+            ast::SelectItem::ExprWithAlias { alias, .. } => Some(Expr::Identifier(alias.clone())),
+            other => super::column(other).cloned(),
+        });
+        let item = digits.parse::<usize>().ok().and_then(|place| items.nth(place.checked_sub(1)?));
+        *key =
+            item.ok_or_else(|| crate::error::invalid(format!("DISTINCT ON cannot tell column {digits}; name it")))?;
+    }
+    Ok(())
+}

@@ -29,6 +29,49 @@ pub enum Function {
     Earliest(Box<[Expr; 2]>),
     /// As `Earliest`, of the row in which the second is greatest. Of rows that tie it gives the `Max`.
     Latest(Box<[Expr; 2]>),
+    /// A count: the most steps that the rows take. The arguments are a time, and a long with a bit for each step that the row meets.
+    Funnel(Box<[Expr; 2]>, Funnel),
+    /// The value at this place in the order, of the row that comes first by it. It skips no nulls.
+    FirstRow(RowOrder, usize),
+}
+
+/// Rows take the steps in order, each strictly later than the one before, and all less than `within_ms` after the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Funnel {
+    pub steps: u32,
+    pub within_ms: u64,
+}
+
+impl Funnel {
+    pub const MAX_STEPS: u32 = u32::BITS;
+
+    pub fn is_valid(&self) -> bool {
+        (1..=Self::MAX_STEPS).contains(&self.steps) && self.within_ms > 0
+    }
+}
+
+/// An order of rows: by each of the values in turn, in the direction at its place.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowOrder {
+    pub values: Vec<Expr>,
+    pub directions: Vec<Direction>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Direction {
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+impl RowOrder {
+    /// Lets `value` settle ties, unless the order has it already. Returns its place.
+    pub fn then_by(&mut self, value: Expr, direction: Direction) -> usize {
+        self.values.iter().position(|it| *it == value).unwrap_or_else(|| {
+            self.values.push(value);
+            self.directions.push(direction);
+            self.values.len() - 1
+        })
+    }
 }
 
 /// What is computed from moments. The variances of pairs are their covariances.
@@ -111,7 +154,8 @@ impl Function {
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
             | Moments(it, _) => std::slice::from_ref(it),
-            Comoments(pair, _) | Earliest(pair) | Latest(pair) => &**pair,
+            Comoments(pair, _) | Earliest(pair) | Latest(pair) | Funnel(pair, _) => &**pair,
+            FirstRow(order, _) => &order.values,
         }
     }
 
@@ -128,7 +172,8 @@ impl Function {
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
             | Moments(it, _) => std::slice::from_mut(it),
-            Comoments(pair, _) | Earliest(pair) | Latest(pair) => &mut **pair,
+            Comoments(pair, _) | Earliest(pair) | Latest(pair) | Funnel(pair, _) => &mut **pair,
+            FirstRow(order, _) => &mut order.values,
         }
     }
 
@@ -151,6 +196,18 @@ impl Function {
             Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
             Self::CountDistinct(..) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
             Self::Moments(..) | Self::Comoments(..) | Self::Earliest(_) | Self::Latest(_) => false,
+            Self::Funnel(..) | Self::FirstRow(..) => false,
+        }
+    }
+
+    /// Whether a scan can run it. Another node may have sent anything.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Funnel(_, funnel) => funnel.is_valid(),
+            Self::FirstRow(RowOrder { values, directions }, place) => {
+                *place < values.len() && directions.len() == values.len()
+            }
+            _ => true,
         }
     }
 
@@ -160,6 +217,8 @@ impl Function {
             Self::Moments(_, Statistic::State) | Self::Comoments(_, Statistic::State) => ColumnType::String,
             Self::Avg(_) | Self::ApproxQuantile(..) | Self::Moments(..) | Self::Comoments(..) => ColumnType::Double,
             Self::Earliest(pair) | Self::Latest(pair) => pair[0].kind(),
+            Self::Funnel(..) => ColumnType::Long,
+            Self::FirstRow(order, place) => order.values.get(*place).map_or(ColumnType::Long, Expr::kind),
             Self::Sum(value) | Self::Min(value) | Self::Max(value) => value.kind(),
         }
     }

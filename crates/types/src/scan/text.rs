@@ -57,6 +57,23 @@ impl Style {
             Function::Latest(pair) if pair[1].is_time() => format!("LATEST({})", self.expr(&pair[0])),
             Function::Earliest(_) => format!("EARLIEST_BY({argument})"),
             Function::Latest(_) => format!("LATEST_BY({argument})"),
+            Function::Funnel(_, it) => {
+                format!("FUNNEL_OF_BITS(INTERVAL '{} milliseconds', {}, {argument})", it.within_ms, it.steps)
+            }
+            Function::FirstRow(order, place) => {
+                let key = |(value, it): (&Expr, &super::Direction)| {
+                    let nulls = match (it.descending, it.nulls_first) {
+                        (false, false) => " NULLS LAST",
+                        (true, true) => " NULLS FIRST",
+                        _ => "",
+                    };
+                    format!("{}{}{nulls}", self.expr(value), if it.descending { " DESC" } else { "" })
+                };
+                // Later keys cannot change this value.
+                let keys = order.values.iter().zip(&order.directions).take(place.saturating_add(1));
+                let value = order.values.get(*place).map(|it| self.expr(it)).unwrap_or_default();
+                format!("FIRST_VALUE({value} ORDER BY {})", join(keys.map(key), ", "))
+            }
             Function::ApproxQuantile(_, millionths, _) => {
                 format!("APPROX_QUANTILE({argument}, {})", f64::from(*millionths) / 1e6)
             }

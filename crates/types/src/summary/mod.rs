@@ -228,6 +228,12 @@ fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecEr
                     "{aggregate} cannot be kept; use APPROX_COUNT_DISTINCT, or make its argument a key"
                 )));
             }
+            Function::Funnel(..) => {
+                return Err(SpecError("FUNNEL cannot be kept, since it needs each row's time".into()));
+            }
+            Function::FirstRow(..) => {
+                return Err(SpecError(format!("{aggregate} cannot be kept; order it by a time or a number")));
+            }
             Function::Earliest(pair) | Function::Latest(pair) => {
                 require!(
                     pair[1].kind() != ColumnType::String,
