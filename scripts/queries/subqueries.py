@@ -74,11 +74,60 @@ def query(draw, tables):
     )
 
 
+def levels(draw, table, outer, depth):
+    """A correlated query with a column `v`, of up to `depth` aggregates, windows, joins and subqueries above a cast.
+
+    The cast fails on the rows whose key is 9. No outer row has that key, and no row with another key links to it.
+    """
+    name = f"r{draw.randrange(1 << 30)}"
+    rows = f"FROM {table} {name} WHERE {name}.key = {outer}"
+    if depth == 0:
+        return f"SELECT CAST(digits AS BIGINT) AS v {rows}{draw.choice(['', ' AND CAST(digits AS BIGINT) > 1'])}"
+    lower, inner = levels(draw, table, outer, depth - 1), levels(draw, table, f"{name}.link", depth - 1)
+    return draw.choice(
+        [
+            f"SELECT SUM(v) AS v FROM ({lower}) {name} GROUP BY v % 2{draw.choice(['', ' HAVING COUNT(*) > 1'])}",
+            f"SELECT DISTINCT v FROM ({lower}) {name}",
+            f"SELECT 60 / v AS v FROM (SELECT v - 1 AS v FROM ({lower}) {name} WHERE v <> 1) q",
+            f"SELECT v + RANK() OVER (ORDER BY v) AS v FROM ({lower}) {name}",
+            f"SELECT v FROM (SELECT v, ROW_NUMBER() OVER (ORDER BY v DESC) AS place FROM ({lower}) {name}) p WHERE place < 3",
+            f"SELECT v + COALESCE(j.id, 50) AS v FROM ({lower}) {name} {draw.choice(['', 'LEFT'])} JOIN {table} j ON j.id = v + 9",
+            f"SELECT a.v * b.v AS v FROM ({lower}) a JOIN ({levels(draw, table, outer, depth - 1)}) b ON a.v <= b.v",
+            f"SELECT v FROM ({lower}) {name} WHERE v {draw.choice(['', 'NOT'])} IN (SELECT id * 2 FROM {table})",
+            f"SELECT id AS v {rows} AND {draw.choice(['EXISTS', 'NOT EXISTS', 'id % 4 IN', 'id % 4 NOT IN', 'id > ALL'])} ({inner})",
+            f"SELECT (SELECT MAX(v) FROM ({inner}) m) AS v {rows}",
+        ]
+    )
+
+
+def guarded_query(draw, outer, table):
+    rows = levels(draw, table, "o.a", draw.choice([0, 1, 1, 2, 2, 3]))
+    forms = [
+        f"SELECT id, (SELECT {draw.choice(['SUM(v)', 'COUNT(v)'])} FROM ({rows}) w) FROM {outer} o",
+        f"SELECT id FROM {outer} o WHERE {draw.choice(['EXISTS', 'NOT EXISTS', 'b IN', 'b NOT IN', 'b < ANY'])} ({rows})",
+        f"SELECT id, v FROM {outer} o {draw.choice(['', 'LEFT'])} JOIN LATERAL ({rows}) w ON TRUE",
+    ]
+    sql = draw.choice(forms)
+    return Query(sql, sql.replace("CAST(", "TRY_CAST("), {"join_rewrites": draw.random() < 0.3})
+
+
+def check_guarded_casts(checker, draw, outers, count):
+    def event(number):
+        key = draw.choice([0, 1, 1, 2, None, 9]) if number else 9
+        link, digits = (9, "z") if key == 9 else (draw.choice([0, 1, 2, 3, None]), draw.choice(["1", "2", "3", None]))
+        return dict(__time=1_700_000_000_000, id=number, key=key, link=link, digits=digits)
+
+    table = checker.table({"id": "long", "key": "long", "link": "long", "digits": "string"})
+    table.load(map(event, range(14)))
+    checker.compare("guarded casts", (guarded_query(draw, draw.choice(outers), table.name) for _ in range(count)))
+
+
 def check(checker, draw, count):
     shapes = [(40, 0.25), (30, 0), (6, 0.3), (3, 0.9)]
     tables = [make_table(checker.cluster, checker.oracle, draw, *shape) for shape in shapes]
     texts = (query(draw, tables) for _ in range(count))
     checker.compare("subqueries", (Query(sql, sql, {"join_rewrites": rewrites}) for sql in texts for rewrites in (True, False)))
+    check_guarded_casts(checker, draw, tables, count // 20)
 
 
 def measure(cluster, draw, rows):

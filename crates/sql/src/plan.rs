@@ -467,7 +467,8 @@ impl Planner {
                 let logical =
                     self.optimizer.optimize(with_guards(logical, per_outer_row)?, per_outer_row, &self.context())?;
                 // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
-                let logical = with_guards(logical, false)?;
+                let logical =
+                    if per_outer_row { guards::copy_into_joined(logical)? } else { with_guards(logical, false)? };
                 let regrouping = match (may_take_shortcuts, query.join_rewrites) {
                     (false, _) => Regrouping::None,
                     (true, false) => Regrouping::OverOneTable,

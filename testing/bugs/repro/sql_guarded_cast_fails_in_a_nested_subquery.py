@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """In a correlated subquery, a guarded cast of its own column can still fail below two levels of aggregates or windows.
 
-Promise: docs/reference/sql.md, "a condition guards those after it". It advises TRY_CAST here.
-Cause: crates/sql/src/optimizer/detach.rs computes only a subquery's uppermost aggregate or window for each outer row.
-A key filter hides that if the outer rows are few, and come straight from a scan.
+Promise: docs/reference/sql.md, "a condition guards those after it".
+Cause: crates/sql/src/optimizer/detach.rs computed only a subquery's uppermost aggregate or window for each outer row.
+A key filter hid that if the outer rows were few, and came straight from a scan.
 Right: the answer of TRY_CAST.
 """
 from _sql import *

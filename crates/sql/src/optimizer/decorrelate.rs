@@ -6,7 +6,7 @@
 
 use super::{
     columns,
-    detach::{Context, Detached, Need, is_correlated, is_lateral},
+    detach::{Context, Detached, Level, Need, is_correlated, is_lateral},
     per_row::{self, PerRow},
 };
 use crate::{
@@ -94,7 +94,7 @@ fn filtered(input: Arc<LogicalPlan>, condition: Expr, context: Context) -> Resul
     let mut parts = split_conjunction_owned(condition);
     // The optimizer could not move these below the numbering of the rows.
     if context.per_outer_row {
-        outer.filter(parts.extract_if(.., |part| !has_subquery(part) && !part.contains_outer()).collect())?;
+        outer.filter(parts.extract_if(.., |part| !has_subquery(part)).collect())?;
     }
     for part in parts {
         rest.extend(outer.keep(part)?);
@@ -166,12 +166,10 @@ struct Outer<'a> {
 
 impl Outer<'_> {
     fn detach(&self, subquery: &LogicalPlan, need: Need) -> Result<Detached> {
-        // Rows that depend on a query further out cannot be numbered.
+        // What reads a query further out is left to that query.
         let is_here =
             |it: &Expr| matches!(it, Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(column));
-        let per_outer_row = self.context.per_outer_row
-            && !is_correlated(&self.rows)
-            && subquery.all_out_ref_exprs().iter().all(is_here);
+        let per_outer_row = self.context.per_outer_row && subquery.all_out_ref_exprs().iter().all(is_here);
         Detached::of(subquery, need, Context { per_outer_row, ..self.context })
     }
 
@@ -194,7 +192,7 @@ impl Outer<'_> {
                 let (values, rows) = self.operands(&it.expr, &it.subquery)?;
                 match it.negated {
                     false => (self.matching(&values, Operator::Eq, rows, |it| it)?, JoinType::LeftSemi, Vec::new()),
-                    true if has_own_values(&rows) => (rows, JoinType::LeftAnti, values),
+                    true if self.can_compare_by_keys(&rows) => (rows, JoinType::LeftAnti, values),
                     true => return self.truth(condition).map(Some),
                 }
             }
@@ -262,7 +260,9 @@ impl Outer<'_> {
 
     fn scalar(&mut self, subquery: &LogicalPlan) -> Result<Expr> {
         let subquery = self.detach(subquery, Need::All)?;
-        if !(subquery.has_one_row() || subquery.total.is_none() && is_unique_by(&subquery.rows, &subquery.keys())) {
+        // A plan for each outer row follows another, which has found that there is only one row.
+        let has_one_row = subquery.has_one_row() || self.context.per_outer_row;
+        if !(has_one_row || subquery.total.is_none() && is_unique_by(&subquery.rows, &subquery.keys())) {
             return Err(unsupported(
                 "a correlated subquery that is a value must have one row; select an aggregate, such as ANY_VALUE",
             ));
@@ -288,7 +288,7 @@ impl Outer<'_> {
 
     fn is_in(&mut self, value: &Expr, subquery: &Subquery) -> Result<Expr> {
         let (values, rows) = self.operands(value, subquery)?;
-        if !has_own_values(&rows) {
+        if !self.can_compare_by_keys(&rows) {
             return self.quantified(&values, Operator::Eq, SetQuantifier::Any, rows);
         }
         self.join_comparing(rows, JoinType::LeftMark, values)?;
@@ -324,6 +324,23 @@ impl Outer<'_> {
         columns.into_iter().map(guard).collect()
     }
 
+    /// Joins a lower level of a subquery, and returns the columns that have its values. Each outer row keeps at least one row.
+    fn join_level(&mut self, level: Detached) -> Result<Vec<Expr>> {
+        let with_number = self.rows.schema().fields().len() + 1;
+        let values = self.columns_or_nulls(level)?.into_iter().map(|it| it.alias(self.context.names.next("__value")));
+        let all = columns(&self.rows).into_iter().take(with_number).chain(values).collect();
+        self.rows = Arc::new(LogicalPlan::Projection(Projection::try_new(all, self.rows.clone())?));
+        Ok(columns(&self.rows).split_off(with_number))
+    }
+
+    /// Whether `IN` can be a join whose keys are the subquery's columns. Those must be computed from its rows alone. Such a join
+    /// cannot be a level of a subquery that is computed for each outer row.
+    fn can_compare_by_keys(&self, subquery: &Detached) -> bool {
+        subquery.total.is_none()
+            && !subquery.columns.iter().any(Expr::contains_outer)
+            && !(self.context.per_outer_row && is_correlated(&self.rows))
+    }
+
     fn last_column(&self) -> Expr {
         columns(&self.rows).pop().expect("a join has just added a column")
     }
@@ -336,22 +353,18 @@ impl Outer<'_> {
     /// `compared`, the join tests whether they are `IN` the subquery, by the rules for nulls that `IN` has.
     fn join_comparing(&mut self, subquery: Detached, join_type: JoinType, compared: Vec<Expr>) -> Result<Detached> {
         let mut subquery = subquery.renamed(self.context.names)?;
-        let bind = |term| match term {
-            Expr::OuterReferenceColumn(_, column) if self.rows.schema().has_column(&column) => {
-                Ok(Transformed::yes(Expr::Column(column)))
-            }
-            other => Ok(Transformed::no(other)),
-        };
-        let keys = if let Some(PerRow::Groups(keys)) = &mut subquery.per_row { Some(keys) } else { None };
-        let optional = subquery.total.iter_mut().chain(keys).flatten();
-        for expr in subquery.ties.iter_mut().chain(&mut subquery.columns).chain(optional) {
-            *expr = mem::take(expr).transform_up(bind).data()?;
-        }
-        let mut per_row = None;
-        if let Some(computed) = subquery.per_row.take() {
+        let own = self.rows.schema().clone();
+        subquery.bind(|column| own.has_column(column).then(|| Expr::Column(column.clone())))?;
+        if subquery.per_row.is_some() && subquery.below.is_empty() {
             self.rows = per_row::numbered(self.rows.clone(), self.context.names)?;
-            per_row = Some((computed, self.last_column()));
         }
+        for Level { subquery: lower, names } in mem::take(&mut subquery.below) {
+            let values = self.join_level(lower)?;
+            subquery.bind(|column| Some(values[names.iter().position(|it| it == column)?].clone()))?;
+        }
+        // The rows' numbers come after their own columns.
+        let per_row = subquery.per_row.take().map(|it| (it, columns(&self.rows).swap_remove(own.fields().len())));
+        let join_type = if matches!(per_row, Some((PerRow::Test(_), _))) { JoinType::LeftMark } else { join_type };
         let mut on = Vec::new();
         for (value, column) in compared.into_iter().zip(&subquery.columns) {
             // Only a join's first keys have these rules. They are columns, so that no later rule takes them apart.
@@ -374,6 +387,11 @@ impl Outer<'_> {
                     keys.push(number);
                     per_row::grouped(rows, keys, &is_partner, subquery.columns.iter_mut().chain(conditions), names)?
                 }
+                PerRow::LeftJoin => rows,
+                PerRow::Test(name) => {
+                    subquery.bind(|column| (*column == name).then(|| self.last_column()))?;
+                    rows
+                }
                 PerRow::Windows => {
                     conditions.insert(0, is_partner);
                     per_row::windowed(rows, &number, subquery.columns.iter_mut().chain(conditions), names)?
@@ -382,9 +400,4 @@ impl Outer<'_> {
         }
         Ok(subquery)
     }
-}
-
-/// Whether the subquery's columns are computed from its rows alone, so that they can be a join's keys.
-fn has_own_values(subquery: &Detached) -> bool {
-    subquery.total.is_none() && !subquery.columns.iter().any(Expr::contains_outer)
 }

@@ -1,7 +1,7 @@
 //! Separates a correlated subquery into rows that are the same for every outer row, and the conditions that tie those
 //! to one outer row. A form for which that is not known to be right is refused.
 
-use super::{columns, per_row::PerRow};
+use super::{columns, guards::may_fail, per_row::PerRow};
 use crate::{
     error::unsupported,
     functions::APPROX_DISTINCT,
@@ -9,6 +9,7 @@ use crate::{
     pushdown::{place_in, substitute},
 };
 use datafusion::{
+    arrow::datatypes::{DataType, Field},
     common::{
         Column, DFSchema, NullEquality,
         alias::AliasGenerator,
@@ -17,9 +18,9 @@ use datafusion::{
     error::{DataFusionError, Result},
     functions_aggregate::expr_fn::count,
     logical_expr::{
-        Aggregate, BinaryExpr, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, Limit, LogicalPlan,
-        LogicalPlanBuilder, Operator, Projection, SkipType, Window, binary_expr, lit,
-        utils::{conjunction, split_conjunction_owned},
+        Aggregate, BinaryExpr, EmptyRelation, Expr, ExprSchemable, FetchType, Filter, Join, JoinType, Limit,
+        LogicalPlan, LogicalPlanBuilder, Operator, Projection, SkipType, Window, binary_expr, lit,
+        utils::{conjunction, merge_schema, split_conjunction_owned},
         when,
     },
 };
@@ -50,6 +51,16 @@ pub struct Detached {
     /// Set if the aggregates or windows are [computed for each outer row](super::per_row). They then still stand in `columns`
     /// and `total`, and `rows` are their input. There can then be [several results](Self::has_one_row) for an outer row.
     pub per_row: Option<PerRow>,
+    /// The levels from which what is computed for each outer row starts. Only a join can have two.
+    pub below: Vec<Level>,
+}
+
+/// The lower part of a subquery. It is joined to the outer rows first, and the part above then reads it as it reads those.
+#[derive(Clone)]
+pub struct Level {
+    pub subquery: Detached,
+    /// The outer references that stand for its columns.
+    pub names: Vec<Column>,
 }
 
 /// How subqueries are detached.
@@ -88,21 +99,30 @@ impl Detached {
                 columns: columns(plan),
                 total: None,
                 per_row: None,
+                below: Vec::new(),
             });
         }
         let of = |input, need| Self::of(input, need, context);
-        // What is computed from a subquery's groups needs them for all outer rows at once.
-        let whole = |input| Self::of(input, Need::All, Context { per_outer_row: false, ..context })?.without_total();
+        let whole = |input: &Arc<LogicalPlan>| match Self::of(input, Need::All, context)? {
+            lower if lower.per_row.is_some() => Ok(lower.next_level(input.schema(), names)),
+            rows => rows.without_total(),
+        };
+        // What may fail must be computed only from the rows that the conditions below it keep.
+        let needs_partners = context.per_outer_row && has_term_that_may_fail(plan)?;
+        let guarded = |input: &Arc<LogicalPlan>, need| {
+            Self::of(input, need, context)
+                .map(|it| if needs_partners { it.of_partners_only(input.schema(), names) } else { it })
+        };
         match plan {
             LogicalPlan::Subquery(it) => of(&it.subquery, need),
             LogicalPlan::SubqueryAlias(it) => of(&it.input, need),
             LogicalPlan::Sort(it) if it.fetch.is_none() => of(&it.input, need),
             LogicalPlan::Projection(it) => {
-                let input = of(&it.input, need)?;
+                let input = guarded(&it.input, need)?;
                 Ok(Self { columns: input.inline_all(&it.expr, it.input.schema())?, ..input })
             }
             LogicalPlan::Filter(it) => {
-                let input = of(&it.input, if need == Need::All { need } else { Need::Set })?;
+                let input = guarded(&it.input, if need == Need::All { need } else { Need::Set })?;
                 let condition = input.inline(&it.predicate, it.input.schema())?;
                 input.filter(condition)
             }
@@ -111,7 +131,9 @@ impl Detached {
             }
             LogicalPlan::Limit(it) => {
                 let input = of(&it.input, need)?;
-                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || input.has_one_row());
+                // A plan for each outer row follows another, which has found that there is only one row.
+                let has_one_row = input.has_one_row() || context.per_outer_row;
+                let has_no_effect = keeps_first_row(it)? && (need == Need::Existence || has_one_row);
                 if has_no_effect { Ok(input) } else { Err(refusal("LIMIT or OFFSET")) }
             }
             // Grouping without aggregates only removes duplicates.
@@ -121,7 +143,7 @@ impl Detached {
                     && let Some(texts) = it.aggr_expr.iter().map(text_of_row).collect::<Option<Vec<_>>>() =>
             {
                 let (input, values) =
-                    (of(&it.input, need)?, Vec::from_iter(it.group_expr.iter().chain(texts).cloned()));
+                    (guarded(&it.input, need)?, Vec::from_iter(it.group_expr.iter().chain(texts).cloned()));
                 Ok(Self { columns: input.inline_all(&values, it.input.schema())?, ..input })
             }
             LogicalPlan::Aggregate(it) if context.per_outer_row && (it.group_expr.is_empty() || has_plain_keys(it)) => {
@@ -130,7 +152,9 @@ impl Detached {
             LogicalPlan::Aggregate(it) => whole(&it.input)?.aggregate(it, names),
             LogicalPlan::Window(it) if context.per_outer_row => whole(&it.input)?.window_per_row(it),
             LogicalPlan::Window(it) => whole(&it.input)?.window(it, names),
-            LogicalPlan::Join(it) => Self::join(it, Context { per_outer_row: false, ..context }),
+            LogicalPlan::Join(it) => {
+                Self::join(it, [guarded(&it.left, Need::All)?, guarded(&it.right, Need::All)?], context)
+            }
             _ => Err(refusal("a set operation, VALUES or UNNEST that depends on the outer row")),
         }
     }
@@ -167,18 +191,33 @@ impl Detached {
             Some(PerRow::Groups(keys)) => Some(PerRow::Groups(rename(keys)?)),
             other => other,
         };
-        Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total, per_row })
+        Ok(Self { rows, ties: rename(self.ties)?, columns: rename(self.columns)?, total, per_row, below: self.below })
+    }
+
+    /// Replaces the outer references for which `value` gives one, except in the levels below.
+    pub fn bind(&mut self, value: impl Fn(&Column) -> Option<Expr>) -> Result<()> {
+        let bind = |term| match &term {
+            Expr::OuterReferenceColumn(_, column) if let Some(value) = value(column) => Ok(Transformed::yes(value)),
+            _ => Ok(Transformed::no(term)),
+        };
+        let keys = if let Some(PerRow::Groups(keys)) = &mut self.per_row { Some(keys) } else { None };
+        let optional = self.total.iter_mut().chain(keys).flatten();
+        for expr in self.ties.iter_mut().chain(&mut self.columns).chain(optional) {
+            *expr = mem::take(expr).transform_up(bind).data()?;
+        }
+        Ok(())
     }
 
     /// Whether it is a total, or has at most one group for an outer row because the ties fix its keys.
     pub fn has_one_row(&self) -> bool {
         match &self.per_row {
             None => self.total.is_some(),
+            Some(PerRow::Groups(keys)) if !self.below.is_empty() => keys.is_empty(),
             Some(PerRow::Groups(keys)) => {
                 let fixed = self.keys();
                 keys.iter().all(|key| fixed.contains(key) || !key.any_column_refs() && !key.is_volatile())
             }
-            Some(PerRow::Windows) => false,
+            Some(PerRow::Windows | PerRow::LeftJoin | PerRow::Test(_)) => false,
         }
     }
 
@@ -231,6 +270,35 @@ impl Detached {
         Ok(list)
     }
 
+    /// The same rows as a subquery with nothing left to compute: each row of this one has a single partner, without any columns.
+    fn next_level(mut self, schema: &DFSchema, names: &AliasGenerator) -> Self {
+        self.columns.push(lit(true));
+        self.compute_per_row();
+        let kinds = schema.fields().iter().map(|it| it.data_type()).chain([&DataType::Boolean]);
+        let (names, mut columns): (Vec<_>, Vec<_>) = kinds.map(|kind| new_outer_column(kind, names)).unzip();
+        let rows =
+            LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: true, schema: DFSchema::empty().into() });
+        let (ties, below) = (Vec::from_iter(columns.pop()), vec![Level { subquery: self, names }]);
+        Self { rows, ties, columns, total: None, per_row: None, below }
+    }
+
+    /// Has all further conditions and columns computed after the join with the outer rows.
+    fn compute_per_row(&mut self) {
+        self.total.get_or_insert_default();
+        self.per_row.get_or_insert(PerRow::Windows);
+    }
+
+    /// The same rows, in a form in which nothing further is computed from those that its ties and conditions exclude.
+    fn of_partners_only(mut self, schema: &DFSchema, names: &AliasGenerator) -> Self {
+        if self.total.as_ref().is_some_and(|conditions| !conditions.is_empty()) {
+            self = self.next_level(schema, names);
+        }
+        if !self.ties.is_empty() {
+            self.compute_per_row();
+        }
+        self
+    }
+
     fn without_total(self) -> Result<Self> {
         if self.total.is_some() { Err(refusal("a join, an aggregate or a window above its total")) } else { Ok(self) }
     }
@@ -273,7 +341,7 @@ impl Detached {
         let keys = keys.into_iter().enumerate().map(|(place, it)| it.alias(key_name(place))).collect();
         let calls = calls.into_iter().enumerate().map(|(place, it)| it.alias(call_name(place))).collect();
         let rows = LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(self.rows), keys, calls)?);
-        Ok(Self { rows, ties, columns, total: is_total.then(Vec::new), per_row: None })
+        Ok(Self { rows, ties, columns, total: is_total.then(Vec::new), per_row: None, below: Vec::new() })
     }
 
     fn aggregate_per_row(self, aggregate: &Aggregate) -> Result<Self> {
@@ -312,19 +380,22 @@ impl Detached {
 
     /// The ties of a side can wait until after the join, unless the join may replace that side's rows with nulls or
     /// only tests for them.
-    fn join(join: &Join, context: Context) -> Result<Self> {
+    fn join(join: &Join, [left, right]: [Self; 2], context: Context) -> Result<Self> {
         use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
         let is_inner = join.join_type == Inner && join.null_equality == NullEquality::NullEqualsNothing;
         let keeps_left = matches!(join.join_type, Left | LeftSemi | LeftAnti | LeftMark);
         if !(is_inner || keeps_left && !is_correlated(&join.right)) {
             return Err(refusal("an outer join, INTERSECT or EXCEPT that depends on the outer row"));
         }
-        let side = |input| Self::of(input, Need::All, context)?.without_total()?.renamed(context.names);
-        let (left, right) = (side(&join.left)?, side(&join.right)?);
+        if context.per_outer_row && (!is_inner || left.per_row.is_some() || right.per_row.is_some()) {
+            return Self::join_per_row(join, left, right, context);
+        }
+        let side = |it: Self| it.without_total()?.renamed(context.names);
+        let (left, right) = (side(left)?, side(right)?);
         let inputs = join.left.schema().join(join.right.schema())?;
         let rows = LogicalPlanBuilder::from(left.rows.clone()).cross_join(right.rows.clone())?.build()?;
         let (ties, all) = ([left.ties, right.ties].concat(), [left.columns.clone(), right.columns].concat());
-        let pairs = Self { rows, ties, columns: all, total: None, per_row: None };
+        let pairs = Self { rows, ties, columns: all, total: None, per_row: None, below: Vec::new() };
         if is_inner {
             let keys = join.on.iter().map(|(left, right)| left.clone().eq(right.clone()));
             let condition = conjunction(keys.chain(join.filter.clone())).unwrap_or(lit(true));
@@ -343,8 +414,60 @@ impl Detached {
             LeftMark => left.columns.into_iter().chain(columns(&rows).pop()).collect(),
             _ => left.columns,
         };
-        Ok(Self { rows, ties: pairs.ties, columns, total: None, per_row: None })
+        Ok(Self { rows, ties: pairs.ties, columns, total: None, per_row: None, below: Vec::new() })
     }
+
+    /// Makes one side of a join the level below, whose rows have their partners in the other.
+    fn join_per_row(join: &Join, left: Self, right: Self, context: Context) -> Result<Self> {
+        let (names, is_swapped) = (context.names, left.per_row.is_none() && right.per_row.is_some());
+        let (lower, mut other) = match is_swapped {
+            true => (right.next_level(join.right.schema(), names), left),
+            false => (left.next_level(join.left.schema(), names), right),
+        };
+        let has_row = lower.ties.clone();
+        if other.per_row.is_some() {
+            // It is computed anew for each row of the left side.
+            other = other.next_level(join.right.schema(), names);
+        }
+        let mut columns = [lower.columns.clone(), other.columns];
+        columns.rotate_left(usize::from(is_swapped));
+        let below = lower.below.into_iter().chain(other.below).collect();
+        let ties = [lower.ties, other.ties].concat();
+        let mut pairs = Self { rows: other.rows, ties, columns: columns.concat(), total: None, per_row: None, below };
+        let op =
+            if join.null_equality == NullEquality::NullEqualsNull { Operator::IsNotDistinctFrom } else { Operator::Eq };
+        let keys = join.on.iter().map(|(left, right)| binary_expr(left.clone(), op, right.clone()));
+        if let Some(condition) = conjunction(keys.chain(join.filter.clone())) {
+            let condition = pairs.inline(&condition, &join.left.schema().join(join.right.schema())?)?;
+            pairs = pairs.filter(condition)?;
+        }
+        let (name, has_partner) = new_outer_column(&DataType::Boolean, names);
+        let (per_row, columns, condition) = match join.join_type {
+            _ if join.null_aware => return Err(refusal("this NOT IN")),
+            JoinType::Inner => (PerRow::Windows, pairs.columns, None),
+            JoinType::Left => (PerRow::LeftJoin, pairs.columns, None),
+            JoinType::LeftSemi => (PerRow::Test(name), lower.columns, Some(has_partner)),
+            JoinType::LeftAnti => (PerRow::Test(name), lower.columns, Some(!has_partner)),
+            _ => (PerRow::Test(name), [lower.columns, vec![has_partner]].concat(), None),
+        };
+        Ok(Self {
+            columns,
+            total: Some(has_row.into_iter().chain(condition).collect()),
+            per_row: Some(per_row),
+            ..pairs
+        })
+    }
+}
+
+fn has_term_that_may_fail(node: &LogicalPlan) -> Result<bool> {
+    let schema = merge_schema(&node.inputs());
+    node.expressions().iter().try_fold(false, |found, it| Ok(found || it.exists(|term| Ok(may_fail(term, &schema)))?))
+}
+
+/// A name that nothing else has, and an outer reference to it.
+fn new_outer_column(kind: &DataType, names: &AliasGenerator) -> (Column, Expr) {
+    let column = Column::from_name(names.next("__level"));
+    (column.clone(), Expr::OuterReferenceColumn(Arc::new(Field::new(&column.name, kind.clone(), true)), column))
 }
 
 /// Whether the aggregate has keys, with one column for each, and no grouping sets.

@@ -33,7 +33,7 @@ use std::{cell::RefCell, mem, sync::Arc};
 /// The size limit of one operand's guards that have subqueries. Each holds those before it, so their size can double.
 const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
 
-fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
+pub(super) fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
     is_cast_of_string(term, schema) || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()))
 }
 
@@ -70,20 +70,23 @@ pub fn copy_into_operands(plan: LogicalPlan, per_outer_row: bool) -> Result<Logi
     Ok(plan)
 }
 
+/// [`copy_into_operands`], for a plan whose subqueries have become joins for each outer row. Each of its levels refers to the one below
+/// several times, but only what can become a scan is still written out.
+pub fn copy_into_joined(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = copy_in(plan, false, None)?.data;
+    plan.apply_with_subqueries(|node| match node.exists(|it| Ok(matches!(it, LogicalPlan::Join(_))))? {
+        true => Ok(TreeNodeRecursion::Continue),
+        false => bounds::check_plan(node).map(|()| TreeNodeRecursion::Jump),
+    })?;
+    Ok(plan)
+}
+
 /// `per_row` is set in a plan per outer row, and names the guards that become columns.
 fn copy_in(plan: LogicalPlan, is_grouped: bool, per_row: Option<&AliasGenerator>) -> Result<Transformed<LogicalPlan>> {
     let plan = if per_row.is_some() { with_subqueries_in_filter(plan)? } else { plan };
-    // Only the uppermost aggregate or window is computed for each outer row.
-    let is_window = |node: &LogicalPlan| matches!(node, LogicalPlan::Window(_));
     let is_input_grouped = match &plan {
-        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() && per_row.is_none() => true,
-        LogicalPlan::Aggregate(it) if per_row.is_some() && it.input.exists(|node| Ok(is_window(node)))? => true,
-        LogicalPlan::Window(_) if per_row.is_none() => true,
-        LogicalPlan::Window(it)
-            if it.input.exists(|node| Ok(is_window(node) || matches!(node, LogicalPlan::Aggregate(_))))? =>
-        {
-            true
-        }
+        LogicalPlan::Aggregate(it) if it.group_expr.is_empty() => per_row.is_none(),
+        LogicalPlan::Window(_) => per_row.is_none(),
         LogicalPlan::Subquery(_) => false,
         _ => is_grouped,
     };

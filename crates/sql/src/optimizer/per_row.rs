@@ -1,5 +1,6 @@
 //! Computes a correlated subquery's aggregates or windows for each outer row: the rows are numbered, joined with their partners,
 //! and grouped by their numbers. That is slow, but computes nothing from a row that is nobody's partner.
+//! A further aggregate, window or join above that is a further *level*, which starts from the numbered rows of the one below.
 //!
 //! Filtering the subquery by a second reading of the outer rows would be faster. But that reading could give other rows, as
 //! under a `LIMIT` or while events arrive, and an outer row would then silently lack its partners.
@@ -26,7 +27,12 @@ use std::{mem, sync::Arc};
 pub enum PerRow {
     /// Aggregates, with the keys of their `GROUP BY`.
     Groups(Vec<Expr>),
+    /// Windows, if any. Each partner gives a row.
     Windows,
+    /// A left join inside the subquery, in which a row without a partner gives one too.
+    LeftJoin,
+    /// Whether there is a partner, which is what this outer reference stands for.
+    Test(Column),
 }
 
 /// Adds a last column that tells the rows apart.
