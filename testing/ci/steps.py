@@ -47,6 +47,7 @@ STEPS = [
     Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
     Step("queries-joins", 2, BUILT, f"{QUERIES} --families joins --queries 600"),
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
+    Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
     Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka && scripts/soak target/release/baton 10 small-portal"),

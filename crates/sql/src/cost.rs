@@ -29,11 +29,13 @@ const LINEAR_SCALARS: &str = "abs acos add_interval asin atan atan2 canonical cb
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key digits_to_whole exact_double \
     exact_digits exact_elements exact_total exact_double_sum exact_double_difference exact_double_product written_day \
     written_midnight digits_to_whole_part first_known text_to_double wall_time wall_order zoned_time calendar_add calendar_diff \
-    calendar_bin calendar_bucket calendar_shift";
+    calendar_bin calendar_bucket calendar_shift local_time from_local_time without_zone interval_part width_bucket ascii chr \
+    octet_length to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path url_extract_port \
+    url_extract_protocol url_extract_query";
 /// The scalar functions that may compare each character of one argument with each character of another.
 const QUADRATIC_SCALARS: &str = "btrim ltrim rtrim translate";
 const LINEAR_AGGREGATES: &str = "avg bit_and bit_or bit_xor bool_and bool_or corr count covar_pop covar_samp \
-    first_value grouping last_value max median min percentile_of_counts stddev stddev_pop sum var var_pop variance";
+    first_value grouping last_value max median min mode_of_counts percentile_disc_of_counts percentile_of_counts stddev stddev_pop sum var var_pop variance";
 const LINEAR_WINDOWS: &str = "cume_dist dense_rank lag lead percent_rank rank row_number";
 
 /// The steps for each row that a `LIMIT` or a window function's offset names. An operator may allocate room for that
@@ -223,7 +225,11 @@ impl Cost {
         terms.strings += 1;
         match name {
             "concat" => self.string_growth = self.string_growth.saturating_mul(arguments),
-            "time_format" => self.string_growth = self.string_growth.saturating_mul(FORMAT_GROWTH),
+            "concat_ws" => self.string_growth = self.string_growth.saturating_mul(2 * arguments),
+            // No string counts as shorter than `CAST_BYTES`, so that also bounds a digest.
+            "time_format" | "to_char" | "local_to_char" | "url_encode" | "md5" | "sha256" => {
+                self.string_growth = self.string_growth.saturating_mul(FORMAT_GROWTH)
+            }
             _ if is_listed(QUADRATIC_SCALARS, name) => terms.quadratic_calls += 1,
             _ => self.is_unbounded |= !is_listed(LINEAR_SCALARS, name),
         }

@@ -3,7 +3,10 @@
 
 use baton_types::{QueryError, work_budget};
 use datafusion::{
-    arrow::error::ArrowError, common::SchemaError, error::DataFusionError, sql::sqlparser::parser::ParserError,
+    arrow::error::ArrowError,
+    common::{SchemaError, utils::datafusion_strsim::levenshtein},
+    error::DataFusionError,
+    sql::sqlparser::parser::ParserError,
 };
 use std::{any::Any, ops::ControlFlow};
 
@@ -113,8 +116,26 @@ pub fn classify(error: DataFusionError) -> QueryError {
         DataFusionError::NotImplemented(message) => QueryError::Unsupported(message.clone()),
         // DataFusion also calls it internal when a function or an operator meets the wrong types.
         DataFusionError::Internal(message) => QueryError::Invalid(message.clone()),
-        other => QueryError::Invalid(wrong_arguments(&other.message()).unwrap_or_else(|| other.message().into())),
+        other => {
+            let message = other.message();
+            QueryError::Invalid(
+                wrong_arguments(&message).or_else(|| unknown_function(&message)).unwrap_or_else(|| message.into()),
+            )
+        }
     }
+}
+
+/// DataFusion suggests the nearest name, however far that is. This keeps the suggestion only for what may be a slip of the finger.
+fn unknown_function(message: &str) -> Option<String> {
+    let (written, nearest) = message.strip_prefix("Invalid function '")?.split_once("'.\nDid you mean '")?;
+    let nearest = nearest.split('\'').next()?;
+    let is_near = levenshtein(written, nearest) <= written.len().div_ceil(3) && written.len() > 3;
+    let advice = if is_near {
+        format!("did you mean {}?", nearest.to_uppercase())
+    } else {
+        "docs/reference/sql.md lists them".into()
+    };
+    Some(format!("there is no function {written}; {advice}"))
 }
 
 /// Shortens DataFusion's long message about a call that fits no signature to one line, with our names for the types.

@@ -3,7 +3,7 @@
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, quantile,
+        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, ordered_set, quantile,
         time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     pitfalls,
@@ -253,6 +253,11 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                 let changed = match &mut expr {
                     Expr::AggregateFunction(it) if it.func.name() == quantile::NAME => {
                         it.func = quantile::sketched(&it.params.args, &std::mem::take(&mut it.params.order_by))?;
+                        true
+                    }
+                    Expr::AggregateFunction(it) if ordered_set::NAMES.contains(&it.func.name()) => {
+                        it.func = ordered_set::of_counts(it)?.into();
+                        (it.params.args, it.params.order_by) = (vec![it.params.args.remove(0), lit(1_i64)], Vec::new());
                         true
                     }
                     Expr::AggregateFunction(it) if it.func.name() == "first_value" => break_ties(&mut it.params),

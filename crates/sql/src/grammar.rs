@@ -54,6 +54,13 @@ pub fn prefix(parser: &mut Parser) -> Option<Parsed> {
         return Some(Ok(string));
     }
     let is_call = parser.peek_nth_token_ref(1).token == Token::LParen;
+    // ClickHouse writes these with two lists of arguments, at which the parser would stop without any advice.
+    if let Token::Word(word) = &parser.peek_token_ref().token
+        && is_call
+        && ["quantile", "quantiles", "quantileExact", "quantileTDigest", "topK", "windowFunnel"].contains(&&*word.value)
+    {
+        return crate::functions::foreign::advice(&word.value).map(|advice| Err(ParserError::ParserError(advice)));
+    }
     Some(match keywords(parser) {
         [TRIM, _, BOTH, FROM] if is_call => trim_spaces(parser, "btrim"),
         [TRIM, _, LEADING, FROM] if is_call => trim_spaces(parser, "ltrim"),

@@ -4,9 +4,11 @@ mod clauses;
 mod funnel;
 mod intervals;
 pub mod patterns;
+mod series;
 mod sketches;
 mod templates;
 mod tuples;
+mod zones;
 
 use crate::{
     Dialect, Parameter, bounds,
@@ -64,6 +66,15 @@ const MACROS: &[Macro] = &[
     (&["latest"], &[1, 2], "first_value($1 ORDER BY ((__time)) DESC NULLS LAST)"),
     (&["earliest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 ASC NULLS LAST)"),
     (&["latest_by"], &[2, 3], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 DESC NULLS LAST)"),
+    (&["arg_min"], &[2], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 ASC NULLS LAST) IGNORE NULLS"),
+    (&["arg_max"], &[2], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 DESC NULLS LAST) IGNORE NULLS"),
+    (&["every"], &[1], "bool_and($1)"),
+    (&["sign"], &[1], "signum($1)"),
+    (
+        &["make_date"],
+        &[3],
+        "named(CAST(CASE WHEN $1 + $2 + $3 IS NOT NULL THEN string_format('%04d-%02d-%02d', $1, $2, $3) END AS DATE), 'CAST DATE')",
+    ),
     (&["any_value"], &[1, 2, 3], "min($1)"),
     (&["variance"], &[1], "var_samp($1)"),
     (&["listagg", "string_agg"], &[1], "string_agg($1, '')"),
@@ -114,6 +125,7 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calend
     walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr)))
         .break_value()
         .map_or(Ok(()), Err)?;
+    series::apply(tree)?;
     nested::syntax::apply(tree, if calendar.is_druids { Dialect::DRUID } else { Dialect::BATON })?;
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
 }
@@ -184,6 +196,7 @@ impl VisitorMut for Rewriter<'_> {
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         self.depth += 1;
         spell_out_like(expr);
+        flow(self.rewrite_zone(expr))?;
         flow(self.rewrite_symmetric(expr))?;
         tested(expr).into_iter().for_each(mark_pipes);
         flow(self.rewrite_tuples(expr))?;
@@ -269,6 +282,11 @@ impl Rewriter<'_> {
             // As calls, so that their argument is converted like any other function's.
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("floor", [*expr])),
             Expr::Ceil { expr, field: CeilFloorKind::DateTimeField(_) } => Ok(grammar::call("ceil", [*expr])),
+            Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, shorthand: false, .. }
+                if is_string(&pattern) =>
+            {
+                self.matching_part(*expr, text(&pattern).unwrap_or_default())
+            }
             Expr::Substring { .. } => Ok(grammar::call(EMPTY_TO_NULL, [expr])),
             Expr::Trim { expr: text, trim_where, trim_what, trim_characters } => {
                 let expr = Box::new(self.cast(CastKind::Cast, *text, DataType::Text)?);
@@ -397,10 +415,11 @@ impl Rewriter<'_> {
                 let interval = self.expand("INTERVAL $1", [value])?;
                 return self.rewrite(interval);
             }
+            "INTERVAL" if to == (DataType::Interval { fields: None, precision: None }) => {
+                return Ok(grammar::call(crate::functions::time::INTERVAL_PART, [value]));
+            }
             "INTERVAL" => {
-                return Err(unsupported(
-                    "only a string literal can be cast to INTERVAL, and without a unit after it; write n * INTERVAL '1' DAY",
-                ));
+                return Err(unsupported("a cast to INTERVAL takes no unit after it; write n * INTERVAL '1' DAY"));
             }
             _ => {
                 return Err(unsupported(format!(
@@ -409,7 +428,11 @@ impl Rewriter<'_> {
             }
         };
         let cast = if matches!(kind, CastKind::TryCast | CastKind::SafeCast) { "TRY_CAST" } else { "CAST" };
-        let form = format!("named({cast}($1 AS {nearest}), '{cast} {nearest}')");
+        let has_zone = name == "TIMESTAMPTZ" || written.ends_with("WITH TIME ZONE");
+        let form = format!(
+            "named({cast}($1 AS {nearest}), '{cast} {nearest}{}')",
+            if has_zone { " WITH TIME ZONE" } else { "" }
+        );
         let sizes = written
             .split(['(', ')'])
             .nth(1)
@@ -448,7 +471,8 @@ impl Rewriter<'_> {
         }
         let mut arguments = arguments(&mut function);
         match (name.as_str(), &mut arguments[..]) {
-            ("now", []) | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
+            ("now" | "transaction_timestamp" | "statement_timestamp", [])
+            | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
             (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
             // The SQL that is written for a scan has this call already.
             (EMPTY_TO_NULL, [Expr::Function(inner)]) if inner.name.to_string() == EMPTY_TO_NULL => {
@@ -477,6 +501,9 @@ impl Rewriter<'_> {
             ("regexp_replace", [value, pattern, replacement]) if text(replacement).is_none_or(names_late_group) => {
                 let pattern = self.expand("java_pattern($1)", [take(pattern)])?;
                 return Ok(grammar::call(REPLACE_ANY_GROUP, [take(value), pattern, take(replacement)]));
+            }
+            ("regexp_replace", [value, pattern, replacement, flags]) => {
+                return self.replace_by_flags(take(value), take(pattern), text(replacement).zip(text(flags)));
             }
             // In a whole string, a sigma's lower case depends on whether it ends a word.
             ("icontains_string", [value, part]) if text(part).is_none_or(|it| it.contains(['Σ', 'σ', 'ς'])) => {
@@ -533,7 +560,7 @@ impl Rewriter<'_> {
         {
             list.duplicate_treatment = own.duplicate_treatment;
             list.clauses.extend(own.clauses);
-            (inner.filter, inner.null_treatment, inner.over) = (filter, null_treatment, over);
+            (inner.filter, inner.null_treatment, inner.over) = (filter, null_treatment.or(inner.null_treatment), over);
         }
         Ok(expanded)
     }

@@ -28,7 +28,7 @@ const TAKE_DISTINCT: &str = "approx_count_distinct array_agg avg bit_and bit_or 
 const TAKE_NULL_TREATMENT: &str = "array_agg first_value lag last_value lead nth_value";
 /// The aggregates whose later arguments are left out, since they only size a sketch or a buffer.
 const TAKE_SIZES: &str = "array_agg array_concat_agg ds_hll ds_quantiles_sketch ds_theta tdigest_generate_sketch";
-const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont percentile_cont quantile_cont";
+const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont mode percentile_cont percentile_disc quantile_cont";
 
 /// Refuses all syntax in `tree` that is not known to be answered rightly.
 pub fn check(tree: &impl Visit) -> Result<()> {
@@ -382,9 +382,7 @@ fn expression(expr: &Expr) -> Result<()> {
         Expr::Like { negated: _, any: false, expr, pattern, escape_char: _ }
         | Expr::ILike { negated: _, any: false, expr, pattern, escape_char: _ } => unchained([expr, pattern]),
         Expr::Function(function) => call(function),
-        Expr::AtTimeZone { timestamp: _, time_zone: _ } => {
-            Err(unsupported("AT TIME ZONE is not supported; give the zone to DATE_TRUNC, TIME_FLOOR or TIME_FORMAT"))
-        }
+        Expr::AtTimeZone { timestamp: _, time_zone: _ } => Ok(()),
         other => refuse(excerpt(other)),
     }
 }
@@ -454,6 +452,7 @@ fn call(function: &Function) -> Result<()> {
     let Function { name, uses_odbc_syntax: _, parameters, args, within_group, filter, null_treatment, over } = function;
     absent([(*parameters != FunctionArguments::None, "a second list of arguments")])?;
     let written = name.to_string().trim_matches('"').to_ascii_lowercase();
+    functions::foreign::refuse(&name.to_string())?;
     let meant = rewrite::function_behind(&written);
     let aggregate = functions::aggregate_name(meant);
     let meant = aggregate.unwrap_or(meant);
@@ -476,6 +475,9 @@ fn call(function: &Function) -> Result<()> {
     needs(over.is_some(), is_aggregate || functions::is_window(meant), "OVER")?;
     needs(null_treatment.is_some(), treats_nulls, "IGNORE NULLS or RESPECT NULLS")?;
     needs(!within_group.is_empty(), is_listed(TAKE_WITHIN_GROUP, &written), "WITHIN GROUP")?;
+    if written == "percentile_disc" && within_group.is_empty() {
+        return Err(invalid("PERCENTILE_DISC is written like PERCENTILE_DISC(0.9) WITHIN GROUP (ORDER BY x)"));
+    }
     order(within_group)?;
     match over {
         Some(WindowType::WindowSpec(it)) => window(it)?,

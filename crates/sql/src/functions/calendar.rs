@@ -44,6 +44,12 @@ pub fn round_time(text: &str, zone: Option<Zone>, round: fn(Millis) -> Millis) -
     }
 }
 
+/// Whether a text is the same time in any zone.
+pub fn has_offset(text: &str) -> bool {
+    let [in_utc, elsewhere] = [None, Zone::named("Etc/GMT+1")].map(|zone| parse_time(text, zone));
+    in_utc == elsewhere
+}
+
 pub fn interval(text: &str, zone: Option<Zone>) -> Result<Interval> {
     let wrong = || invalid(format!("{text:?} is not an interval; write it like 2027-01-04/P1D"));
     let (start, end) = text.split_once('/').ok_or_else(wrong)?;
@@ -55,10 +61,9 @@ pub fn interval(text: &str, zone: Option<Zone>) -> Result<Interval> {
     };
     // A period is counted from the time as it is written, even if the zone's clocks skip that time.
     let moved = |text: &str, period: &str, times| {
-        let [in_utc, elsewhere] = [None, Zone::named("Etc/GMT+1")].map(|zone| parse_time(text, zone));
         let (length, time) = (Length::parse(period)?, time(text)?);
-        let has_offset = in_utc == elsewhere;
-        let wall = if has_offset { zone.unwrap_or_default().wall(time) } else { round_time(text, None, |it| it + 1)? };
+        let wall =
+            if has_offset(text) { zone.unwrap_or_default().wall(time) } else { round_time(text, None, |it| it + 1)? };
         length.add_to_wall(time, wall, times, zone)
     };
     let (from, to) = match (start.starts_with(['P', 'p']), end.starts_with(['P', 'p'])) {

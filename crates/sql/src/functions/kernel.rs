@@ -32,7 +32,9 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     initcap isnan least length ln log log10 log2 lower radians reverse signum sin sqrt starts_with strpos tan \
     timestamp_to_millis try_cast upper ipv4_parse ipv4_stringify strpos_from text_to_equal_double text_to_equal_long \
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm \
-    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double";
+    digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double \
+    ascii md5 octet_length sha256 to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path \
+    url_extract_port url_extract_protocol url_extract_query";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -47,6 +49,8 @@ const NUMBER_BYTES: usize = 400;
 /// Bounds on a string's length are capped here, so that those of nested calls cannot overflow. No scan may make a
 /// string this long, so the cap changes no decision.
 const UNBOUNDED_BYTES: usize = 1 << 40;
+/// The text of any digest fits in this many bytes.
+const DIGEST_BYTES: usize = 64;
 /// The most bytes of one character in UTF-8.
 const CHARACTER_BYTES: usize = 4;
 /// Changing the case of a text makes it at most this many times longer, however often that is done.
@@ -239,6 +243,10 @@ impl BoundCall {
         let capped = |bytes: usize| bytes.min(text.max(MAX_STRING_BYTES));
         match self.name.as_str() {
             "concat" => capped(bytes.iter().sum()),
+            "concat_ws" => capped(bytes.iter().sum::<usize>().saturating_add(text.saturating_mul(bytes.len()))),
+            "md5" | "sha256" => DIGEST_BYTES,
+            "url_encode" => capped(3 * text),
+            super::series::OF_LONGS | super::series::OF_TIMES => MAX_STRING_BYTES,
             "repeat" => capped(text.saturating_mul(count)),
             "lpad" | "rpad" => count.min(MAX_STRING_BYTES) * CHARACTER_BYTES,
             "replace" => capped(text.saturating_mul(bytes_of(2).max(1))),
@@ -270,7 +278,9 @@ impl BoundCall {
                 capped(NUMBER_BYTES + NESTED_GROWTH * (bytes.iter().sum::<usize>() + bytes.len()))
             }
             "translate" => CHARACTER_BYTES * text,
-            "time_format" => NUMBER_BYTES + FORMAT_GROWTH * bytes_of(1),
+            "time_format" | super::time::TO_CHAR | super::time::LOCAL_TO_CHAR => {
+                NUMBER_BYTES + FORMAT_GROWTH * bytes_of(1)
+            }
             _ if *self.arguments[0].data_type() != ColumnType::String.arrow() => NUMBER_BYTES,
             _ => bytes.iter().copied().max().unwrap_or(0),
         }
@@ -290,7 +300,7 @@ impl Kernel for BoundCall {
         let extra_nanos = match name {
             // These may compare each character of one argument with each of another.
             "btrim" | "ltrim" | "rtrim" | "translate" => bytes[0].saturating_mul(bytes.get(1).copied().unwrap_or(1)),
-            "round" | "trunc" | "ipv4_match" | "ipv6_match" | "ipv4_stringify" => SLOW_CALL_NANOS,
+            "round" | "trunc" | "ipv4_match" | "ipv6_match" | "ipv4_stringify" | "md5" | "sha256" => SLOW_CALL_NANOS,
             "string_format" => SLOW_CALL_NANOS * bytes[0],
             _ if is_regexp => {
                 let pattern = self.literals[1].as_ref().and_then(|literal| literal.try_as_str().flatten());

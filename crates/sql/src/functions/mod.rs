@@ -5,6 +5,7 @@ mod array;
 pub mod calendar;
 pub mod canonical;
 pub mod conversion;
+pub mod foreign;
 pub mod funnel;
 mod java_pattern;
 pub mod json;
@@ -12,15 +13,19 @@ pub mod kernel;
 pub mod moments;
 pub mod moving;
 mod numeric;
+pub mod ordered_set;
 pub mod percentile;
 mod printf;
 pub mod quantile;
 mod regexp;
 mod rounding;
 mod scalar;
+pub mod series;
 mod simple_pattern;
 mod text;
 pub mod time;
+mod to_char;
+mod url;
 
 pub use array::array as array_text;
 pub use numeric::CHECKED;
@@ -107,7 +112,10 @@ impl Library {
         Self {
             scalars: by_name!(scalars.chain(rounding::functions()).chain(labels).chain([first_known])),
             aggregates: by_name!(
-                aggregates.filter(|it| listed(AGGREGATES, it.name())).chain([distinct, funnel::aggregate()])
+                aggregates
+                    .filter(|it| listed(AGGREGATES, it.name()))
+                    .chain([distinct, funnel::aggregate()])
+                    .chain(ordered_set::aggregates())
             ),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
@@ -127,6 +135,8 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
         printf::FUNCTIONS,
         array::FUNCTIONS,
         json::FUNCTIONS,
+        series::FUNCTIONS,
+        url::FUNCTIONS,
     ]
     .into_iter()
     .flatten()

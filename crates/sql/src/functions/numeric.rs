@@ -54,6 +54,7 @@ pub const FUNCTIONS: &[Definition] = &[
     define("sqrt", &[Double], 1..=1, Double, |c| Ok(Value::Double(c.double(0).sqrt())))
         .with_array_form(|doubles| Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::sqrt))),
     define("logarithm", &[Double, Double], 2..=2, Double, |c| Ok(Value::Double(logarithm(c.double(0), c.double(1))))),
+    define("width_bucket", &[Double, Double, Double, Long], 4..=4, Long, width_bucket),
     readable("human_readable_binary_byte_format", |c| scaled(c, 1024.0, "iB", " B")),
     readable("human_readable_decimal_byte_format", |c| scaled(c, 1000.0, "B", " B")),
     readable("human_readable_decimal_format", |c| scaled(c, 1000.0, "", "")),
@@ -64,6 +65,24 @@ fn logarithm(base: f64, number: f64) -> f64 {
     let quotient = number.ln() / base.ln();
     let whole = quotient.round();
     if (quotient - whole).abs() < 1e-9 && base.powf(whole) == number { whole } else { quotient }
+}
+
+/// Which of so many equal buckets between two bounds has a number, from 1. The first bound is in the first bucket.
+fn width_bucket(call: &Call) -> Result<Value> {
+    let (number, first, last, count) = (call.double(0), call.double(1), call.double(2), call.long(3));
+    if !(1..i32::MAX.into()).contains(&count) || first == last || !(last - first).is_finite() || number.is_nan() {
+        return Err(invalid("WIDTH_BUCKET takes a number, two finite bounds that differ, and a positive count"));
+    }
+    let (number, first, last) = if first < last { (number, first, last) } else { (-number, -first, -last) };
+    // Multiplying first keeps a whole number that lies on a bucket's edge out of the bucket before.
+    let (offset, width) = (number - first, last - first);
+    let before =
+        Some(offset * count as f64 / width).filter(|it| it.is_finite()).unwrap_or(offset / width * count as f64);
+    Ok(Value::Long(match number {
+        _ if number < first => 0,
+        _ if number >= last => count + 1,
+        _ => (before as i64 + 1).min(count),
+    }))
 }
 
 fn checked(call: &Call, sign: &str, operation: fn(i64, i64) -> Option<i64>) -> Result<Value> {

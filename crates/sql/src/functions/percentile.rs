@@ -15,7 +15,7 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
-use std::sync::Arc;
+use std::{cmp::Ordering, sync::Arc};
 
 /// The aggregate of doubles and their counts that gives what `call` gives of rows. `None` unless that is a `MEDIAN`, or a
 /// `PERCENTILE_CONT` with a constant from 0 to 1.
@@ -52,8 +52,7 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
-        let list = |what, kind| Field::new(format!("{}[{what}]", arguments.name), DataType::new_list(kind, true), true);
-        Ok(vec![list("values", DataType::Float64).into(), list("counts", DataType::Int64).into()])
+        Ok(state_fields(arguments.name, DataType::Float64))
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
@@ -68,11 +67,22 @@ struct Counted {
     values: Vec<(f64, i64)>,
 }
 
+/// The state of the aggregate `name` is a list of values and a list of their counts.
+pub fn state_fields(name: &str, values: DataType) -> Vec<FieldRef> {
+    let list = |what, kind| Field::new(format!("{name}[{what}]"), DataType::new_list(kind, true), true);
+    vec![list("values", values).into(), list("counts", DataType::Int64).into()]
+}
+
+pub fn merge_states(into: &mut impl Accumulator, states: &[ArrayRef]) -> Result<()> {
+    let lists = states[0].as_list::<i32>().iter().zip(states[1].as_list::<i32>().iter());
+    lists.filter_map(|(values, counts)| Some([values?, counts?])).try_for_each(|it| into.update_batch(&it))
+}
+
 /// The value of the row that `rank` rows precede in order, which must exist. It takes linear time.
-fn at_rank(mut values: &mut [(f64, i64)], mut rank: i64) -> f64 {
+pub fn at_rank<T>(mut values: &mut [(T, i64)], mut rank: i64, compare: impl Fn(&T, &T) -> Ordering) -> &T {
     loop {
-        let (below, &mut (middle, count), above) =
-            values.select_nth_unstable_by(values.len() / 2, |a, b| a.0.total_cmp(&b.0));
+        let (below, &mut (ref middle, count), above) =
+            values.select_nth_unstable_by(values.len() / 2, |a, b| compare(&a.0, &b.0));
         let before: i64 = below.iter().map(|it| it.1).sum();
         if rank < before {
             values = below;
@@ -98,11 +108,11 @@ impl Accumulator for Counted {
             return Ok(ScalarValue::Float64(None));
         }
         let rank = self.fraction * (rows - 1) as f64;
-        let lower = at_rank(&mut self.values, (rank as i64).min(rows - 1));
+        let lower = *at_rank(&mut self.values, (rank as i64).min(rows - 1), f64::total_cmp);
         if rank.fract() == 0.0 {
             return Ok(lower.into());
         }
-        let upper = at_rank(&mut self.values, rank as i64 + 1);
+        let upper = *at_rank(&mut self.values, rank as i64 + 1, f64::total_cmp);
         Ok((lower + (upper - lower) * ((rank.fract() * 1e6).trunc() / 1e6)).into())
     }
 
@@ -117,7 +127,6 @@ impl Accumulator for Counted {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        let lists = states[0].as_list::<i32>().iter().zip(states[1].as_list::<i32>().iter());
-        lists.filter_map(|(values, counts)| Some([values?, counts?])).try_for_each(|it| self.update_batch(&it))
+        merge_states(self, states)
     }
 }

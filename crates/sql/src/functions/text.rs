@@ -18,11 +18,17 @@ use datafusion::{
     },
     error::Result,
 };
+use md5::Md5;
+use sha2::{Digest, Sha256};
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 13] = [
+pub const GROWING: [&str; 17] = [
     "concat",
+    "concat_ws",
+    "url_encode",
+    super::series::OF_LONGS,
+    super::series::OF_TIMES,
     "string_format",
     "lpad",
     "rpad",
@@ -45,6 +51,16 @@ pub const FOLD_CASE: &str = "fold_case";
 
 pub const FUNCTIONS: &[Definition] = &[
     define("concat textcat", &[Text], 1..=1000, Text, concat),
+    define("concat_ws", &[Text], 2..=1000, Text, concat_with_separator).taking_nulls(),
+    define("md5", &[Text], 1..=1, Text, |c| Ok(Value::String(hex::encode(Md5::digest(c.text(0)))))),
+    define("sha256", &[Text], 1..=1, Text, |c| Ok(Value::String(hex::encode(Sha256::digest(c.text(0)))))),
+    define("to_hex", &[Long], 1..=1, Text, |c| Ok(Value::String(format!("{:x}", c.long(0))))),
+    define("octet_length", &[Text], 1..=1, Long, |c| Ok(Value::Long(c.text(0).len() as i64))),
+    define("ascii", &[Text], 1..=1, Long, |c| Ok(Value::Long(c.text(0).chars().next().map_or(0, |it| it as i64)))),
+    define("chr", &[Long], 1..=1, Text, |c| {
+        let character = u32::try_from(c.long(0)).ok().and_then(char::from_u32).filter(|it| *it != '\0');
+        Ok(Value::String(character.ok_or_else(|| invalid(format!("no character has the code {}", c.long(0))))?.into()))
+    }),
     define("length strlen char_length character_length", &[Text], 1..=1, Long, |c| {
         Ok(Value::Long(c.text(0).chars().count() as i64))
     })
@@ -124,6 +140,14 @@ fn concat(call: &Call) -> Result<Value> {
     };
     check_length(parts.iter().map(|part| part.len()).sum())?;
     Ok(Value::String(parts.concat()))
+}
+
+/// Unlike `CONCAT`, it leaves out the parts that are null.
+fn concat_with_separator(call: &Call) -> Result<Value> {
+    let Some(separator) = call.optional_text(0) else { return Ok(Value::Null) };
+    let parts: Vec<_> = (1..call.count()).filter_map(|place| call.optional_text(place)).collect();
+    check_length(parts.iter().map(|part| part.len()).sum::<usize>() + parts.len().saturating_sub(1) * separator.len())?;
+    Ok(Value::String(parts.join(separator)))
 }
 
 /// As in Druid, a place outside the text, or a null, counts as the nearest end.

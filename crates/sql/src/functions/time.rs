@@ -3,6 +3,8 @@
 use super::{
     calendar::{self, Buckets, Length},
     scalar::{Call, Definition, check_length, define},
+    series,
+    to_char::Template,
 };
 use crate::error::{carry, invalid, unsupported};
 use baton_types::{
@@ -38,6 +40,19 @@ pub const WALL_TIME: &str = "wall_time";
 pub const WALL_ORDER: &str = "wall_order";
 /// The reverse of [`WALL_TIME`]. It refuses a day that the zone has skipped.
 pub const ZONED_TIME: &str = "zoned_time";
+/// `AT TIME ZONE` of an instant: what the named zone's clocks show, as a time in UTC.
+pub const LOCAL_TIME: &str = "local_time";
+/// The reverse of [`LOCAL_TIME`].
+pub const FROM_LOCAL_TIME: &str = "from_local_time";
+/// [`LOCAL_TIME`] in the query's zone.
+pub const WITHOUT_ZONE: &str = "without_zone";
+/// Reads a string as a local time.
+pub const WRITTEN_CLOCK: &str = "written_clock";
+pub const TO_CHAR: &str = "to_char";
+/// [`TO_CHAR`] of a local time, which has no zone to name.
+pub const LOCAL_TO_CHAR: &str = "local_to_char";
+/// Reads the text of an interval, and gives the part that its second argument names.
+pub const INTERVAL_PART: &str = "interval_part";
 /// The functions whose days have 24 hours in any zone, each with the one that follows the calendar of the query's zone instead.
 pub const BY_CALENDAR_DAYS: [(&str, &str); 4] = [
     ("timestampadd", "calendar_add"),
@@ -97,6 +112,20 @@ pub const FUNCTIONS: &[Definition] = &[
     define("calendar_bucket", &[Text, Timestamp, Timestamp], 2..=3, Timestamp, |c| {
         Ok(Value::Long(stride_grain(c, TIME_BUCKET_ORIGIN, c.query_zone())?.floor(c.time(1)?)))
     }),
+    define(LOCAL_TIME, &[Timestamp, Text], 2..=2, Timestamp, |c| Ok(Value::Long(named_zone(c)?.wall(c.time(0)?)))),
+    define(FROM_LOCAL_TIME, &[Timestamp, Text], 2..=2, Timestamp, |c| {
+        Ok(Value::Long(named_zone(c)?.instant(c.time(0)?)))
+    }),
+    define(WITHOUT_ZONE, &[Timestamp], 1..=1, Timestamp, |c| {
+        Ok(Value::Long(c.query_zone().unwrap_or_default().wall(c.time(0)?)))
+    }),
+    define(WRITTEN_CLOCK, &[Text], 1..=1, Timestamp, written_clock),
+    define(TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, Some(c.query_zone().unwrap_or_default()))),
+    define(LOCAL_TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, None)),
+    define(INTERVAL_PART, &[Text, Text], 2..=2, Long, |c| {
+        crate::typing::intervals::part_of_text(c.text(0), c.text(1)).map(Value::Long)
+    }),
+    define(series::OF_TIMES, &[Timestamp, Timestamp, Long], 5..=5, Text, series::of_times),
     define(WALL_TIME, &[Timestamp], 1..=1, Timestamp, beside_dates),
     define(WALL_ORDER, &[Timestamp], 1..=1, Timestamp, wall_order),
     define(ZONED_TIME, &[Timestamp], 1..=1, Timestamp, zoned_time),
@@ -146,6 +175,32 @@ pub const FUNCTIONS: &[Definition] = &[
         calendar::round_time(c.text(0), c.query_zone(), |_| Millis::MIN).map(Value::Long)
     }),
 ];
+
+fn named_zone(call: &Call) -> Result<Zone> {
+    if call.text(1).starts_with(['+', '-']) {
+        return Err(invalid(
+            "SQLs differ in the sign of an offset after AT TIME ZONE; use a name such as Asia/Kolkata",
+        ));
+    }
+    Ok(call.zone(1)?.unwrap_or_default())
+}
+
+/// PostgreSQL ignores an offset in the text. That is seldom what was meant, unless it is `Z`.
+fn written_clock(call: &Call) -> Result<Value> {
+    let time = calendar::round_time(call.text(0), None, |time| time)?;
+    if calendar::has_offset(call.text(0)) && !call.text(0).ends_with('Z') {
+        return Err(invalid(format!(
+            "{:?} has an offset, so cast it to TIMESTAMPTZ before AT TIME ZONE",
+            call.text(0)
+        )));
+    }
+    Ok(Value::Long(time))
+}
+
+fn to_char(call: &Call, zone: Option<Zone>) -> Result<Value> {
+    check_length(call.text(1).len() * 8)?;
+    Ok(Value::String(call.parsed(1, Template::parse)?.write(calendar::local(call.time(0)?, zone)?, zone)))
+}
 
 fn wall_time(call: &Call, place: usize) -> Result<Millis> {
     Ok(calendar::wall_time(call.time(place)?, call.query_zone()))
@@ -275,6 +330,8 @@ pub enum Effect {
     /// Its result is the same for all times in one of these buckets.
     Within(Grain),
     Shift(Millis),
+    /// It gives what the clocks of this zone show, as a time in UTC.
+    Localize(Option<Zone>),
 }
 
 /// What the function `name` does to its time argument, and the index of that argument, if its effect is known.
@@ -292,6 +349,9 @@ pub fn effect(name: &str, call: &Call) -> Option<(usize, Effect)> {
         "calendar_bucket" => (1, Effect::Floor(stride_grain(call, TIME_BUCKET_ORIGIN, call.query_zone()).ok()?)),
         "time_extract" => (0, within(field(call.text(1)).ok()?.1, call.zone(2).ok()?)),
         "time_format" => (0, within(Pattern::parse(call.optional_text(1)?).ok()?.finest(), call.zone(2).ok()?)),
+        TO_CHAR => (0, within(Template::parse(call.optional_text(1)?).ok()?.finest, call.query_zone())),
+        LOCAL_TO_CHAR => (0, within(Template::parse(call.optional_text(1)?).ok()?.finest, None)),
+        LOCAL_TIME if call.optional_text(1).is_some() => (0, Effect::Localize(named_zone(call).ok()?.unless_utc())),
         "time_shift" if call.zone(3).ok()?.is_none() => {
             (0, Effect::Shift(Length::parse(call.text(1)).ok()?.fixed()?.checked_mul(call.optional_long(2)?)?))
         }

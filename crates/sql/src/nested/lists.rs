@@ -103,6 +103,10 @@ fn lists(texts: &ArrayRef, element: ColumnType) -> Result<ArrayRef> {
     let values: ArrayRef = match element {
         ColumnType::String => Arc::new(StringArray::from_iter(elements.map(json::scalar_text))),
         ColumnType::Json => Arc::new(StringArray::from_iter(elements.map(|it| (it != json::NULL).then_some(it)))),
+        // Only a series has times, as their milliseconds.
+        ColumnType::Timestamp => {
+            values::array(elements.map(|text| Ok(json::to_value(text, ColumnType::Long))), element)?
+        }
         _ => values::array(elements.map(|text| Ok(json::to_value(text, element))), element)?,
     };
     let (field, offsets) = (Field::new_list_field(element.arrow(), true), OffsetBuffer::from_lengths(lengths));

@@ -8,7 +8,7 @@ use super::{
     DistinctCount, OperatorChain, Regrouping, Translator, aggregate, column, output, place_in, project_as,
     totals::Total, translate,
 };
-use crate::functions::{APPROX_DISTINCT, moments, percentile};
+use crate::functions::{APPROX_DISTINCT, moments, ordered_set, percentile};
 use crate::typing::Type;
 use baton_types::{
     ColumnType, json,
@@ -168,6 +168,10 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
         ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Reapply(call),
         ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weighted(call),
         (_, false) if let Some(of_counts) = percentile::of_counts(&call) => Step::Percentile(call, of_counts),
+        (name, false) if ordered_set::NAMES.contains(&name) => {
+            let of_counts = ordered_set::of_counts(&call).ok()?;
+            Step::Percentile(call, of_counts)
+        }
         _ => return None,
     })
 }
@@ -281,7 +285,8 @@ impl SecondStep {
             Step::Percentile(mut call, of_counts) => {
                 let value = only_if(call.params.filter.map(|filter| *filter), call.params.args.remove(0))?;
                 let rows = self.chain.rows_in_group()?;
-                Ok(self.add(of_counts.call(vec![double(value), rows]), None))
+                let value = if ordered_set::NAMES.contains(&call.func.name()) { value } else { double(value) };
+                Ok(self.add(of_counts.call(vec![value, rows]), None))
             }
             Step::Weighted(mut call) => {
                 let rows = self.chain.rows_in_group()?;

@@ -320,6 +320,7 @@ pub fn resolution(call: &ScalarFunction) -> Option<Grain> {
     }
     let Expr::ScalarFunction(inner) = time else { return None };
     match (effect(inner)?, grain.period) {
+        ((time, Effect::Localize(zone)), _) if is_time(time) && grain.zone.is_none() => Some(Grain { zone, ..grain }),
         ((time, Effect::Shift(by)), Period::Fixed { length, origin }) if is_time(time) && grain.zone.is_none() => {
             Some(Grain {
                 period: Period::Fixed { length, origin: origin.checked_sub(by)?.rem_euclid(length) },

@@ -1,6 +1,7 @@
 //! PostgreSQL's operators of regular expressions: `~`, `~*`, `!~` and `!~*`.
 
 use super::{Rewriter, string, text};
+use crate::error::{invalid, unsupported};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{BinaryOperator, Expr},
@@ -49,6 +50,50 @@ impl Rewriter<'_> {
         let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
         let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
         self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
+    }
+
+    /// `SUBSTRING(value FROM 'pattern')`: what the pattern's first group matches, or else the whole pattern.
+    pub(super) fn matching_part(&mut self, value: Expr, pattern: &str) -> Result<Expr> {
+        // It would be easy to mean a place by it.
+        if pattern.trim().parse::<i64>().is_ok() {
+            return Err(invalid("SUBSTRING would take this number in quotes for a pattern; leave out the quotes"));
+        }
+        let group = u8::from(Parser::new().parse(pattern).is_ok_and(|it| has_group(&it)));
+        self.expand(&format!("regexp_extract($1, $2, {group})"), [value, string(format!("(?s){pattern}"))])
+    }
+
+    /// PostgreSQL's `REGEXP_REPLACE(value, pattern, replacement, 'g')`. `literals` are its last two arguments.
+    pub(super) fn replace_by_flags(
+        &mut self,
+        value: Expr,
+        pattern: Expr,
+        literals: Option<(&str, &str)>,
+    ) -> Result<Expr> {
+        let (replacement, flags) = match literals {
+            Some((replacement, "g")) => (replacement, "s"),
+            Some((replacement, "gi" | "ig")) => (replacement, "is"),
+            _ => return Err(unsupported("with flags, REGEXP_REPLACE takes a literal replacement, and 'g' or 'gi'")),
+        };
+        let (mut given, mut ours) = (replacement.chars().peekable(), String::new());
+        while let Some(character) = given.next() {
+            match given.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+                Some('&') => ours += "$0",
+                Some(group @ '1'..='9') => ours.extend(['$', group]),
+                _ if matches!(character, '\\' | '$') => ours.extend(['\\', character]),
+                _ => ours.push(character),
+            }
+        }
+        self.expand(&format!("regexp_replace($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
+    }
+}
+
+fn has_group(pattern: &Ast) -> bool {
+    match pattern {
+        Ast::Group(it) => it.is_capturing() || has_group(&it.ast),
+        Ast::Repetition(it) => has_group(&it.ast),
+        Ast::Alternation(it) => it.asts.iter().any(has_group),
+        Ast::Concat(it) => it.asts.iter().any(has_group),
+        _ => false,
     }
 }
 

@@ -8,7 +8,9 @@ use crate::{
     functions::{
         NAMED,
         conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
-        time::{CALENDAR_DAY, ROUND_DOWN, WALL_TIME, WRITTEN_DAY, WRITTEN_MIDNIGHT, ZONED_TIME},
+        time::{
+            CALENDAR_DAY, ROUND_DOWN, WALL_TIME, WITHOUT_ZONE, WRITTEN_CLOCK, WRITTEN_DAY, WRITTEN_MIDNIGHT, ZONED_TIME,
+        },
     },
     nested::typed::Typed,
 };
@@ -37,7 +39,9 @@ impl Calendar {
         let by_kind = |strict, lenient| if kind == TryCast { lenient } else { strict };
         Ok(match (Type::of(from), Type::of(to)) {
             (Text, other) if other != Text && *from != Text.arrow() => via(Text, value)?,
-            (Time | Date | Midnight, Text) if *to != Text.arrow() => via(Text, value)?,
+            (Time | Local | Date | Midnight, Text) if *to != Text.arrow() => via(Text, value)?,
+            (Local, _) if is_nested(to) => via(Time, value)?,
+            (_, Local) if is_nested(from) => via(Time, value)?,
             (own, other) if (is_nested(from) || is_nested(to)) && !own.is_day() && !other.is_day() => {
                 let refused = || invalid(format!("a {} cannot be cast to {}", shown_kind(from), shown_kind(to)));
                 Typed::new(value, from.clone()).to(to).ok_or_else(refused)?
@@ -49,6 +53,13 @@ impl Calendar {
             (Days | Duration | Interval, Text) => cast(value, to.clone()),
             (DayCount, Days | Duration | Interval) => intervals::of_day_count(value),
             (Days | Duration | Interval, _) | (_, Days | Duration | Interval) => return Err(intervals::only_sums()),
+
+            (Local | Date | Midnight, Local) => value,
+            (Time, Local) => self.outside_utc(WITHOUT_ZONE, value),
+            (Local, Time) => self.outside_utc(ZONED_TIME, value),
+            (Text, Local) => Self::UTC.call(WRITTEN_CLOCK, vec![value]),
+            (Local, _) => Self::UTC.cast(value, &Time.arrow(), to, kind)?,
+            (_, Local) => via(Time, value)?,
 
             (Date | Midnight, Date | Midnight) if kind == Implicit => value,
             (Null, Date | Midnight) => cast(value, Time.arrow()),

@@ -97,7 +97,12 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
         need_conversion(kinds) && !(matches!(kinds, [Long | Double, Text]) && is_spelled_out(other))
     };
     match &mut term {
-        Expr::Like(like) if matches!(kind(&like.expr), Boolean | Long | Double | DayCount | Time | Date | Midnight) => {
+        Expr::Like(like)
+            if matches!(
+                kind(&like.expr),
+                Boolean | Long | Double | DayCount | Time | Type::Local | Date | Midnight
+            ) =>
+        {
             to_text(&mut like.expr)
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if converts(left, right) => {

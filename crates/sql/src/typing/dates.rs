@@ -18,7 +18,6 @@ use crate::{
 };
 use baton_types::{time::DAY, time_text::day_with_foreign_offset};
 use datafusion::{
-    arrow::datatypes::Field,
     common::DFSchema,
     error::Result,
     logical_expr::{
@@ -32,14 +31,6 @@ use std::mem;
 /// A date or a midnight as it is kept: the time of its midnight in UTC.
 fn in_utc(day: Expr) -> Expr {
     retyped(cast(day, Midnight.arrow()), Time)
-}
-
-/// Gives a null, a string or a parameter the type that its place needs.
-fn assumed(mut value: Operand, kind: Type) -> Operand {
-    if let (Expr::Placeholder(parameter), Null) = (&mut value.expr, value.kind) {
-        (parameter.field, value.kind) = (Some(Field::new("", kind.arrow(), true).into()), kind);
-    }
-    value.to(kind)
 }
 
 /// The length by which a call counts or cuts time in the query's zone, if it is written out.
@@ -75,12 +66,12 @@ impl Calendar {
         let read = |value: Operand| match (&value.expr, value.kind) {
             (Expr::Placeholder(_), Text) => Err(invalid("cast the parameter beside this date to DATE or TIMESTAMP")),
             (text, Text) if !self.spells_day(text) => Ok(value.to(Time)),
-            _ => Ok(assumed(value, Date)),
+            _ => Ok(value.assumed(Date)),
         };
         Ok(match (left.kind, op, right.kind) {
             (Date | Midnight, ..) if self.is_druids => again(left.to(Time), right)?,
             (.., Date | Midnight) if self.is_druids => again(left, right.to(Time))?,
-            (other, Plus, Date | Midnight | Time) if !other.is_day_or_time() => again(right, left)?,
+            (other, Plus, Date | Midnight | Time | Local) if !other.is_day_or_time() => again(right, left)?,
 
             (Days | Duration | Interval, Multiply, _) => intervals::multiple(left, right)?,
             (_, Multiply, Days | Duration | Interval) => intervals::multiple(right, left)?,
@@ -91,8 +82,15 @@ impl Calendar {
             (Text | Null, _, Days | Duration | Interval) => again(left.to(Time), right)?,
             (DayCount, _, Days | Duration | Interval) => again(left.to(Days), right)?,
 
+            (Local, Plus | Minus, Days | Duration | Interval) => {
+                retyped(Self::UTC.shift(retyped(left.expr, Time), sign, &right.expr, schema)?, Local)
+            }
+            (Local, Minus, Local | Date | Midnight | Text | Null) | (Date | Midnight | Text | Null, Minus, Local) => {
+                retyped(left.to(Local).expr, Time) - retyped(right.to(Local).expr, Time)
+            }
+
             (Date, Plus | Minus, Long) | (Date, Plus, Null) => {
-                let arguments = vec![in_utc(left.expr), lit(format!("P{sign}D")), assumed(right, Long).expr];
+                let arguments = vec![in_utc(left.expr), lit(format!("P{sign}D")), right.assumed(Long).expr];
                 retyped(Self::UTC.call("time_shift", arguments), Date)
             }
             (Date, Plus | Minus, DayCount) => retyped(again(left, right.to(Days))?, Date),
@@ -111,9 +109,11 @@ impl Calendar {
             (Text | Null, Minus, Date | Midnight) => again(read(left)?, right)?,
             (Date, Minus, Date) => retyped(intervals::day_count(in_utc(left.expr) - in_utc(right.expr)), DayCount),
             (Date | Midnight, Minus, Date | Midnight) => retyped(in_utc(left.expr) - in_utc(right.expr), Days),
-            (Date | Midnight | Time, Minus, Date | Midnight | Time) => left.to(Time).expr - right.to(Time).expr,
+            (Date | Midnight | Time | Local, Minus, Date | Midnight | Time | Local) => {
+                left.to(Time).expr - right.to(Time).expr
+            }
 
-            (Date | Midnight, ..) | (.., Date | Midnight) | (Time, _, Long | Double) => {
+            (Date | Midnight, ..) | (.., Date | Midnight) | (Time | Local, _, Long | Double) => {
                 return Err(invalid(
                     "to a time you can add an interval, such as INTERVAL '7' DAY, and to a date also a whole number of days",
                 ));
@@ -157,6 +157,7 @@ impl Calendar {
         let common = match () {
             () if has(Type::is_interval) => Days,
             () if !has(Type::is_day_or_time) => return,
+            () if kinds.contains(&Local) && !kinds.contains(&Time) => Local,
             () if values.iter().zip(kinds).any(has_clock) => Time,
             () => Date,
         };
@@ -167,8 +168,8 @@ impl Calendar {
                     *value = cast(mem::take(value), Date.arrow());
                     true
                 }
-                (Text, Date | Time) => is_spelled_out(value),
-                pair => matches!(pair, (Date | Midnight, Time) | (DayCount, Days)),
+                (Text, Date | Time | Local) => is_spelled_out(value),
+                pair => matches!(pair, (Date | Midnight, Time | Local) | (Local, Time) | (DayCount, Days)),
             };
             if converts {
                 *value = cast(mem::take(value), common.arrow());

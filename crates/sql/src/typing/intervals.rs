@@ -10,10 +10,10 @@ use super::{
     marker, retyped,
 };
 use crate::{
-    error::unsupported,
-    functions::{CHECKED, NAMED, calendar::Length},
+    error::{invalid, unsupported},
+    functions::{CHECKED, NAMED, calendar::Length, time::INTERVAL_PART},
 };
-use baton_types::time::DAY;
+use baton_types::time::{DAY, HOUR, MINUTE, SECOND};
 use datafusion::{
     arrow::{
         compute::kernels::cast_utils::{IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config},
@@ -31,17 +31,65 @@ use datafusion::{
 const NANOS_PER_MICRO: i64 = 1_000;
 pub const NANOS_PER_MILLI: i64 = 1_000_000;
 const SHORTEST_MONTH: i64 = 28 * DAY;
+const NO_FIXED_LENGTH: &str =
+    "months and years have no fixed length, so they can only be added to a time; or use TIMESTAMPDIFF";
 
 /// The [`marker`] of a literal interval times a long.
 const MULTIPLE: &str = "multiple of";
+/// The [`marker`] of a computed string that is cast to an interval.
+const OF_TEXT: &str = "interval of";
 
-/// Reads the text of an interval, such as `1 day 2 hours`. As in PostgreSQL, a number without a unit is seconds.
+/// Reads the text of an interval, such as `1 day 2 hours` or `1 day 02:00:00`. As in PostgreSQL, a number without a unit is seconds.
 pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
+    let text = &clock_in_words(text).unwrap_or_else(|| text.into());
     let mut interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?;
     if text.contains('.') {
         interval.nanoseconds = round_to_micros(interval.nanoseconds);
     }
     Ok(interval)
+}
+
+/// Spells out a last part such as `-02:30` or `02:30:15.5`, if the text has one.
+fn clock_in_words(text: &str) -> Option<String> {
+    let (before, clock) = text.trim().rsplit_once(' ').unwrap_or(("", text.trim()));
+    let (sign, clock) = clock.strip_prefix('-').map_or(("", clock), |clock| ("-", clock));
+    let (hours, rest) = clock.split_once(':')?;
+    let (minutes, seconds) = rest.split_once(':').unwrap_or((rest, "0"));
+    let (hours, minutes) = (hours.parse::<u32>().ok()?, minutes.parse::<u8>().ok().filter(|it| *it < 60)?);
+    // A number without a unit before it is days.
+    let unit = if before.trim_end().ends_with(|it: char| it.is_ascii_digit()) { " days" } else { "" };
+    (0.0..60.0).contains(&seconds.parse::<f64>().ok()?).then(|| {
+        format!("{before}{unit} {sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds").trim().into()
+    })
+}
+
+/// The interval that a string spells in each row.
+pub(super) fn of_text(text: Expr) -> Expr {
+    marker(OF_TEXT.into(), Interval, vec![text])
+}
+
+/// The body of [`INTERVAL_PART`].
+pub fn part_of_text(text: &str, part: &str) -> Result<i64> {
+    let interval = in_words(text)?;
+    match Part::ALL.into_iter().find(|it| it.name() == part) {
+        Some(part) => Ok(part.of(interval, 1)),
+        None if interval.months == 0 => Ok(Part::Fixed.of(interval, 1)),
+        None => Err(invalid(NO_FIXED_LENGTH)),
+    }
+}
+
+/// `EXTRACT(field FROM t2 - t1)`, for a field from `DAY` to `SECOND`. `None` for any other field, and for any other interval, since
+/// PostgreSQL makes days of 24 hours only in a difference.
+pub(super) fn field_of_difference(interval: &Expr, field: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Minus, .. }) = interval else { return None };
+    let millis = (Type::of_expr(left, schema) == Time).then(|| cast(interval.clone(), Long.arrow()))?;
+    Some(match super::spelled(field)?.to_ascii_lowercase().trim_end_matches('s') {
+        "day" => millis / lit(DAY),
+        "hour" => millis % lit(DAY) / lit(HOUR),
+        "minute" => millis % lit(HOUR) / lit(MINUTE),
+        "second" => millis % lit(MINUTE) / lit(SECOND),
+        _ => return None,
+    })
 }
 
 /// As in PostgreSQL, a decimal fraction of a unit is rounded to microseconds, so that 0.333333333333 days are 8 hours.
@@ -113,6 +161,18 @@ enum Part {
 }
 
 impl Part {
+    const ALL: [Self; 4] = [Self::Months, Self::Days, Self::Exact, Self::Fixed];
+
+    /// Stored expressions have these names. Any other stands for the whole of an interval that has no months.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Months => "months",
+            Self::Days => "days",
+            Self::Exact => "exact",
+            Self::Fixed => "fixed",
+        }
+    }
+
     /// This part of `sign` times a literal. A fraction of a millisecond is rounded down, as in a time.
     fn of(self, interval: IntervalMonthDayNano, sign: i64) -> i64 {
         match self {
@@ -150,6 +210,9 @@ impl Part {
                     *result = of(result)?;
                 }
                 case
+            }
+            (.., Expr::ScalarFunction(call)) if call.name() == OF_TEXT => {
+                Calendar::UTC.call(INTERVAL_PART, vec![call.args[0].clone(), lit(self.name())]) * lit(sign)
             }
             (Self::Months, Days | Duration | Null, _) | (Self::Days, Duration | Null, _) => lit(0_i64),
             (Self::Fixed, ..) | (Self::Exact, Duration | Null, _) => fixed(),
@@ -190,6 +253,15 @@ impl Calendar {
         })
     }
 
+    /// An interval's months, its days that go by the calendar, and its other milliseconds.
+    pub(super) fn parts_of(self, interval: &Expr, schema: &DFSchema) -> Result<[Expr; 3]> {
+        let part = |part: Part| part.of_expr(interval, 1, schema);
+        Ok(match self.is_druids {
+            true => [part(Part::Months)?, lit(0_i64), part(Part::Fixed)?],
+            false => [part(Part::Months)?, part(Part::Days)?, part(Part::Exact)?],
+        })
+    }
+
     /// A midnight in UTC plus `sign` times an interval that has both kinds of parts. The exact part counts from the start of the day
     /// that the others lead to.
     pub(super) fn shift_day(self, day: Expr, sign: i64, interval: &Expr, schema: &DFSchema) -> Result<Expr> {
@@ -211,14 +283,12 @@ impl Calendar {
 
 /// Gives a term of any type of interval the one type in which intervals are kept. It must run before the operands are rewritten.
 pub fn lower(expr: Expr) -> Result<Expr> {
-    let fixed = |length: Length| {
-        length.fixed().ok_or_else(|| {
-            unsupported(
-                "months and years have no fixed length, so they can only be added to a time; or use TIMESTAMPDIFF",
-            )
-        })
-    };
+    let fixed = |length: Length| length.fixed().ok_or_else(|| unsupported(NO_FIXED_LENGTH));
     Ok(match &expr {
+        Expr::ScalarFunction(call) if call.name() == OF_TEXT => {
+            let time = |millis| Calendar::UTC.call("millis_to_timestamp", vec![millis]);
+            time(Calendar::UTC.call(INTERVAL_PART, vec![call.args[0].clone(), lit("whole")])) - time(lit(0_i64))
+        }
         _ if spelled(&expr).is_some() => lit(ScalarValue::DurationMillisecond(Some(fixed(length(&expr)?)?))),
         _ if let Some((length, count)) = as_multiple(&expr) => {
             fixed(length)?;

@@ -59,9 +59,9 @@ pub fn lower(mut plan: LogicalPlan, calendar: Calendar, is_summary: bool) -> Res
     if !needs_lowering(&plan)? {
         return Ok((plan, kinds));
     }
-    let is_midnight = |field: &FieldRef| Type::of(field.data_type()) == Type::Midnight;
-    if calendar.zone.is_some() && result.fields().iter().any(is_midnight) {
-        let shown = |(column, field)| match is_midnight(field) {
+    let is_wall_time = |field: &FieldRef| matches!(Type::of(field.data_type()), Type::Midnight | Type::Local);
+    if calendar.zone.is_some() && result.fields().iter().any(is_wall_time) {
+        let shown = |(column, field)| match is_wall_time(field) {
             true => Expr::Cast(Cast::new(Expr::Column(column).into(), Type::Time.arrow())),
             false => Expr::Column(column),
         };
@@ -78,13 +78,13 @@ pub fn lower(mut plan: LogicalPlan, calendar: Calendar, is_summary: bool) -> Res
 
 /// Whether only the planner has this type. Intervals are left to [`crate::exact`].
 fn is_planners(kind: &DataType) -> bool {
-    matches!(Type::of(kind), Type::Date | Type::Midnight | Type::DayCount) || is_nested(kind)
+    matches!(Type::of(kind), Type::Local | Type::Date | Type::Midnight | Type::DayCount) || is_nested(kind)
 }
 
 fn needs_lowering(plan: &LogicalPlan) -> Result<bool> {
     let is_typed = |term: &Expr| {
         Ok(match term {
-            Expr::ScalarFunction(call) => TypedFunction::of(call).is_some(),
+            Expr::ScalarFunction(call) => TypedFunction::of(call).is_some() || is_retyped(call),
             Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => is_planners(field.data_type()),
             Expr::Placeholder(it) => it.field.as_ref().is_some_and(|field| is_planners(field.data_type())),
             other => matches!(other, Expr::WindowFunction(_)),
@@ -263,7 +263,7 @@ impl Lowering<'_> {
 
     /// In an array, in JSON and in `STRING_AGG`, a date is the time at which it starts.
     fn day_to_time(self, value: &mut Expr) {
-        if Type::of_expr(value, self.schema).is_day() {
+        if matches!(Type::of_expr(value, self.schema), Type::Date | Type::Midnight | Type::Local) {
             *value = Expr::Cast(Cast::new(mem::take(value).into(), Type::Time.arrow()));
         }
     }

@@ -11,7 +11,12 @@ use super::{
 };
 use crate::{
     error::invalid,
-    functions::{self, NAMED, Scalar, TYPED_CASE, conversion::TEXT_TO_LONG, time::ROUND_DOWN},
+    functions::{
+        self, NAMED, Scalar, TYPED_CASE,
+        conversion::TEXT_TO_LONG,
+        series,
+        time::{INTERVAL_PART, LOCAL_TIME, ROUND_DOWN, TO_CHAR, WITHOUT_ZONE},
+    },
     nested::calls::MAKE_ARRAY,
 };
 use baton_types::{ColumnType, json};
@@ -116,6 +121,28 @@ impl ExprPlanner for Calendar {
                 read_quoted_numbers(choices_mut(value), &kinds, schema);
                 return Ok(PlannerResult::Planned(mem::take(value)));
             }
+            (LOCAL_TIME, [time, zone]) => {
+                return Self::at_time_zone(Operand::new(mem::take(time), schema), mem::take(zone))
+                    .map(PlannerResult::Planned);
+            }
+            (WITHOUT_ZONE, [time]) => return Ok(PlannerResult::Planned(Self::without_zone(mem::take(time), schema))),
+            // A cast to `TIMESTAMP` leaves a local time as it is.
+            (NAMED, [Expr::Cast(Cast { expr: time, .. }), label])
+                if is_spelled(label, "CAST TIMESTAMP(3)") && kind(time) == Local =>
+            {
+                return Ok(PlannerResult::Planned(mem::take(time)));
+            }
+            (INTERVAL_PART, [value]) => {
+                return Ok(PlannerResult::Planned(match Operand::new(mem::take(value), schema) {
+                    text @ Operand { kind: Text | Null, .. } => intervals::of_text(text.assumed(Text).expr),
+                    interval if interval.kind.is_interval() => interval.expr,
+                    _ => return Err(invalid("only a string can be cast to INTERVAL; write n * INTERVAL '1' DAY")),
+                }));
+            }
+            (series::OF_LONGS, _) => return self.series(raw.args, schema).map(PlannerResult::Planned),
+            (TO_CHAR, [value, _]) if kind(value).is_number() || kind(value).is_interval() => {
+                return Err(invalid("TO_CHAR takes a time or a date; for a number, write STRING_FORMAT('%,.2f', x)"));
+            }
             // Druid shows a cast to a date as a time.
             (NAMED, [Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }), _])
                 if self.is_druids && Type::of(field.data_type()) == Date =>
@@ -137,6 +164,11 @@ impl ExprPlanner for Calendar {
                 }
                 _ => {}
             },
+            ("time_extract", [length, field])
+                if let Some(part) = intervals::field_of_difference(length, field, schema) =>
+            {
+                return Ok(PlannerResult::Planned(part));
+            }
             ("time_extract", [length, field]) if matches!(kind(length), DayCount | Days | Duration | Interval) => {
                 if !is_spelled(field, "epoch") {
                     return Err(invalid("only EPOCH can be extracted from an interval; use TIMESTAMPDIFF"));
@@ -161,6 +193,9 @@ impl ExprPlanner for Calendar {
         }
         if let Some(own) = Scalar::of_function(&raw.func) {
             if let Some(planned) = self.call_on_days(own, &mut raw.args, schema) {
+                return Ok(PlannerResult::Planned(planned));
+            }
+            if let Some(planned) = Self::call_on_local_times(own, &mut raw.args, schema) {
                 return Ok(PlannerResult::Planned(planned));
             }
             for (_, time) in raw.args.iter_mut().enumerate().filter(|(place, _)| own.takes_time_at(*place)) {

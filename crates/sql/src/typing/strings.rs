@@ -230,7 +230,7 @@ impl Converter<'_> {
             time(functions::library_call("floor", vec![millis]))
         };
         Ok(match self.kind(&seconds) {
-            Time | Type::Date | Type::Midnight => {
+            Time | Type::Local | Type::Date | Type::Midnight => {
                 return Err(invalid("TO_TIMESTAMP takes seconds or a string, not a time"));
             }
             Double => of_double(seconds),

@@ -77,7 +77,8 @@ pub fn is_marked(expr: &Expr) -> bool {
 }
 
 /// The aggregates and window functions that return one of the values of their first argument.
-const PICKING: [&str; 7] = ["min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
+const PICKING: [&str; 9] =
+    ["mode", "percentile_disc", "min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
 
 const CHOOSING: [&str; 5] = ["coalesce", "greatest", "least", "nullif", MAKE_ARRAY];
 

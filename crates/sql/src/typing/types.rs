@@ -26,6 +26,8 @@ pub enum Type {
     Text,
     /// An instant.
     Time,
+    /// What a clock shows, as `AT TIME ZONE` gives it. See [`super::local_times`].
+    Local,
     /// A day of the calendar. It is kept as its midnight in UTC, whatever the query's zone.
     Date,
     /// A date that is shown as the time at which it starts, such as a date plus `INTERVAL '1' MONTH`.
@@ -51,6 +53,7 @@ impl Type {
             DataType::Int64 => Self::Long,
             DataType::Float64 => Self::Double,
             DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::Text,
+            DataType::Timestamp(TimeUnit::Second, None) => Self::Local,
             DataType::Timestamp(..) => Self::Time,
             DataType::Date32 => Self::Date,
             DataType::Date64 => Self::Midnight,
@@ -78,6 +81,7 @@ impl Type {
             Self::Double => DataType::Float64,
             Self::Text => DataType::Utf8,
             Self::Time => ColumnType::Timestamp.arrow(),
+            Self::Local => DataType::Timestamp(TimeUnit::Second, None),
             Self::Date => DataType::Date32,
             Self::Midnight => DataType::Date64,
             Self::DayCount => DataType::Int16,
@@ -97,7 +101,7 @@ impl Type {
     }
 
     pub fn is_day_or_time(self) -> bool {
-        self.is_day() || self == Self::Time
+        self.is_day() || matches!(self, Self::Time | Self::Local)
     }
 
     pub fn is_interval(self) -> bool {
@@ -137,7 +141,7 @@ pub fn planned_schema(table: &Schema) -> SchemaRef {
 /// The type that stands for `kind` once it is lowered.
 pub fn lowered_type(kind: &DataType) -> DataType {
     match Type::of(kind) {
-        Type::Time | Type::Date | Type::Midnight => Type::Time.arrow(),
+        Type::Time | Type::Local | Type::Date | Type::Midnight => Type::Time.arrow(),
         Type::DayCount => Type::Long.arrow(),
         _ if is_nested(kind) => Type::Text.arrow(),
         _ => kind.clone(),
@@ -165,6 +169,14 @@ impl Operand {
         Self { kind: Type::of_expr(&expr, schema), expr }
     }
 
+    /// Gives a null, a string or a parameter the type that its place needs.
+    pub fn assumed(mut self, kind: Type) -> Self {
+        if let (Expr::Placeholder(parameter), Type::Null) = (&mut self.expr, self.kind) {
+            (parameter.field, self.kind) = (Some(Field::new("", kind.arrow(), true).into()), kind);
+        }
+        self.to(kind)
+    }
+
     pub fn to(self, kind: Type) -> Self {
         Self { expr: if self.kind == kind { self.expr } else { cast(self.expr, kind.arrow()) }, kind }
     }
@@ -178,20 +190,31 @@ pub fn retyped(value: Expr, kind: Type) -> Expr {
     marker(format!("{RETYPED}{kind:?}"), kind, vec![value])
 }
 
+/// [`retyped`], for any type of the planner's.
+pub fn retyped_as(value: Expr, kind: DataType) -> Expr {
+    Marker::call(format!("{RETYPED}{kind}"), kind, vec![value])
+}
+
 pub fn is_retyped(call: &ScalarFunction) -> bool {
     call.name().starts_with(RETYPED)
 }
 
 /// A call that has a type but no body. No query can write it, and it is replaced before the plan is optimized.
 pub fn marker(name: String, gives: Type, arguments: Vec<Expr>) -> Expr {
-    ScalarUDF::from(Marker { name, gives, signature: Signature::variadic_any(Volatility::Immutable) }).call(arguments)
+    Marker::call(name, gives.arrow(), arguments)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Marker {
     name: String,
-    gives: Type,
+    gives: DataType,
     signature: Signature,
+}
+
+impl Marker {
+    fn call(name: String, gives: DataType, arguments: Vec<Expr>) -> Expr {
+        ScalarUDF::from(Self { name, gives, signature: Signature::variadic_any(Volatility::Immutable) }).call(arguments)
+    }
 }
 
 impl ScalarUDFImpl for Marker {
@@ -204,7 +227,7 @@ impl ScalarUDFImpl for Marker {
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {
-        Ok(self.gives.arrow())
+        Ok(self.gives.clone())
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {

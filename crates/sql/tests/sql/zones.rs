@@ -27,6 +27,9 @@ async fn the_clusters_format_decides_the_rules_and_no_scan_is_the_same_under_bot
         "DATE_TRUNC('day', t, z) = TIMESTAMP '2027-01-05 07:00Z'",
         "TIME_SHIFT(t, 'P6M', 1, 'America/Vancouver') = TIMESTAMP '2027-07-05 07:30Z'",
         "TIME_PARSE(s, 'yyyy-MM-dd HH:mm:ss ZZZ') = t",
+        "t AT TIME ZONE 'America/Vancouver' = '2027-01-05 00:30'",
+        "t = (TIMESTAMP '2027-01-05 00:30' AT TIME ZONE z)",
+        "TO_CHAR(t, 'DD HH24 TZ') = '05 00 MST'",
         "EXTRACT(DAY FROM __time) = 5",
         "t = TIMESTAMP '2027-01-05 00:30:00'",
         "CAST(t AS VARCHAR) = '2027-01-05 00:30:00'",
@@ -97,7 +100,9 @@ async fn no_library_gets_to_apply_a_zone() {
         "DATE_TRUNC('hour', @)",
         "EXTRACT(HOUR FROM @)",
         "JSON_VALUE(@, '$' RETURNING TIMESTAMP)",
-        "t AT TIME ZONE 'America/Vancouver'",
+        "@ AT TIME ZONE 'UTC'",
+        "CAST(@ AS TIMESTAMP) AT TIME ZONE 'UTC'",
+        "t AT TIME ZONE 'UTC' = @",
         "FROM_UNIXTIME(1799134200, 'America/Vancouver')",
     ];
     let (fixture, mut applied) = (fixture(), Vec::new());

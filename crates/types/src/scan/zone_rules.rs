@@ -9,6 +9,7 @@ impl Call {
         match name {
             "date_trunc" | "date_ceil" | "time_extract" | "time_parse" | "time_format" => Some(2),
             "time_floor" | "time_ceil" | "time_shift" => Some(3),
+            "local_time" | "from_local_time" => Some(1),
             _ => None,
         }
     }
