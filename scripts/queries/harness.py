@@ -221,7 +221,8 @@ def is_close(ours, theirs):
 
 
 class Checker:
-    def __init__(self, cluster):
+    def __init__(self, cluster, partitioned_every: int):
+        self.partitioned_turns = itertools.cycle(range(partitioned_every))
         self.cluster, self.outcomes, self.used = cluster, collections.Counter(), collections.Counter()
         self.cold_reads_before = cluster.server_metric("baton_deep_range_requests_total")
         self.mechanisms = dict(MECHANISMS)
@@ -245,7 +246,18 @@ class Checker:
                 print(f"{outcome}, {phase}: {query.ours}\n  {query.options} {detail}"[:5000], flush=True)
         print(f"  {phase}: {self.outcomes.total()} queries so far", file=sys.stderr, flush=True)
 
+    def is_partitioned_turn(self) -> bool:
+        """Whether this query is also to be run on the servers, where small tables never get by themselves."""
+        return next(self.partitioned_turns) == 0
+
     def judge(self, query):
+        outcome, detail = self.judge_once(query)
+        if outcome == "right" and self.is_partitioned_turn():
+            outcome, detail = self.judge_once(dataclasses.replace(query, options=query.options | {"partitioned": True}))
+            return outcome, detail and f"partitioned: {detail}"
+        return outcome, detail
+
+    def judge_once(self, query):
         reply = self.cluster.ask(query.ours, **query.options)
         if "rows" not in reply:
             return f"refused as {reply['code']}" if reply["code"] in query.refusals else "failed", reply["message"][:300]
@@ -294,7 +306,8 @@ class Checker:
     def coverage(self):
         used = ", ".join(f"{self.used[name]} {name}" for name in self.mechanisms.values())
         cold_reads = self.cluster.server_metric("baton_deep_range_requests_total") - self.cold_reads_before
-        return f"of {self.used['explained']} that were explained, these used: {used}; {cold_reads:.0f} reads of cold rows"
+        others = f"{cold_reads:.0f} reads of cold rows, {self.cluster.server_metric('baton_server_fragment_tasks_total'):.0f} tasks on servers"
+        return f"of {self.used['explained']} that were explained, these used: {used}; {others}"
 
     def has_failed(self):
         return self.outcomes["wrong"] + self.outcomes["failed"] > 0

@@ -144,6 +144,11 @@ class Case:
         else:
             outcome = "refused" if REFUSALS.search(given) else "failed"
         self.record(outcome, given=given, without_rewrites=plain, duckdb=expected)
+        if outcome == "right" and self.checker.is_partitioned_turn():
+            for rewrites in (True, False):
+                parted = self.ask(partitioned=True, join_rewrites=rewrites)
+                if isinstance(parted, list) or not self.query.may_fail and (rewrites or isinstance(plain, list)):
+                    self.record("right on servers" if is_same(parted, given) else "wrong", rewrites=rewrites, partitioned=parted, given=given)
         if outcome == "right" and self.checker.outcomes[outcome] % LONG_QUERY_EVERY == 0:
             for long in [self.ask_asynchronously()] + ([] if self.token else [self.export()]):
                 self.record("right as a long query" if is_same(long, given) else "wrong", long=long, given=given)

@@ -74,6 +74,8 @@ pub struct Query<'a> {
     pub dialect: baton_sql::Dialect,
     /// See [`baton_sql::Options::join_rewrites`].
     pub join_rewrites: bool,
+    /// See [`baton_sql::Options::partitioned`].
+    pub partitioned: Option<bool>,
     pub options: QueryOptions,
     /// The timeout that the client has set, if any. See [`Self::set_timeout`].
     pub own_timeout: Option<Duration>,
@@ -93,6 +95,7 @@ impl<'a> Query<'a> {
             row_limit: None,
             dialect: baton_sql::Dialect::BATON,
             join_rewrites: true,
+            partitioned: None,
             lease: None,
             own_timeout: None,
             options: QueryOptions::new(QueryId(SystemEnv.random())),
@@ -117,6 +120,7 @@ impl<'a> Query<'a> {
             dialect: self.dialect,
             join_rewrites: self.join_rewrites,
             may_stream: false,
+            partitioned: self.partitioned,
         }
     }
 

@@ -19,6 +19,7 @@ use baton_types::{
     TableScan, TableSpec, Version, ViewSpec,
     sample::{Need, Sampling},
     scan::{Demand, Dimension, Filter, Scan},
+    shuffle::{PartnerFilter, Split, StageRows, Stages},
 };
 use std::{
     borrow::Cow,
@@ -140,6 +141,24 @@ impl Snapshot for RestrictedSnapshot {
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
         self.pinned.scan_in_shares(&*self.restrict(scan)?, to).await.map_err(|error| self.conceal(scan, error))
+    }
+
+    async fn scan_if_few_groups(&self, scan: &TableScan) -> Result<Option<RecordBatch>, QueryError> {
+        self.pinned.scan_if_few_groups(&*self.restrict(scan)?).await.map_err(|error| self.conceal(scan, error))
+    }
+
+    fn stages(&self) -> Option<&dyn Stages> {
+        self.pinned.stages()
+    }
+
+    async fn scan_into_partitions(
+        &self,
+        scan: &TableScan,
+        partners: Vec<PartnerFilter>,
+        split: Split,
+    ) -> Result<StageRows, QueryError> {
+        let rows = self.pinned.scan_into_partitions(&*self.restrict(scan)?, partners, split).await;
+        rows.map_err(|error| self.conceal(scan, error))
     }
 
     async fn key_classes(&self, asked: &Dimension, demand: Demand) -> Result<DimensionClasses, QueryError> {

@@ -5,6 +5,7 @@
 //! a node kept is lost, all of it is made again from the same version.
 
 use crate::{
+    Broker,
     gather::{Reader, Replies},
     peers::Peer,
     route::stable_hash,
@@ -16,6 +17,7 @@ use baton_scan::partitioned::{ExchangePlan, PARTITIONS};
 use baton_types::{
     EnvExt, Intervals, NodeId, QueryError,
     scan::{Grouping, Priority, Scan},
+    shuffle::Split,
 };
 use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId, Span};
 use futures::future::{select_all, try_join_all};
@@ -54,20 +56,21 @@ impl Default for Partitioning {
 
 /// Runs that a node keeps until this is dropped.
 pub(crate) struct KeptRuns {
-    node: NodeId,
-    peer: Arc<Peer>,
-    id: RunsId,
+    pub node: NodeId,
+    pub peer: Arc<Peer>,
+    pub id: RunsId,
     bytes: u64,
+    /// Known only for runs of rows.
+    pub partition_bytes: Vec<u64>,
     _release_on_drop: oneshot::Sender<()>,
 }
 
 impl KeptRuns {
-    /// Asks the node to keep the runs until the result is dropped, or at most for the query's timeout.
-    pub fn claim(reader: &Reader, node: NodeId, peer: Arc<Peer>, id: RunsId, bytes: u64) -> Self {
+    /// Asks the node to keep the runs until the result is dropped, or for `at_most`.
+    fn claim(broker: &Broker, at_most: Duration, node: NodeId, peer: Arc<Peer>, id: RunsId, bytes: u64) -> Self {
         let (_release_on_drop, dropped) = oneshot::channel::<()>();
-        let at_most = reader.timeout();
-        let keep = reader.broker.peers.hold(&peer, KeepRuns { id, at_most }, at_most);
-        reader.broker.env.start(async move {
+        let keep = broker.peers.hold(&peer, KeepRuns { id, at_most }, at_most);
+        broker.env.start(async move {
             tokio::select! {
                 biased;
                 // A failure of this call needs no handling: a later request for runs that are gone gets an error.
@@ -75,7 +78,21 @@ impl KeptRuns {
                 _ = dropped => {}
             }
         });
-        Self { node, peer, id, bytes, _release_on_drop }
+        Self { node, peer, id, bytes, partition_bytes: Vec::new(), _release_on_drop }
+    }
+
+    /// Claims the runs of rows that a node has produced, unless there are none.
+    pub fn of_rows(
+        broker: &Broker,
+        at_most: Duration,
+        (node, peer): (NodeId, &Arc<Peer>),
+        produced: Produced,
+    ) -> Result<Option<Self>, QueryError> {
+        let Produced::Rows { id, partition_bytes, .. } = produced else {
+            return Err(QueryError::Internal(format!("{} did not split its rows as it was asked to", peer.name)));
+        };
+        let bytes = partition_bytes.iter().sum();
+        Ok((bytes > 0).then(|| Self { partition_bytes, ..Self::claim(broker, at_most, node, peer.clone(), id, bytes) }))
     }
 }
 
@@ -131,6 +148,21 @@ impl GroupBy<'_> {
             let attempt = async { self.finish(&self.make_groups().await?, 0..PARTITIONS).await };
             match attempt.await {
                 Ok(rows) => return Ok(rows),
+                Err(failure) => self.check_restart(failure, &mut attempts)?,
+            }
+        }
+    }
+
+    /// Leaves the result on the nodes, as rows. The last stage must have no top.
+    pub async fn split(&self, split: Split) -> Result<Vec<KeptRuns>, QueryError> {
+        let (reader, mut attempts) = (self.reader.for_step(&self.plan.last), 0);
+        let groups = self.plan.exchanges.last().expect("a plan has an exchange");
+        loop {
+            let attempt = async {
+                self.reduce(&reader, groups, &self.make_groups().await?, 0..PARTITIONS, Grouping::Split(split)).await
+            };
+            match attempt.await {
+                Ok(replies) => return Ok(replies.into_runs()),
                 Err(failure) => self.check_restart(failure, &mut attempts)?,
             }
         }
@@ -348,7 +380,14 @@ impl Reader<'_> {
             (Produced::Runs { bytes: 0, .. }, Grouping::Partitioned { .. }) => Ok(Replies::default()),
             (Produced::Runs { id, bytes, bytes_on_disk }, Grouping::Partitioned { .. }) => {
                 self.trace.lock().kept(bytes, bytes_on_disk);
-                Ok(Replies::of_runs(KeptRuns::claim(self, node, peer.clone(), id, bytes)))
+                Ok(Replies::of_runs(KeptRuns::claim(self.broker, self.timeout(), node, peer.clone(), id, bytes)))
+            }
+            (produced, Grouping::Split(_)) => {
+                if let Produced::Rows { partition_bytes, bytes_on_disk, .. } = &produced {
+                    self.trace.lock().kept(partition_bytes.iter().sum(), *bytes_on_disk);
+                }
+                let runs = KeptRuns::of_rows(self.broker, self.timeout(), (node, peer), produced)?;
+                Ok(runs.map(Replies::of_runs).unwrap_or_default())
             }
             _ => Err(QueryError::Internal(format!("{} did not group as it was asked to", peer.name))),
         }

@@ -31,6 +31,7 @@ mod route;
 mod rows_gone;
 mod shapes;
 mod staging;
+mod stages;
 mod strategy;
 mod system;
 mod trace;
@@ -493,6 +494,7 @@ impl Broker {
                     named: Default::default(),
                     finished: Default::default(),
                     system_memory: Default::default(),
+                    stage_failures: Default::default(),
                     lookup_tables: Default::default(),
                     expects_few_rows: Default::default(),
                 });

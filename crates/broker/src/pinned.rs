@@ -20,6 +20,7 @@ use baton_types::{
     TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
     scan::{Classified, Demand, Dimension, Output, Scan},
+    shuffle::{PartnerFilter, Split, StageRows, Stages},
 };
 use baton_wire::Span;
 use parking_lot::Mutex;
@@ -63,6 +64,7 @@ pub(crate) struct Pinned {
     pub lookup_tables: Mutex<Vec<Arc<LookupTable>>>,
     /// See [`Snapshot::expect_few_rows`].
     pub expects_few_rows: std::sync::atomic::AtomicBool,
+    pub stage_failures: Mutex<crate::stages::Failures>,
 }
 
 /// The memory on each node for rows that could be streamed instead. Reading so many costs far more than a stream's lease.
@@ -91,7 +93,7 @@ impl Pinned {
     }
 
     /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
-    fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
+    pub fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let (reader, intervals) = self.reader_of_all(scan)?;
         let intervals = intervals.subtract(&self.without);
         reader.refuse_possibly_gone(&intervals)?;
@@ -149,8 +151,68 @@ impl Pinned {
         Ok(sampler.choose(need))
     }
 
+    /// The scan's result, or `None` if it is too large for one table and not `may_partition`.
+    async fn scan_whole(&self, scan: &TableScan, may_partition: bool) -> Result<Option<RecordBatch>, QueryError> {
+        self.check_freshness(scan).await?;
+        if let Some(lease) = &self.lease {
+            return Box::pin(self.scan_in_rounds(scan, lease, may_partition)).await;
+        }
+        let (mut reader, intervals) = self.reader(scan)?;
+        let mut span = Span::step(self.options.trace, "scan");
+        span.set("db.collection.name", || scan.table.clone());
+        reader.options.trace = span.context();
+        let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
+        let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
+        reader.shape = observed.kind;
+        if self.expects_few_rows.swap(false, std::sync::atomic::Ordering::Relaxed) {
+            reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
+        }
+        let rows = match intervals.as_slice() {
+            [window] if self.options.cache && !self.options.is_of_stored_rows => {
+                self.broker.windows.answer(&reader, *window, self.now).await
+            }
+            _ => reader.answer(&intervals).await,
+        };
+        let rows = match rows {
+            Ok(rows) if scan.stages.is_empty() => Ok(rows),
+            Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
+            // The cache reads a window in parts, and the error is only of the first that failed.
+            Err(QueryError::RowsGone(missing)) => {
+                let named = missing.iter().map(|missing| missing.interval).collect();
+                Err(rows_gone::error(reader.table, &scan.scan, &reader.plan(&intervals).gone.union(&named)))
+            }
+            failed => failed,
+        };
+        let is_too_large = matches!(rows, Err(QueryError::TooLarge(_)));
+        if is_too_large && !may_partition {
+            return Ok(None);
+        }
+        let rows = match is_too_large.then(|| ExchangePlan::new(&scan.scan, &scan.stages)).flatten() {
+            Some(plan) => {
+                // A new reader holds none of the memory that this one reserved.
+                reader = self.reader(scan)?.0;
+                reader.options.trace = span.context();
+                Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await
+            }
+            None => rows,
+        };
+        let trace = reader.trace.into_inner();
+        span.set("baton.cache", || trace.reused.unwrap_or("nothing"));
+        span.end(&rows);
+        recording.finish(rows.as_ref().map(|_| &trace));
+        let rows = rows?;
+        observed.answered(trace.effort());
+        self.finished.lock().push((scan.clone(), trace));
+        Ok(Some(rows))
+    }
+
     /// Runs a scan of a long query. It uses no cache, and is left out of the query log and of the history of shapes.
-    async fn scan_in_rounds(&self, scan: &TableScan, lease: &Lease) -> Result<RecordBatch, QueryError> {
+    async fn scan_in_rounds(
+        &self,
+        scan: &TableScan,
+        lease: &Lease,
+        may_partition: bool,
+    ) -> Result<Option<RecordBatch>, QueryError> {
         let (reader, intervals) = self.reader(scan)?;
         let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
         let rows = match rounds.answer().await {
@@ -161,6 +223,7 @@ impl Pinned {
             failed => failed,
         };
         let (rows, trace) = match rows {
+            Err(QueryError::TooLarge(_)) if !may_partition => return Ok(None),
             Err(error @ QueryError::TooLarge(_)) => {
                 let plan = ExchangePlan::new(&scan.scan, &scan.stages).ok_or(error)?;
                 let group_by = GroupBy { reader: &reader, intervals: &intervals, plan };
@@ -169,7 +232,7 @@ impl Pinned {
             rows => (rows?, rounds.trace.into_inner()),
         };
         self.finished.lock().push((scan.clone(), trace));
-        Ok(rows)
+        Ok(Some(rows))
     }
 }
 
@@ -246,54 +309,25 @@ impl Snapshot for Pinned {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        Ok(self.scan_whole(scan, true).await?.expect("it may be partitioned"))
+    }
+
+    async fn scan_if_few_groups(&self, scan: &TableScan) -> Result<Option<RecordBatch>, QueryError> {
+        self.scan_whole(scan, !scan.is_divisible()).await
+    }
+
+    fn stages(&self) -> Option<&dyn Stages> {
+        (self.catalog.format >= Format::V0_4).then_some(self)
+    }
+
+    async fn scan_into_partitions(
+        &self,
+        scan: &TableScan,
+        partners: Vec<PartnerFilter>,
+        split: Split,
+    ) -> Result<StageRows, QueryError> {
         self.check_freshness(scan).await?;
-        if let Some(lease) = &self.lease {
-            return Box::pin(self.scan_in_rounds(scan, lease)).await;
-        }
-        let (mut reader, intervals) = self.reader(scan)?;
-        let mut span = Span::step(self.options.trace, "scan");
-        span.set("db.collection.name", || scan.table.clone());
-        reader.options.trace = span.context();
-        let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
-        let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
-        reader.shape = observed.kind;
-        if self.expects_few_rows.swap(false, std::sync::atomic::Ordering::Relaxed) {
-            reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
-        }
-        let rows = match intervals.as_slice() {
-            [window] if self.options.cache && !self.options.is_of_stored_rows => {
-                self.broker.windows.answer(&reader, *window, self.now).await
-            }
-            _ => reader.answer(&intervals).await,
-        };
-        let rows = match rows {
-            Ok(rows) if scan.stages.is_empty() => Ok(rows),
-            Ok(rows) => run_stages(&reader, rows, &scan.stages).await,
-            // The cache reads a window in parts, and the error is only of the first that failed.
-            Err(QueryError::RowsGone(missing)) => {
-                let named = missing.iter().map(|missing| missing.interval).collect();
-                Err(rows_gone::error(reader.table, &scan.scan, &reader.plan(&intervals).gone.union(&named)))
-            }
-            failed => failed,
-        };
-        let is_too_large = matches!(rows, Err(QueryError::TooLarge(_)));
-        let rows = match is_too_large.then(|| ExchangePlan::new(&scan.scan, &scan.stages)).flatten() {
-            Some(plan) => {
-                // A new reader holds none of the memory that this one reserved.
-                reader = self.reader(scan)?.0;
-                reader.options.trace = span.context();
-                Box::pin(GroupBy { reader: &reader, intervals: &intervals, plan }.answer()).await
-            }
-            None => rows,
-        };
-        let trace = reader.trace.into_inner();
-        span.set("baton.cache", || trace.reused.unwrap_or("nothing"));
-        span.end(&rows);
-        recording.finish(rows.as_ref().map(|_| &trace));
-        let rows = rows?;
-        observed.answered(trace.effort());
-        self.finished.lock().push((scan.clone(), trace));
-        Ok(rows)
+        self.first_stage(scan, partners, split).await
     }
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {

@@ -45,9 +45,12 @@ pub struct Settings {
     /// What an ingester may fetch ahead from Kafka; partitions with a backlog take turns beyond it [default: 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     kafka_memory: Option<Size>,
-    /// What large group-bys may keep on the disk of an ingester or server, once they fill its memory
+    /// What large group-bys and joins may keep on the disk of an ingester or server, once they fill its memory
     #[arg(long, value_name = "SIZE", default_value = "64GiB")]
     pub spill_disk: Size,
+    /// What joins and windows may use together on a server; with 0 they share --job-memory [default: 25% of --memory, or 0 below 3GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub operator_memory: Option<Size>,
     /// What one query may hold on a broker above its scans, with its result [default: 512MiB, or 10% of --memory]
     #[arg(long, value_name = "SIZE")]
     query_memory: Option<Size>,

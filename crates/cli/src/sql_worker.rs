@@ -1,9 +1,12 @@
 //! `baton sql-worker`: the process in which a broker runs the SQL, and reads the files, that it may have to kill.
-//! Only brokers start it.
+//! Servers run their share of large joins and windows in `baton fragment-worker`.
 
 use std::{path::PathBuf, process::ExitCode};
 
 const ARGUMENT: &str = "sql-worker";
+const FRAGMENTS_ARGUMENT: &str = "fragment-worker";
+/// That of expensive scans, so that dashboards go first.
+const FRAGMENT_NICENESS: i32 = 12;
 
 /// How a broker starts its workers, which may take `memory` bytes together.
 pub fn config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
@@ -12,8 +15,17 @@ pub fn config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
     Ok(baton_sql::process::Config { program, argument: ARGUMENT, memory })
 }
 
+/// How a server starts its workers, of which the idle ones may take `memory` bytes together.
+pub fn fragment_config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
+    Ok(baton_sql::process::Config { argument: FRAGMENTS_ARGUMENT, ..config(memory)? })
+}
+
+fn was_started_with(argument: &str) -> bool {
+    std::env::args_os().nth(1).is_some_and(|it| it == argument)
+}
+
 pub fn is_this_process() -> bool {
-    std::env::args_os().nth(1).is_some_and(|argument| argument == ARGUMENT)
+    was_started_with(ARGUMENT) || was_started_with(FRAGMENTS_ARGUMENT)
 }
 
 #[cfg(target_os = "linux")]
@@ -33,7 +45,13 @@ pub fn run() -> ExitCode {
 }
 
 fn serve(limit_memory: fn(usize)) -> ExitCode {
-    match baton_sql::process::serve(limit_memory, baton_api::http::perform_in_worker) {
+    let served = if was_started_with(FRAGMENTS_ARGUMENT) {
+        baton_types::lower_priority(FRAGMENT_NICENESS);
+        baton_sql::process::serve_fragments(limit_memory)
+    } else {
+        baton_sql::process::serve(limit_memory, baton_api::http::perform_in_worker)
+    };
+    match served {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: a SQL worker cannot start: {error}");

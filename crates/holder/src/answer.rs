@@ -19,6 +19,7 @@ pub struct ScanAnswer {
     partial: Option<(Partial, Held)>,
     stats: Stats,
     declined: Vec<(u32, String)>,
+    partners: Vec<baton_types::shuffle::PartnerFilter>,
     _lookups: Vec<Arc<KeptLookup>>,
 }
 
@@ -41,6 +42,7 @@ impl ScanAnswer {
             partial: None,
             stats: Stats::default(),
             declined: Vec::new(),
+            partners: request.partners.clone(),
             _lookups: exchange.lookups.of(&request.scan)?,
         })
     }
@@ -53,7 +55,8 @@ impl ScanAnswer {
     }
 
     /// Scans one round of inputs. The result counts only once it is given to [`Self::add`].
-    pub async fn scan(&self, pool: &Pool, inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
+    pub async fn scan(&self, pool: &Pool, mut inputs: Vec<Input>) -> Result<(Partial, Stats), ScanError> {
+        inputs.iter_mut().for_each(|input| input.partners.clone_from(&self.partners));
         let limits = self.partial.as_ref().map_or(self.limits, |(_, held)| pool.limits_beside(held, self.limits));
         let _until_scanned = pool.scanning(self.query);
         let scanned = pool.run(self.scan.clone(), inputs, limits).await;

@@ -12,7 +12,7 @@ use baton_scan::{
 use baton_types::{Env, EnvExt, scan::Grouping};
 use baton_wire::{
     Call, CallError, FetchRuns, FetchedRuns, GetProgress, GetUptime, GetUsage, KeepLookup, KeepRuns, Produced, Reduce,
-    Request, RunsId, Transport, TransportExt, answer,
+    Request, RunsId, SummariseKeys, Transport, TransportExt, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -33,8 +33,8 @@ const LARGE_BYTES: usize = 1 << 20;
 
 /// Keeps this node's runs, and answers the requests that fetch or reduce them.
 pub struct Exchange {
-    env: Arc<dyn Env>,
-    pool: Arc<Pool>,
+    pub(crate) env: Arc<dyn Env>,
+    pub(crate) pool: Arc<Pool>,
     transport: Arc<dyn Transport>,
     kept: Mutex<BTreeMap<RunsId, Kept>>,
     pub(crate) lookups: Lookups,
@@ -65,7 +65,7 @@ fn gone() -> CallError {
 }
 
 /// A range of partitions from a request, or an error if it is empty or out of bounds.
-fn checked(partitions: &Range<u16>) -> Result<Range<usize>, CallError> {
+pub(crate) fn checked(partitions: &Range<u16>) -> Result<Range<usize>, CallError> {
     let partitions = usize::from(partitions.start)..usize::from(partitions.end);
     if partitions.is_empty() || partitions.end > PARTITIONS {
         return Err(CallError::Failed(format!("there are no partitions {partitions:?}")));
@@ -86,6 +86,7 @@ impl Exchange {
             Request::KeepLookup(table) => answer::<KeepLookup>(self.lookups.keep(&*self.env, &self.pool, table).await?),
             Request::FetchRuns(fetch) => self.hand_out(fetch).await,
             Request::Reduce(reduce) => self.reduce(reduce).await,
+            Request::SummariseKeys(request) => answer::<SummariseKeys>(self.summarise(request).await?),
             Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),
             Request::GetUptime(_) => answer::<GetUptime>(self.started.elapsed()),
             Request::GetProgress(GetProgress(query)) => answer::<GetProgress>(self.pool.progress(query).await),
@@ -102,6 +103,9 @@ impl Exchange {
     ) -> Result<Bytes, CallError> {
         if matches!(grouping, Grouping::Partitioned { .. }) {
             return answer::<C>(wrap(self.offer(partial.into_runs())));
+        }
+        if matches!(grouping, Grouping::Split(_)) {
+            return answer::<C>(wrap(self.offer_rows(partial.into_runs())));
         }
         let (heap_bytes, decoded_bytes) = (partial.heap_bytes(), partial.decoded_bytes());
         let encode = move || {
@@ -142,6 +146,15 @@ impl Exchange {
         Produced::Runs { id, bytes, bytes_on_disk }
     }
 
+    /// As [`Self::offer`], for runs of rows.
+    pub fn offer_rows(self: &Arc<Self>, runs: Runs) -> Produced {
+        let partition_bytes = (0..PARTITIONS).map(|partition| runs.bytes(&(partition..partition + 1))).collect();
+        match self.offer(runs) {
+            Produced::Runs { id, bytes_on_disk, .. } => Produced::Rows { id, partition_bytes, bytes_on_disk },
+            other => other,
+        }
+    }
+
     /// Keeps the runs for as long as this call lasts. The broker cancels it when the query ends.
     async fn keep(&self, KeepRuns { id, at_most }: KeepRuns) -> Result<(), CallError> {
         let was_claimed = self.kept.lock().get_mut(&id).map(|kept| std::mem::replace(&mut kept.is_claimed, true));
@@ -151,7 +164,8 @@ impl Exchange {
         Ok(())
     }
 
-    fn runs(&self, id: RunsId) -> Result<Runs, CallError> {
+    /// The runs that this node keeps under `id`.
+    pub fn runs(&self, id: RunsId) -> Result<Runs, CallError> {
         self.kept.lock().get(&id).map(|kept| kept.runs.clone()).ok_or_else(gone)
     }
 
@@ -173,17 +187,21 @@ impl Exchange {
         Ok(self.unsent(self.env.compute(read).await?))
     }
 
+    pub(crate) async fn fetch_some(&self, address: &str, request: FetchRuns) -> Result<FetchedRuns, CallError> {
+        // The broker must not take this for a failure to reach the node that it asked.
+        self.transport.call(address, request, FETCH_TIMEOUT).await.map_err(|error| match error {
+            CallError::Unreachable(why) => CallError::Failed(format!("it cannot fetch groups: {why}")),
+            other => other,
+        })
+    }
+
     /// Copies another node's chunks of some partitions into this node's memory, or onto its disk.
-    async fn fetch(&self, address: &str, id: RunsId, partitions: Range<u16>) -> Result<Runs, CallError> {
+    pub async fn fetch(&self, address: &str, id: RunsId, partitions: Range<u16>) -> Result<Runs, CallError> {
         let mut copier = self.pool.run_copier();
         let mut next_run = Some(0);
         while let Some(first_run) = next_run {
             let request = FetchRuns { id, partitions: partitions.clone(), first_run };
-            // The broker must not take this for a failure to reach the node that it asked.
-            let fetched = self.transport.call(address, request, FETCH_TIMEOUT).await.map_err(|error| match error {
-                CallError::Unreachable(why) => CallError::Failed(format!("it cannot fetch groups: {why}")),
-                other => other,
-            })?;
+            let fetched = self.fetch_some(address, request).await?;
             let (first, slices) = (usize::from(partitions.start), fetched.slices);
             let copy = move || {
                 for (chunk_bytes, chunks) in slices {

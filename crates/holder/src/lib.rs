@@ -5,6 +5,7 @@ mod deep;
 mod exchange;
 mod lookups;
 mod pack;
+mod shuffle;
 pub mod tail;
 mod timeout;
 
@@ -12,3 +13,4 @@ pub use answer::{ScanAnswer, refusal, rows_read};
 pub use deep::{DeepStore, FetchError, WantedFile};
 pub use exchange::Exchange;
 pub use pack::Pack;
+pub use shuffle::{Pages, page_of};

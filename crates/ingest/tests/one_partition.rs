@@ -238,6 +238,7 @@ impl Rig {
             filters: Default::default(),
             alike_tails: Vec::new(),
             history: None,
+            partners: Vec::new(),
             origin: Default::default(),
             striping: None,
             query: QueryId(0),

@@ -21,6 +21,7 @@ mod partial;
 pub mod partitioned;
 mod pool;
 mod select;
+pub mod shuffle;
 pub mod sieve;
 mod sketch;
 pub mod summary;

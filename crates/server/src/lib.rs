@@ -7,6 +7,7 @@
 mod answer;
 mod compact;
 mod extra_copies;
+mod fragments;
 mod job;
 mod keyed;
 mod ranges;
@@ -19,6 +20,8 @@ mod slow_lane;
 mod source;
 mod summarise;
 
+pub use fragments::FragmentConfig;
+
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
 use baton_holder::{DeepStore, Exchange, FetchError, WantedFile};
@@ -26,8 +29,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
 use baton_wire::{
-    CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Ping, Release, Report, Request, RunJob,
-    Transport, VerifyOriginals, answer,
+    CallError, CheckOriginal, CopyAhead, Handler, Hold, Inventory, Leader, Ping, Release, Report, Request, RunFragment,
+    RunJob, Transport, VerifyOriginals, answer,
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -82,6 +85,8 @@ pub struct Config {
     pub deep_scrub_bytes_per_second: u64,
     /// The least time that the scrub takes for a file.
     pub scrub_pause: Duration,
+    /// Without this, it takes no part in large joins and windows.
+    pub fragments: Option<FragmentConfig>,
 }
 
 impl Config {
@@ -102,6 +107,7 @@ impl Config {
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,
             scrub_pause: Duration::from_millis(500),
+            fragments: None,
         }
     }
 }
@@ -120,6 +126,7 @@ pub struct Server {
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
+    fragments: Option<fragments::Fragments>,
     /// Limits how many summaries are built at once.
     summarisers: Semaphore,
     slow_lane: slow_lane::SlowLane,
@@ -158,6 +165,7 @@ impl Server {
         for round in [scrub::Round::Copies, scrub::Round::Originals] {
             env.start(scrub::run(env.clone(), segment_cache.clone(), leader.clone(), config.clone(), round));
         }
+        let job_memory = Budget::new(config.job_bytes);
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport),
@@ -165,7 +173,8 @@ impl Server {
             leader,
             read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),
-            job_memory: Budget::new(config.job_bytes),
+            fragments: config.fragments.clone().map(|it| fragments::Fragments::new(it, &job_memory, config.threads)),
+            job_memory,
             summarisers: Semaphore::new((config.threads / 2).max(2)),
             slow_lane: slow_lane::SlowLane::new(&config),
             epoch: AtomicU64::default(),
@@ -232,6 +241,7 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
+            Request::RunFragment(request) => answer::<RunFragment>(Box::pin(self.run_fragment(request)).await?),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {
                 self.check_epoch(epoch)?;

@@ -41,7 +41,16 @@ impl OpenSegment {
     pub fn input(&self, piece: &SegmentPiece) -> Input {
         let SegmentPiece { file: _, section, intervals, offsets, hidden } = piece.clone();
         let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
-        Input { segment: self.segment().clone(), section, intervals, offsets, hidden, only: None, rewritten: None }
+        Input {
+            segment: self.segment().clone(),
+            section,
+            intervals,
+            offsets,
+            hidden,
+            only: None,
+            rewritten: None,
+            partners: Vec::new(),
+        }
     }
 }
 

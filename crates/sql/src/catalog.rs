@@ -51,6 +51,11 @@ impl PlanSource {
         (scan.source.clone() as Arc<dyn Any + Send + Sync>).downcast().ok()
     }
 
+    /// See [`Template::is_below_joins`].
+    pub fn is_below_joins(&self) -> bool {
+        matches!(&self.origin, SourceKind::Scan(it) if it.is_below_joins)
+    }
+
     /// Whether it is a scan that gives a table's rows, and not groups.
     pub fn is_rows_of_a_table(&self) -> bool {
         matches!(&self.origin, SourceKind::Scan(it) if matches!(it.first().output, Output::Rows(_)))

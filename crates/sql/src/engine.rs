@@ -19,6 +19,7 @@ use crate::{
     explain,
     optimizer::physical::MaxJoinRows,
     parse::Mode,
+    partitioned::gate::Gate,
     pg_catalog,
     plan::{Attempt, QueryPlan},
     process::{self, Prefetched},
@@ -62,7 +63,7 @@ pub struct Engine {
     rehearsed: Rehearsed,
     pub(crate) quotations: Quotations,
     /// The bytes that one query may hold: [`Limits::query_memory`].
-    memory: usize,
+    pub(crate) memory: usize,
 }
 
 /// The result of reading one of a plan's sources.
@@ -375,9 +376,23 @@ impl Engine {
         scans: Vec<TableScan>,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
+        let (_held, scans) = (Reservation::new(process::scan_bytes(&scans))?, &scans);
+        let on_broker = |gate: Arc<Gate>| async move { self.read_for_worker(statement, scans, snapshot, &gate).await };
+        if !self.may_partition(statement, &**snapshot) {
+            return on_broker(Arc::new(Gate::open())).await;
+        }
+        self.on_broker_or_servers(statement, snapshot, false, on_broker).await
+    }
+
+    async fn read_for_worker(
+        &self,
+        statement: &Statement<'_>,
+        scans: &[TableScan],
+        snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
+    ) -> Result<Rows, QueryError> {
         let processes = self.processes.as_ref().expect("only an engine with processes leaves work to them");
-        let _held = Reservation::new(process::scan_bytes(&scans))?;
-        let reads = scans.iter().map(|scan| (snapshot.scan(scan), Some(scan))).collect();
+        let reads = scans.iter().map(|scan| (gate.read(scan, &**snapshot), Some(scan))).collect();
         let (fetched, _held) = match self.fetch(reads).await {
             // Only the worker has the plan, which says whether another attempt may succeed.
             Err(QueryError::Invalid(_)) => Default::default(),
@@ -451,21 +466,37 @@ impl Engine {
         Ok((fetched, held))
     }
 
-    /// Reads the plan's sources and computes its rows.
+    /// Computes the plan's rows, here or on the servers.
     async fn execute(
         &self,
         statement: &Statement<'_>,
         bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
+        if !bound.plan.can_be_shared || !self.may_partition(statement, &**snapshot) {
+            return self.execute_here(statement, bound, snapshot, &Gate::open()).await;
+        }
+        let has_other_facts = bound.plan.sources.iter().any(|it| it.is_below_joins());
+        let on_broker = |gate: Arc<Gate>| async move { self.execute_here(statement, bound, snapshot, &gate).await };
+        Box::pin(self.on_broker_or_servers(statement, snapshot, has_other_facts, on_broker)).await
+    }
+
+    /// Reads the plan's sources and computes its rows.
+    async fn execute_here(
+        &self,
+        statement: &Statement<'_>,
+        bound: &BoundPlan,
+        snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
+    ) -> Result<Rows, QueryError> {
         let BoundPlan { plan, scans, .. } = bound;
         let (fetched, _held) = if plan.is_projection {
             // Shares would be of no use, since the result is as large as the scan's.
-            let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot).await?;
+            let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot, gate).await?;
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
         } else if !bound.rewritten.is_empty() {
-            let reading = crate::joins::Reading::new(self, bound, snapshot);
+            let reading = crate::joins::Reading::new(self, bound, snapshot, gate);
             if let Some(rows) = self.join_rows_if_faster(&reading, statement, snapshot).await? {
                 return Ok(rows);
             }
@@ -473,7 +504,7 @@ impl Engine {
             Box::pin(self.fetch(scans.iter().enumerate().map(read).collect())).await?
         } else {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
-            self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot), scan)).collect()).await?
+            self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot, gate), scan)).collect()).await?
         };
         match self.run_directly(plan, &fetched).await? {
             Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
@@ -535,9 +566,10 @@ impl Engine {
         source: &PlanSource,
         scan: Option<&TableScan>,
         snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
     ) -> Result<RecordBatch, QueryError> {
         match (&source.origin, scan) {
-            (_, Some(scan)) => snapshot.scan(scan).await,
+            (_, Some(scan)) => gate.read(scan, &**snapshot).await,
             (SourceKind::System(name), _) => snapshot.system_table(name).await,
             (SourceKind::Information(view), _) => {
                 // Building a view is too slow for the caller's thread: it can have a row for every column of every

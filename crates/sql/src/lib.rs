@@ -37,6 +37,7 @@ mod long_lists;
 mod nested;
 mod optimizer;
 mod parse;
+mod partitioned;
 pub mod pg_catalog;
 mod pitfalls;
 mod plan;
@@ -109,6 +110,10 @@ pub struct Options {
     // that a rewrite changes no answer. See journal/joins.md.
     /// Whether [joins may be rewritten](joins).
     pub join_rewrites: bool,
+    // `true` runs even a few rows in stages, which takes some tens of milliseconds more. `false` keeps all operators on one core
+    // of the broker, where they may be refused. Both are for checking that the place changes no answer. See journal/large-joins.md.
+    /// Whether joins, windows and aggregates run [on the servers](partitioned). `None` leaves that to the sizes of the scans.
+    pub partitioned: Option<bool>,
     // This saves CPU time on large scans: at a budget of 20 million rows, an analyst's query took 17.3 ms instead of
     // 22.8 on `adx`, and 26.6 instead of 156 on `shop`. It is off because answers are exact unless the client asks
     // otherwise: the median error was 0.22 to 0.44% for a total, and 1.2 to 4.1% for a group. Turn it on where bounds
@@ -145,6 +150,7 @@ impl Default for Options {
             time_zone: None,
             plan_cache: true,
             join_rewrites: true,
+            partitioned: None,
             estimate: false,
             estimate_rows: None,
             row_limit: None,

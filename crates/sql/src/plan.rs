@@ -18,6 +18,7 @@ use crate::{
     nested,
     optimizer::{LogicalOptimizer, guards, physical},
     parse::{self, Mode},
+    partitioned::gate,
     pg_catalog::{parameter_type, postgres_type},
     pitfalls,
     pushdown::{self, FormatGuard, Regrouping, Translator},
@@ -55,7 +56,7 @@ use datafusion::{
 use std::{collections::BTreeSet, sync::Arc};
 
 /// The ways to plan a query, from the fastest on. Each can answer where those before it fail.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Attempt {
     /// It may add up the aggregates of finer groups, of which one can overflow, or compute an expression before its [`guards`].
     Shortcuts,
@@ -79,6 +80,8 @@ pub struct QueryPlan {
     pub direct: Option<DirectPlan>,
     /// See [`is_projection`].
     pub is_projection: bool,
+    /// See [`gate::can_be_shared`].
+    pub can_be_shared: bool,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
@@ -499,6 +502,7 @@ impl Planner {
             schema,
             direct,
             is_projection,
+            can_be_shared: gate::can_be_shared(&logical),
             row_bytes,
             cost: Cost::of(&logical, &sources)?,
             key_filters,

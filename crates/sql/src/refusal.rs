@@ -76,6 +76,7 @@ impl Engine {
             if self.processes.is_none() || !reading.is_grouping_futile().await? {
                 return Ok(None);
             }
+            reading.gate.close().await;
             Box::pin(self.run_without_rewrites(statement, snapshot.clone())).await
         }
         .boxed()
@@ -87,7 +88,15 @@ impl Engine {
         Statement { sql, parameters, options }: &Statement<'_>,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Option<Rows>, QueryError> {
-        match self.run_as_planned(sql, parameters, Options { join_rewrites: false, ..*options }, snapshot).await {
+        match self
+            .run_as_planned(
+                sql,
+                parameters,
+                Options { join_rewrites: false, partitioned: Some(false), ..*options },
+                snapshot,
+            )
+            .await
+        {
             Err(QueryError::TooLarge(_) | QueryError::RowsGone(_)) => Ok(None),
             result => result.map(Some),
         }
@@ -135,8 +144,7 @@ fn has_funnel(output: &Output) -> bool {
 }
 
 fn has_join_rewrites(BoundPlan { plan, .. }: &BoundPlan) -> bool {
-    let is_below_joins = |it: &Arc<PlanSource>| matches!(&it.origin, SourceKind::Scan(it) if it.is_below_joins);
-    !plan.key_filters.is_empty() || plan.sources.iter().any(is_below_joins)
+    !plan.key_filters.is_empty() || plan.sources.iter().any(|it| it.is_below_joins())
 }
 
 /// `above` is the nearest operator above `node` that combines rows.

@@ -21,6 +21,7 @@ pub mod sample;
 pub mod scan;
 mod segment_meta;
 pub mod shaping;
+pub mod shuffle;
 mod snapshot;
 mod source;
 mod summary;

@@ -75,6 +75,8 @@ pub enum Grouping {
     /// The node keeps the groups in partitions for the next stage. A thread's hash table holds up to `table_groups` at
     /// a time.
     Partitioned { table_groups: u64 },
+    /// The scan gives rows, which the node keeps in partitions for the next stage.
+    Split(crate::shuffle::Split),
 }
 
 /// Decides, together with their cost, which scans are served first when there is more work than cores. It never changes

@@ -4,6 +4,7 @@ use crate::{
     Format, Intervals, Millis, QueryError, TableSpec, Version, ViewSpec,
     sample::{Need, Sampling, ValueRanges},
     scan::{Classified, Demand, Dimension, KeyClasses, Output, Scan},
+    shuffle::{PartnerFilter, Split, StageRows, Stages},
 };
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
@@ -111,6 +112,26 @@ pub trait Snapshot: Send + Sync {
     /// sent is no answer. A long query can read a scan that [`TableScan::is_plain_rows`] in this way too.
     async fn scan_in_shares(&self, _: &TableScan, _: Sender<RecordBatch>) -> Result<(), QueryError> {
         Err(QueryError::TooLarge("the query has too many groups".into()))
+    }
+
+    /// As [`Self::scan`], but `None` if the scan [`TableScan::is_divisible`] and has so many groups that nodes would partition them.
+    async fn scan_if_few_groups(&self, scan: &TableScan) -> Result<Option<RecordBatch>, QueryError> {
+        self.scan(scan).await.map(Some)
+    }
+
+    /// `None` if operators cannot run on the servers.
+    fn stages(&self) -> Option<&dyn Stages> {
+        None
+    }
+
+    /// Leaves the result of a scan on the nodes, for [`Self::stages`]. It must be divisible, or plain rows.
+    async fn scan_into_partitions(
+        &self,
+        _: &TableScan,
+        _: Vec<PartnerFilter>,
+        _: Split,
+    ) -> Result<StageRows, QueryError> {
+        Err(QueryError::Unsupported("operators cannot run on the servers".into()))
     }
 
     /// Puts the dimension's keys into classes. If they are found, this snapshot's scans may look keys up in their table.

@@ -28,6 +28,8 @@ pub enum Produced {
     },
     /// Runs that stay on the node. It drops them soon, unless it gets a [`KeepRuns`].
     Runs { id: RunsId, bytes: u64, bytes_on_disk: u64 },
+    /// The same for runs of rows, with the size of each partition.
+    Rows { id: RunsId, partition_bytes: Vec<u64>, bytes_on_disk: u64 },
 }
 
 /// Asks a node to keep runs until this call is dropped, or for `at_most`. Tying them to a call keeps them from

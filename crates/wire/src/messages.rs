@@ -1,6 +1,6 @@
 //! Every request that one node can send to another.
 
-use crate::{AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, WatchTailChanges};
+use crate::{AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, RunFragment, SummariseKeys, WatchTailChanges};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
@@ -117,13 +117,20 @@ requests! {
     CompareIds -> ComparedIds;
     // To brokers
     LendWindow -> Option<LentWindow>;
+    // To servers
+    RunFragment -> crate::FragmentDone;
+    // To servers and ingesters
+    SummariseKeys -> baton_types::shuffle::KeySummary;
 }
 
 impl Request {
     /// For whom the work is done, if it is part of a query.
     pub(crate) fn origin(&self) -> Origin {
         match self {
-            Self::RunScan(RunScan { origin, .. }) | Self::Reduce(Reduce { origin, .. }) => *origin,
+            Self::RunScan(RunScan { origin, .. })
+            | Self::Reduce(Reduce { origin, .. })
+            | Self::RunFragment(RunFragment { origin, .. })
+            | Self::SummariseKeys(SummariseKeys { origin, .. }) => *origin,
             _ => Origin::default(),
         }
     }
@@ -469,6 +476,8 @@ pub struct RunScan {
     /// Set if the pieces are those of a table with a key.
     #[serde(with = "Since0_4")]
     pub history: Option<Arc<History>>,
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub partners: Vec<baton_types::shuffle::PartnerFilter>,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.

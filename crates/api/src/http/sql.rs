@@ -56,6 +56,8 @@ pub struct Request<'a> {
     summaries: Option<bool>,
     // Turning this off is explained at `join_rewrites` in crates/sql/src/lib.rs.
     join_rewrites: Option<bool>,
+    // This switch is explained at `partitioned` in crates/sql/src/lib.rs.
+    partitioned: Option<bool>,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
     #[serde(default)]
     pub estimate: bool,
@@ -80,6 +82,7 @@ impl Request<'_> {
         query.options.max_lag = self.max_lag_ms.map(Duration::from_millis);
         query.options.allow_stale = self.allow_stale;
         query.join_rewrites = self.join_rewrites.unwrap_or(true);
+        query.partitioned = self.partitioned;
         query.options.cache = self.cache.unwrap_or(true);
         query.options.summaries = self.summaries.unwrap_or(true);
         query

@@ -76,6 +76,7 @@ pub(crate) struct Reader<'a> {
     /// The priority of the next read.
     pub priority: Mutex<Priority>,
     pub shape: ShapeKind,
+    pub partners: &'a [baton_types::shuffle::PartnerFilter],
     pub trace: Mutex<Trace>,
     /// The memory for this scan's partials on each node.
     pub node_bytes: usize,
@@ -106,6 +107,7 @@ impl<'a> Reader<'a> {
             affinity: stable_hash(scan),
             priority,
             shape,
+            partners: &[],
             trace,
             node_bytes: broker.node_bytes,
             reserved,
@@ -118,7 +120,11 @@ impl<'a> Reader<'a> {
     /// as continued.
     pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
         let priority = Priority::Continued.into();
-        Self { priority, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+        Self {
+            priority,
+            partners: self.partners,
+            ..Self::new(self.broker, self.catalog, self.table, scan, self.options)
+        }
     }
 
     pub fn query(&self) -> QueryId {

@@ -366,6 +366,7 @@ impl<'a> Round<'_, 'a> {
             grouping: self.grouping(),
             trial: self.trial(rows(sub_requests)),
             priority: self.priority,
+            partners: self.reader.partners.to_vec(),
             vacant: Default::default(),
             filters: Default::default(),
             history: self.history.clone(),

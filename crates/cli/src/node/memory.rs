@@ -15,6 +15,9 @@ const LEAST_SCALE_PERCENT: usize = 50;
 /// The shares of a broker's `--memory` that have no setting of their own. docs/reference/sql.md lists them all.
 const IN_FLIGHT_PERCENT: usize = 20;
 const SQL_WORKERS_PERCENT: usize = 30;
+/// The default of `--operator-memory`. A smaller server has too little memory to divide it further.
+const OPERATOR_PERCENT: usize = 25;
+const LEAST_MEMORY_FOR_OPERATORS: usize = 3 << 30;
 /// The allocator keeps at most this part of `--memory` for later use.
 const SPARE_PERCENT: usize = 3;
 /// A broker holds its own sample of the query log, and up to four times as much while it reads the whole log.
@@ -52,7 +55,7 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.server(settings::Server::defaults());
                 // Each of these sizes a cache, and as much again for what scans are using.
                 let cached = config.read_through_bytes + config.open_file_bytes;
-                scans + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
+                scans + self.operator_bytes() + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
             }
             Role::Broker => {
                 let config = self.broker(settings::Broker::defaults());
@@ -87,6 +90,11 @@ impl<'a> MemoryPlan<'a> {
     /// merges.
     pub fn pool_bytes(&self) -> usize {
         self.settings.scan_memory(self.divided_bytes) / 2
+    }
+
+    pub fn operator_bytes(&self) -> usize {
+        let percent = if self.settings.memory() < LEAST_MEMORY_FOR_OPERATORS { 0 } else { OPERATOR_PERCENT };
+        self.settings.operator_memory.map_or(self.divided_bytes / 100 * percent, |size| size.0)
     }
 
     pub fn kafka_bytes(&self) -> usize {

@@ -17,6 +17,8 @@ use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::runtime::{Handle, Runtime};
 
+/// The share of `--operator-memory` that is for worker processes which wait for the next query.
+const IDLE_WORKERS_PERCENT: usize = 15;
 /// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
 /// The most of its disk that the cache of cold ranges may take.
@@ -88,6 +90,7 @@ pub async fn start(
         Role::Server => {
             let mut config =
                 plan.server(baton_server::Config { threads, ..baton_server::Config::new(node, coordinators) });
+            config.fragments = Some(fragments(args, &plan)?);
             let disk = Arc::new(DirStore::mapped(disk)?);
             if let Some(disk_bytes) = disk.disk_bytes() {
                 if config.capacity_bytes == 0 {
@@ -133,6 +136,16 @@ pub async fn start(
             tokio::spawn(baton_api::http::keep_taking_over(service.clone()));
             Started { service: Some(service.clone()), ..started(service, |service| service.broker.is_ready()) }
         }
+    })
+}
+
+/// How a server runs its share of large joins and windows.
+fn fragments(args: &Args, plan: &MemoryPlan) -> std::io::Result<baton_server::FragmentConfig> {
+    let idle_bytes = plan.operator_bytes() / 100 * IDLE_WORKERS_PERCENT;
+    let spill = Spill { folder: args.dir.join("spill"), bytes: args.settings.spill_disk.0 as u64 };
+    Ok(baton_server::FragmentConfig {
+        workers: baton_sql::process::FragmentPool::start(crate::sql_worker::fragment_config(idle_bytes)?, spill),
+        memory_bytes: Some((plan.operator_bytes() - idle_bytes) as u64).filter(|bytes| *bytes > 0),
     })
 }
 

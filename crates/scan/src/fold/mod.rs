@@ -16,6 +16,7 @@ mod own_rows;
 mod partition;
 mod rows;
 mod sift;
+mod split;
 mod stage;
 mod sums;
 pub(crate) mod tables;
@@ -107,6 +108,7 @@ pub(crate) struct BoundScan<'a> {
     threshold: i64,
     /// Set if the scan has a row filter.
     own_rows: Option<Box<OwnRows<'a>>>,
+    partners: Vec<split::Partners<'a>>,
 }
 
 /// The scan's output expressions, bound to one input. In a summary, `weights` has the number of raw rows that each row
@@ -128,6 +130,7 @@ impl<'a> BoundScan<'a> {
             bounds: None,
             threshold: i64::MAX,
             own_rows: None,
+            partners: Vec::new(),
         }
     }
 
@@ -220,6 +223,7 @@ pub(crate) struct Aggregator<'a> {
     hashes: &'a CodeHashes,
     sifter: Option<Sifter<'a>>,
     partitioner: Option<Partitioner<'a>>,
+    splitter: Option<split::Splitter>,
     /// One entry for each key, or empty if no key uses a vocabulary.
     numberings: Vec<Option<Numbering<'a>>>,
     batch: Batch,
@@ -256,6 +260,7 @@ impl<'a> Aggregator<'a> {
             hashes,
             sifter,
             partitioner: None,
+            splitter: None,
             numberings: Vec::new(),
             batch: Batch::default(),
             scratch: Scratch::default(),
@@ -283,7 +288,7 @@ impl<'a> Aggregator<'a> {
         selector.will_read(|| ColumnsRead::of_output(&scan.output));
         let Some((_, conditions)) = scan.filter.as_restricted() else {
             selector.check_cost(self.memory_bytes)?;
-            return self.bind(scan, selector);
+            return Ok(BoundScan { partners: split::Partners::of(input)?, ..self.bind(scan, selector)? });
         };
         let own_rows = Some(Box::new(OwnRows::new(input, scan, conditions, &mut selector)?));
         let step = selector.section.rows().next_power_of_two();
@@ -326,6 +331,7 @@ impl<'a> Aggregator<'a> {
 
     pub fn end(mut self) -> Result<(Partial, Stats)> {
         self.end_runs()?;
+        self.split_rows(true)?;
         if let (Body::Groups(groups), Some(sifter)) = (&mut self.partial.0, self.sifter) {
             groups.ceilings = sifter.ceilings();
         }
@@ -392,6 +398,7 @@ impl<'a> Aggregator<'a> {
             return Ok(false);
         }
         self.count(section, examined);
+        self.drop_rows_without_partners(bound_scan, Columns::Section(section))?;
         self.add_selected(bound_scan, Columns::Section(section)).map(|()| true)
     }
 
@@ -501,8 +508,7 @@ impl<'a> Aggregator<'a> {
             _ => unreachable!("both were made for this scan"),
         }
         self.stats.selected += batch.len() as u64;
-
-        Ok(())
+        self.split_rows(false)
     }
 }
 

@@ -115,7 +115,7 @@ impl Limits {
     }
 
     fn is_partitioned(&self) -> bool {
-        matches!(self.grouping, Grouping::Partitioned { .. })
+        !matches!(self.grouping, Grouping::Whole { .. })
     }
 
     /// If the scan is partitioned, its table is written to `storage` whenever it has `table_bytes`.
@@ -128,6 +128,9 @@ impl Limits {
         storage: &Arc<Storage>,
     ) -> Aggregator<'a> {
         let aggregator = Aggregator::new(scan, hashes, step, self.memory_bytes);
+        if let Grouping::Split(split) = self.grouping {
+            return aggregator.splitting(RunWriter::new(storage.clone(), 0), split, table_bytes);
+        }
         let Grouping::Partitioned { table_groups } = self.grouping else { return aggregator };
         aggregator.partitioned(RunWriter::new(storage.clone(), 0), table_groups as usize, table_bytes)
     }
@@ -553,6 +556,9 @@ fn ends_early(scan: &Scan) -> bool {
 
 fn check_grouping(scan: &Scan, limits: Limits) -> Result<()> {
     let can_be_partitioned = match &scan.output {
+        output if matches!(limits.grouping, Grouping::Split(_)) => {
+            matches!(output, Output::Rows(_)) && scan.top.is_none()
+        }
         Output::Groups { aggregates, .. } => {
             scan.sieve.is_none() && !aggregates.iter().any(|it| matches!(it.function, Function::CountDistinct(..)))
         }

@@ -68,6 +68,8 @@ pub struct Input {
     /// The scan, rewritten to use a summary's own columns or JSON path columns, if this section needs that. Callers
     /// leave it `None`, and the code that runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
+    /// Filters of a join, which a scan is free to ignore.
+    pub partners: Vec<baton_types::shuffle::PartnerFilter>,
 }
 
 impl Input {
@@ -81,6 +83,7 @@ impl Input {
             hidden: Vec::new(),
             only: None,
             rewritten: None,
+            partners: Vec::new(),
         }
     }
 

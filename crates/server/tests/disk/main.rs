@@ -89,6 +89,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
         filters: Default::default(),
         alike_tails: Vec::new(),
         history: None,
+        partners: Vec::new(),
         origin: Default::default(),
         striping: None,
         query: QueryId(0),

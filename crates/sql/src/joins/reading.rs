@@ -7,7 +7,7 @@ use super::{
     lookups::{LookupJoin, Origin},
     template_of,
 };
-use crate::{Engine, cache::BoundPlan};
+use crate::{Engine, cache::BoundPlan, partitioned::gate::Gate};
 use baton_types::{
     QueryError, Snapshot, TableScan,
     in_flight::Reservation,
@@ -67,15 +67,16 @@ pub struct Reading<'a> {
     engine: &'a Engine,
     bound: &'a BoundPlan,
     snapshot: &'a Arc<dyn Snapshot>,
+    pub gate: &'a Gate,
     /// Both are by the source's place.
     results: Vec<OnceCell<Result<RecordBatch, QueryError>>>,
     choices: Vec<OnceCell<Result<Choice<'a>, QueryError>>>,
 }
 
 impl<'a> Reading<'a> {
-    pub fn new(engine: &'a Engine, bound: &'a BoundPlan, snapshot: &'a Arc<dyn Snapshot>) -> Self {
+    pub fn new(engine: &'a Engine, bound: &'a BoundPlan, snapshot: &'a Arc<dyn Snapshot>, gate: &'a Gate) -> Self {
         let (results, choices) = bound.scans.iter().map(|_| (OnceCell::new(), OnceCell::new())).unzip();
-        Self { engine, bound, snapshot, results, choices }
+        Self { engine, bound, snapshot, gate, results, choices }
     }
 
     /// Whether some facts would make very many groups, and nearly one of each row. Sending the rows is then faster.
@@ -106,7 +107,7 @@ impl<'a> Reading<'a> {
                 let rewritten = self.rewrite(place, scan.clone()).await?;
                 *scan = &self.bound.rewritten[place].scan.get_or_init(|| rewritten).0;
             }
-            self.engine.read(&self.bound.plan.sources[place], scan, self.snapshot).await
+            self.engine.read(&self.bound.plan.sources[place], scan, self.snapshot, self.gate).await
         };
         self.results[place].get_or_init(read).map(Result::clone).boxed()
     }

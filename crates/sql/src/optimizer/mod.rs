@@ -252,18 +252,22 @@ fn guarded(condition: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(Expr::Case(Case::new(None, parts.into_iter().map(decides).collect(), Some(last.into()))))
 }
 
+/// Whether an aggregate's result shows the order in which it was given its rows.
+pub fn shows_order(call: &Expr) -> bool {
+    let is_ordered =
+        |it: &Expr| matches!(it, Expr::AggregateFunction(it) if ORDERED_AGGREGATES.contains(&it.func.name()));
+    call.exists(|it| Ok(is_ordered(it))).unwrap_or(true)
+}
+
 /// Removes each `ORDER BY` of a subquery whose order nothing above it can show, since it would hinder pushdown.
 /// `is_seen` says whether the order of the rows of `plan` can show.
 fn drop_unseen_sorts(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
-    let is_ordered = |call: &Expr| {
-        call.exists(|it| Ok(matches!(it, Expr::AggregateFunction(it) if ORDERED_AGGREGATES.contains(&it.func.name()))))
-    };
     let is_input_seen = match plan {
         LogicalPlan::Sort(sort) if !is_seen && sort.fetch.is_none() => {
             return drop_unseen_sorts(Arc::unwrap_or_clone(sort.input), false).map(|it| Transformed::yes(it.data));
         }
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        LogicalPlan::Aggregate(ref it) => it.aggr_expr.iter().any(|call| is_ordered(call).unwrap_or(true)),
+        LogicalPlan::Aggregate(ref it) => it.aggr_expr.iter().any(shows_order),
         LogicalPlan::Sort(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
         _ => is_seen,
     };

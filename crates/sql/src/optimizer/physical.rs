@@ -34,8 +34,15 @@ pub struct MaxJoinRows(pub usize);
 // DataFusion's other rules could skip sorts of rows that are in order already. That gain was not measured. They are off
 // because it infers orders wrongly. Add one only once it has been checked not to rely on them. See
 // journal/bugs/plan_moving_aggregate_taken_as_sorted.md.
-pub fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    vec![Arc::new(JoinSelection::new()), Arc::new(CombinePartialFinalAggregate::new()), Arc::new(HideProperties)]
+pub fn rules() -> Vec<Rule> {
+    rules_with(Arc::new(JoinSelection::new()))
+}
+
+type Rule = Arc<dyn PhysicalOptimizerRule + Send + Sync>;
+
+/// [`rules`], with another way to choose the side that a join holds.
+pub fn rules_with(join_sides: Rule) -> Vec<Rule> {
+    vec![join_sides, Arc::new(CombinePartialFinalAggregate::new()), Arc::new(HideProperties)]
 }
 
 /// Puts an [`Opaque`] above each operator, so the whole plan too has one partition.

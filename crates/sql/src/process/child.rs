@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{Rows, error};
 use baton_types::{AccountId, QueryError, cpu_usage, in_flight::Reservation};
-use serde::Serialize;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{fs::File, io, os::unix::fs::FileExt, process::Stdio, time::Duration};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter},
@@ -159,6 +159,36 @@ impl MemoryGauge {
 }
 
 impl Pipes {
+    /// Lets each pipe hold a whole page of rows, so that sending one takes one turn of each process and not dozens.
+    pub fn widen(&self) {
+        #[cfg(target_os = "linux")]
+        for pipe in [self.to.get_ref() as &dyn std::os::fd::AsRawFd, self.from.get_ref()] {
+            // SAFETY: takes plain integers. If the system allows less, the pipe stays as it is.
+            unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_SETPIPE_SZ, 512 << 10) };
+        }
+    }
+
+    /// Sends a frame whose rows are encoded already.
+    pub async fn send_bytes(&mut self, message: &(impl Serialize + Sync), rows: &[u8]) -> io::Result<()> {
+        self.to.write_all(&protocol::encode_head(message, rows.len()).map_err(io::Error::other)?).await?;
+        self.to.write_all(rows).await?;
+        self.to.flush().await
+    }
+
+    pub async fn receive_bytes<T: DeserializeOwned>(&mut self) -> io::Result<(T, Vec<u8>)> {
+        let mut header = [0; HEADER_BYTES];
+        self.from.read_exact(&mut header).await?;
+        let (message, rows) = self.read_frame(protocol::lengths(header)).await?;
+        Ok((protocol::decode_message(&message).map_err(io::Error::other)?, rows))
+    }
+
+    async fn read_frame(&mut self, (message_bytes, row_bytes): (usize, usize)) -> io::Result<protocol::Frame> {
+        let mut frame = (vec![0; message_bytes], vec![0; row_bytes]);
+        self.from.read_exact(&mut frame.0).await?;
+        self.from.read_exact(&mut frame.1).await?;
+        Ok(frame)
+    }
+
     pub async fn send(&mut self, message: &(impl Serialize + Sync), rows: Option<&Rows>) -> Result<(), Failure> {
         for piece in protocol::encode(message, rows)? {
             self.to.write_all(&piece).await?;
@@ -175,9 +205,7 @@ impl Pipes {
             return Err(QueryError::TooLarge("the query's constants are too large; shorten them".into()).into());
         }
         let held = Reservation::new(message_bytes * SCAN_EXPANSION + row_bytes)?;
-        let (mut message, mut rows) = (vec![0; message_bytes], vec![0; row_bytes]);
-        self.from.read_exact(&mut message).await?;
-        self.from.read_exact(&mut rows).await?;
+        let (message, rows) = self.read_frame((message_bytes, row_bytes)).await?;
         let decode = move || Ok((protocol::decode_message(&message)?, protocol::decode_rows(rows)?, held));
         if message_bytes + row_bytes <= INLINE_FRAME_BYTES {
             return decode();

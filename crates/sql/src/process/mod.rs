@@ -8,14 +8,20 @@
 //! while others wait, starts again in the *heavy* lane.
 
 mod child;
+mod fragments;
 mod lane;
 mod protocol;
 mod worker;
 
+pub use fragments::{FragmentPool, serve_fragments};
 pub use protocol::OUT_OF_MEMORY;
+pub(crate) use protocol::Recording;
 pub use worker::serve;
 
-use crate::{Description, Limits, Rows, Statement, error, execute, pg_catalog, refusal::Diagnosis};
+use crate::{
+    Description, Limits, Rows, Statement, error, execute, partitioned::outline::Outline, pg_catalog, plan,
+    refusal::Diagnosis,
+};
 use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
     scan::{Expr, Filter},
@@ -147,6 +153,19 @@ impl Pool {
     ) -> Result<Diagnosis, QueryError> {
         match self.perform(Task::Diagnose(statement.borrowed()), &[], Some(snapshot)).await? {
             (Outcome::Diagnosed(diagnosis), _) => Ok(diagnosis),
+            _ => Err(unexpected()),
+        }
+    }
+
+    /// The outline of the statement's plan and its encoded [origin](crate::partitioned::PlanOrigin), if servers can run it.
+    pub async fn outline(
+        &self,
+        statement: &Statement<'_>,
+        attempt: plan::Attempt,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<(Outline, Vec<u8>)>, QueryError> {
+        match self.perform(Task::Outline(statement.borrowed(), attempt), &[], Some(snapshot)).await? {
+            (Outcome::Outlined(outline), _) => Ok(outline),
             _ => Err(unexpected()),
         }
     }

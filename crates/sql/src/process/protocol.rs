@@ -48,6 +48,7 @@ pub enum Task<'a> {
     Rehearse(Statement<'a>),
     Run(Statement<'a>),
     Diagnose(Statement<'a>),
+    Outline(Statement<'a>, crate::plan::Attempt),
     FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
@@ -65,6 +66,7 @@ pub enum Outcome {
     /// The frame has the result. The ends of an estimate's confidence intervals follow as further columns.
     Ran(Accuracy),
     Diagnosed(crate::refusal::Diagnosis),
+    Outlined(Option<(crate::partitioned::outline::Outline, Vec<u8>)>),
     FoundRowWiseScan(Option<TableScan>),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
     Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, BTreeSet<String>, Duration),
@@ -118,16 +120,28 @@ pub enum Request {
     Done(Result<Outcome, QueryError>),
 }
 
+/// A frame's message and its rows, both still encoded.
+pub type Frame = (Vec<u8>, Vec<u8>);
+
+/// The broker's answer to each of some encoded [`Request`]s.
+pub type Recording = std::collections::BTreeMap<Vec<u8>, Frame>;
+
 /// If this is `Ok`, the frame has the rows.
 pub type RowsAnswer = Result<(), QueryError>;
 
 /// A frame, as the pieces to write one after another. They share the memory of `rows`.
 pub fn encode(message: &impl Serialize, rows: Option<&Rows>) -> Result<Vec<Buffer>, QueryError> {
-    let mut head = postcard::to_extend(message, vec![0; HEADER_BYTES]).map_err(broken)?;
     let body = rows.map(encode_rows).transpose().map_err(broken)?.unwrap_or_default();
-    let lengths = [head.len() - HEADER_BYTES, body.iter().map(Buffer::len).sum()];
-    head[..HEADER_BYTES].copy_from_slice(lengths.map(|length| (length as u64).to_le_bytes()).as_flattened());
+    let head = encode_head(message, body.iter().map(Buffer::len).sum())?;
     Ok([Buffer::from_vec(head)].into_iter().chain(body).collect())
+}
+
+/// All of a frame but its rows.
+pub fn encode_head(message: &impl Serialize, row_bytes: usize) -> Result<Vec<u8>, QueryError> {
+    let mut head = postcard::to_extend(message, vec![0; HEADER_BYTES]).map_err(broken)?;
+    let lengths = [head.len() - HEADER_BYTES, row_bytes];
+    head[..HEADER_BYTES].copy_from_slice(lengths.map(|length| (length as u64).to_le_bytes()).as_flattened());
+    Ok(head)
 }
 
 fn encode_rows(rows: &Rows) -> Result<Vec<Buffer>, ArrowError> {

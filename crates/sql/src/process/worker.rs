@@ -2,9 +2,13 @@
 
 use super::{
     Handler,
-    protocol::{self, HEADER_BYTES, Job, Outcome, Request, RowsAnswer, Task},
+    protocol::{self, Frame, HEADER_BYTES, Job, Outcome, Recording, Request, RowsAnswer, Task},
 };
-use crate::{Engine, Limits, Rows, error, workers::STACK_BYTES};
+use crate::{
+    Engine, Limits, Rows, error,
+    partitioned::{PlanOrigin, outline::Numbered},
+    workers::STACK_BYTES,
+};
 use async_trait::async_trait;
 use baton_types::{
     DimensionClasses, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
@@ -15,13 +19,13 @@ use baton_types::{
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use futures::FutureExt;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
+use serde::{Serialize, de::DeserializeOwned};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, btree_map::Entry},
     fs::File,
     io::{self, BufReader, BufWriter, Read, Write},
     os::fd::AsFd,
-    panic::AssertUnwindSafe,
+    panic::{AssertUnwindSafe, UnwindSafe},
     sync::Arc,
 };
 use tokio::sync::mpsc::Sender;
@@ -32,6 +36,11 @@ const PLAN_CACHE_BYTES: usize = 2 << 20;
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
 pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
+    until_parent_goes(move || serve_jobs(limit_memory, handler))
+}
+
+/// Runs `work` on a thread with a deep stack. The process ends with it, or with the node that started it.
+pub(super) fn until_parent_goes(work: impl FnOnce() -> io::Result<()> + Send + UnwindSafe + 'static) -> io::Result<()> {
     // A worker that is paused when its broker dies must wake, or it would never notice.
     // SAFETY: takes plain integers.
     #[cfg(target_os = "linux")]
@@ -46,7 +55,7 @@ pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
         }
     }));
     std::thread::Builder::new().name("sql-worker".into()).stack_size(STACK_BYTES).spawn(move || {
-        let served = std::panic::catch_unwind(|| serve_jobs(limit_memory, handler));
+        let served = std::panic::catch_unwind(work);
         std::process::exit(i32::from(!matches!(served, Ok(Ok(())))));
     })?;
     // This thread only waits for the broker's end of the pipe to close, so that no job outlives its broker.
@@ -58,16 +67,14 @@ pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
 
 fn serve_jobs(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
-    let from = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?));
-    let to = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
-    let link = Arc::new(Mutex::new(Link { from, to, system_names: BTreeSet::new() }));
+    let link = Arc::new(Mutex::new(Link::new()?));
     let mut engine = None;
     loop {
         let (Job { task, now, memory_limit, query_memory }, _) = link.lock().receive()?;
         limit_memory(memory_limit);
         let engine = engine
             .get_or_insert_with(|| Engine::with_plan_cache(Limits { query_memory, threads: 0 }, PLAN_CACHE_BYTES));
-        let snapshot = Arc::new(BrokerSnapshot { link: link.clone(), now });
+        let snapshot = Arc::new(BrokerSnapshot { link: Some(link.clone()), now, recording: None });
         let ended = runtime.block_on(AssertUnwindSafe(perform(engine, handler, task, snapshot)).catch_unwind());
         match ended.unwrap_or_else(|cause| Err(error::panicked(cause))) {
             Ok((outcome, rows)) => link.lock().send(&Request::Done(Ok(outcome)), rows.as_ref())?,
@@ -82,8 +89,9 @@ async fn perform(
     engine: &Engine,
     handler: Handler,
     task: Task<'_>,
-    snapshot: Arc<dyn Snapshot>,
+    broker: Arc<BrokerSnapshot>,
 ) -> Result<(Outcome, Option<Rows>), QueryError> {
+    let snapshot: Arc<dyn Snapshot> = broker.clone();
     let started = ThreadUsage::now();
     let took = || ThreadUsage::now().since(started).cpu;
     Ok(match task {
@@ -95,6 +103,17 @@ async fn perform(
             engine.run_as_planned(&statement.sql, &statement.parameters, statement.options, snapshot).await?,
         )?,
         Task::Diagnose(statement) => (Outcome::Diagnosed(engine.diagnose(&statement, &snapshot).await?), None),
+        Task::Outline(statement, attempt) => {
+            let recorder = BrokerSnapshot { link: broker.link.clone(), recording: Some(Mutex::default()), ..*broker };
+            let bound = engine.plans.plan_uncached(&statement, attempt, &recorder).map_err(error::classify)?;
+            let (statement, recording) = (statement.to_static(), recorder.recording.unwrap_or_default().into_inner());
+            let with_origin = |it: Numbered| {
+                let origin =
+                    PlanOrigin { statement, attempt, now: broker.now, recording, fingerprint: it.fingerprint() };
+                (it.outline, postcard::to_stdvec(&origin).expect("it has only plain data"))
+            };
+            (Outcome::Outlined(Numbered::of(&bound).map(with_origin)), None)
+        }
         Task::FindRowWiseScan(statement) => {
             (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)
         }
@@ -118,14 +137,24 @@ async fn perform(
 }
 
 /// The worker's end of its pipes to the broker.
-struct Link {
+pub(super) struct Link {
     from: BufReader<File>,
     to: BufWriter<File>,
-    /// The few names of system tables, which a snapshot must give as static strings.
-    system_names: BTreeSet<&'static str>,
 }
 
 impl Link {
+    pub fn new() -> io::Result<Self> {
+        let from = BufReader::new(File::from(io::stdin().as_fd().try_clone_to_owned()?));
+        Ok(Self { from, to: BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?)) })
+    }
+
+    /// Sends a frame whose rows are encoded already.
+    pub fn send_bytes(&mut self, message: &impl Serialize, rows: &[u8]) -> io::Result<()> {
+        self.to.write_all(&protocol::encode_head(message, rows.len()).map_err(io::Error::other)?)?;
+        self.to.write_all(rows)?;
+        self.to.flush()
+    }
+
     fn send(&mut self, request: &Request, rows: Option<&Rows>) -> io::Result<()> {
         for piece in protocol::encode(request, rows).map_err(io::Error::other)? {
             self.to.write_all(&piece)?;
@@ -133,37 +162,66 @@ impl Link {
         self.to.flush()
     }
 
-    fn receive<T: DeserializeOwned>(&mut self) -> io::Result<(T, Option<Rows>)> {
+    pub fn receive<T: DeserializeOwned>(&mut self) -> io::Result<(T, Option<Rows>)> {
+        decode(self.receive_frame()?)
+    }
+
+    pub fn receive_frame(&mut self) -> io::Result<Frame> {
         let mut header = [0; HEADER_BYTES];
         self.from.read_exact(&mut header)?;
         let (message_bytes, row_bytes) = protocol::lengths(header);
         let (mut message, mut rows) = (vec![0; message_bytes], vec![0; row_bytes]);
         self.from.read_exact(&mut message)?;
         self.from.read_exact(&mut rows)?;
-        let message = protocol::decode_message(&message).map_err(io::Error::other)?;
-        Ok((message, protocol::decode_rows(rows).map_err(io::Error::other)?))
+        Ok((message, rows))
     }
+}
 
-    fn static_name(&mut self, name: String) -> &'static str {
-        let name = self.system_names.get(name.as_str()).copied().unwrap_or_else(|| name.leak());
-        self.system_names.insert(name);
-        name
-    }
+fn decode<T: DeserializeOwned>((message, rows): Frame) -> io::Result<(T, Option<Rows>)> {
+    let message = protocol::decode_message(&message).map_err(io::Error::other)?;
+    Ok((message, protocol::decode_rows(rows).map_err(io::Error::other)?))
+}
+
+/// A snapshot must give the few names of system tables as static strings.
+fn static_name(name: String) -> &'static str {
+    static NAMES: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    let mut names = NAMES.lock();
+    let name = names.get(name.as_str()).copied().unwrap_or_else(|| name.leak());
+    names.insert(name);
+    name
+}
+
+/// A snapshot that knows only what a plan was once made from.
+pub(super) fn replay(origin: &PlanOrigin) -> Box<dyn Snapshot> {
+    Box::new(BrokerSnapshot { link: None, now: origin.now, recording: Some(origin.recording.clone().into()) })
 }
 
 /// A snapshot that forwards its calls to the broker. Each call blocks until the broker has answered, since the process
 /// has nothing else to do meanwhile.
 struct BrokerSnapshot {
-    link: Arc<Mutex<Link>>,
+    link: Option<Arc<Mutex<Link>>>,
     now: Millis,
+    /// If this is set, it has all answers so far, and none of them is asked for again.
+    recording: Option<Mutex<Recording>>,
 }
 
 impl BrokerSnapshot {
     /// Sends a request and waits for the answer. The process exits if none comes, since a guess could make the query's
     /// result wrong.
     fn ask<T: DeserializeOwned>(&self, request: Request) -> (T, Option<Rows>) {
-        let mut link = self.link.lock();
-        link.send(&request, None).and_then(|()| link.receive()).unwrap_or_else(|_| std::process::exit(1))
+        self.answer(&request).and_then(decode).unwrap_or_else(|_| std::process::exit(1))
+    }
+
+    fn answer(&self, request: &Request) -> io::Result<Frame> {
+        let ask = || {
+            let mut link = self.link.as_ref().ok_or(io::ErrorKind::NotFound)?.lock();
+            link.send(request, None).and_then(|()| link.receive_frame())
+        };
+        let Some(recording) = &self.recording else { return ask() };
+        Ok(match recording.lock().entry(postcard::to_stdvec(request).map_err(io::Error::other)?) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(unknown) => unknown.insert(ask()?).clone(),
+        })
     }
 
     fn ask_for_rows(&self, request: Request) -> Result<Option<RecordBatch>, QueryError> {
@@ -252,7 +310,7 @@ impl Snapshot for BrokerSnapshot {
     fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
         let table = |place| {
             let (name, rows) = self.ask::<Option<String>>(Request::SystemSchema(place));
-            Some((self.link.lock().static_name(name?), rows?.schema))
+            Some((static_name(name?), rows?.schema))
         };
         (0..).map_while(table).collect()
     }

@@ -27,6 +27,7 @@ const ALLOWED: Options = Options {
     row_limit: None,
     dialect: baton_sql::Dialect::BATON,
     join_rewrites: true,
+    partitioned: None,
 };
 const PLAIN: Sampling = Sampling { method: Method::UNWEIGHTED, level: 6 };
 

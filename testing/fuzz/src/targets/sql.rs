@@ -116,6 +116,7 @@ impl Target for Queries {
             row_limit: None,
             dialect: baton_sql::Dialect::BATON,
             join_rewrites: true,
+            partitioned: None,
         };
         let run = |sql| self.engine.run(sql, &[], options, self.snapshot.clone());
         self.runtime.block_on(async {

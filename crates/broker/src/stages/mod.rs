@@ -1,0 +1,464 @@
+//! Runs the stages of a large join or window on the data nodes. See [`baton_types::shuffle`].
+//!
+//! Each stage's [`Output`] remembers how it was made. When a node is lost, only the tasks whose rows it kept are run again, over
+//! inputs that are made again in the same way. A scan is repeated whole.
+//!
+//! Rows that are made again may not be the same, or not in the same partitions: ties fall otherwise, and sums round otherwise. A stage
+//! must not read some partitions of the old ones and some of the new. So it starts afresh, unless they [are sure to be](Output::is_repeatable).
+
+mod tasks;
+
+use crate::{
+    exchange::{GroupBy, KeptRuns},
+    peers::{DOWN_PENALTY, Peer},
+    pinned::Pinned,
+    rounds::with_retries,
+    route::stable_hash,
+    strategy::Strategy,
+};
+use arrow_array::RecordBatch;
+use async_trait::async_trait;
+use baton_catalog::Role;
+use baton_scan::{
+    partitioned::{ExchangePlan, PARTITIONS},
+    shuffle::{KeySummariser, RowBuffer},
+};
+use baton_types::{
+    NodeId, QueryError, TableScan,
+    in_flight::Reservation,
+    scan::{self, Grouping},
+    shuffle::{KeyQuestion, KeySummary, PartnerFilter, Share, Split, Stage, StageRows, Stages},
+};
+use baton_wire::{
+    Call, CallError, FetchRuns, FragmentDone, FragmentInput, FragmentTask, RowsRead, RunFragment, Span, SummariseKeys,
+};
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all, select_all, try_join_all},
+};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+use tasks::InputSize;
+
+/// A query fails once this many of its steps have.
+const MAX_FAILURES: usize = 8;
+/// A node is given up once it has been silent for this long. Making its rows again takes about as long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// What a value is taken to need in a run, where nodes do not count the rows.
+const USUAL_VALUE_BYTES: u64 = 3;
+
+/// What has gone wrong in one query's stages.
+#[derive(Default)]
+pub(crate) struct Failures {
+    count: usize,
+    /// The servers that failed a stage although its inputs were there, as when a disk is full.
+    unfit: BTreeSet<NodeId>,
+}
+
+/// Why a step gave no result.
+enum Failure {
+    /// Trying again may help.
+    Node(NodeId, String),
+    Query(QueryError),
+}
+
+impl From<QueryError> for Failure {
+    fn from(error: QueryError) -> Self {
+        Self::Query(error)
+    }
+}
+
+enum Recipe {
+    Inline { page: Bytes, rows: u64, _held: Reservation },
+    Scan { scan: TableScan, partners: Vec<PartnerFilter>, split: Split },
+    Stage(Stage),
+}
+
+/// The rows of one stage.
+struct Output {
+    recipe: Recipe,
+    /// Invariant: no two have a partition in common.
+    parts: Mutex<Vec<Arc<Part>>>,
+    /// What other scans have been narrowed by, without the Bloom filter.
+    summary: Mutex<Option<(KeyQuestion, KeySummary)>>,
+}
+
+/// The rows that were made from some partitions of a stage's inputs. A scan has one part, which stands for all partitions.
+struct Part {
+    from: Vec<Range<u16>>,
+    rows: u64,
+    runs: Vec<KeptRuns>,
+}
+
+impl Output {
+    fn new(recipe: Recipe) -> Arc<Self> {
+        Arc::new(Self { recipe, parts: Mutex::default(), summary: Mutex::default() })
+    }
+
+    fn of(rows: &StageRows) -> &Self {
+        rows.handle.downcast_ref().expect("a broker made it")
+    }
+
+    fn parts(&self) -> Vec<Arc<Part>> {
+        self.parts.lock().clone()
+    }
+
+    /// For each partition, whether its rows are still to be made.
+    fn missing(&self) -> Vec<bool> {
+        let mut missing = vec![!matches!(self.recipe, Recipe::Inline { .. }); PARTITIONS];
+        for partition in self.parts().iter().flat_map(|part| part.from.iter().cloned().flatten()) {
+            assert!(std::mem::take(&mut missing[usize::from(partition)]), "a partition would count twice");
+        }
+        missing
+    }
+
+    /// Whether tasks that read it before and after it was made again add up to a right result.
+    fn is_repeatable(&self, share: Share) -> bool {
+        let Recipe::Scan { scan, split, .. } = &self.recipe else { return false };
+        let keys = split.keys();
+        match (&scan.scan.output, share) {
+            (scan::Output::Rows(_), _) => share == Share::Whole || !keys.is_empty(),
+            (scan::Output::Groups { keys: grouped, .. }, Share::Partitions) => {
+                scan.stages.is_empty() && !keys.is_empty() && keys.iter().all(|key| *key < grouped.len())
+            }
+            (scan::Output::Groups { .. }, Share::Whole) => false,
+        }
+    }
+
+    fn size(&self, share: Share) -> InputSize {
+        let mut size = InputSize { share, has_keys: false, rows: 0, partition_bytes: vec![0; PARTITIONS] };
+        match &self.recipe {
+            Recipe::Inline { page, rows, .. } => (size.rows, size.partition_bytes[0]) = (*rows, page.len() as u64),
+            Recipe::Scan { split, .. } | Recipe::Stage(Stage { split, .. }) => size.has_keys = !split.keys().is_empty(),
+        }
+        for part in self.parts() {
+            size.rows += part.rows;
+            for runs in &part.runs {
+                size.partition_bytes.iter_mut().zip(&runs.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
+            }
+        }
+        size
+    }
+
+    fn into_rows(self: Arc<Self>) -> StageRows {
+        let InputSize { rows, partition_bytes, .. } = self.size(Share::Whole);
+        StageRows { rows, bytes: partition_bytes.iter().sum(), handle: self }
+    }
+
+    /// How `reader` finds it.
+    fn as_input(&self, share: Share, reader: NodeId) -> FragmentInput {
+        if let Recipe::Inline { page, .. } = &self.recipe {
+            assert_eq!(share, Share::Whole, "every task would count these rows");
+            return FragmentInput::Inline(page.clone());
+        }
+        let source = |runs: &KeptRuns| ((runs.node != reader).then(|| runs.peer.address.clone()), runs.id);
+        FragmentInput::Kept { sources: self.parts().iter().flat_map(|part| &part.runs).map(source).collect(), share }
+    }
+}
+
+fn lost(why: &str) -> QueryError {
+    QueryError::Unavailable(format!("nodes failed while they worked on the query's rows ({why}); try again"))
+}
+
+impl Pinned {
+    /// See [`baton_types::Snapshot::scan_into_partitions`].
+    pub(crate) async fn first_stage(
+        &self,
+        scan: &TableScan,
+        partners: Vec<PartnerFilter>,
+        split: Split,
+    ) -> Result<StageRows, QueryError> {
+        let part = self.split_scan(scan, &partners, split).await?;
+        let output = Output::new(Recipe::Scan { scan: scan.clone(), partners, split });
+        output.parts.lock().push(part);
+        Ok(output.into_rows())
+    }
+
+    async fn split_scan(
+        &self,
+        scan: &TableScan,
+        partners: &[PartnerFilter],
+        split: Split,
+    ) -> Result<Arc<Part>, QueryError> {
+        let attempt = || async {
+            let (mut reader, intervals) = self.reader(scan)?;
+            // The rows are those of the pinned version, but a long query's nodes may have joined or moved since.
+            let newest = self.broker.newest();
+            if self.lease.is_some() {
+                reader.catalog = &newest;
+            }
+            reader.partners = partners;
+            let (runs, rows) = if scan.is_plain_rows() {
+                let strategy = Strategy::partitioned(&scan.scan, Grouping::Split(split));
+                let runs = reader.read(reader.plan(&intervals), &strategy).await?.into_runs();
+                (runs, reader.trace.lock().read().selected)
+            } else {
+                let plan = ExchangePlan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
+                let plan = plan.ok_or_else(|| QueryError::Internal("the scan cannot be split".into()))?;
+                let runs = GroupBy { reader: &reader, intervals: &intervals, plan }.split(split).await?;
+                let bytes: u64 = runs.iter().flat_map(|it| &it.partition_bytes).sum();
+                (runs, bytes / (USUAL_VALUE_BYTES * scan.last().kinds().len().max(1) as u64))
+            };
+            self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
+            Ok(Arc::new(Part { from: std::iter::once(0..PARTITIONS as u16).collect(), rows, runs }))
+        };
+        if self.lease.is_some() { with_retries(attempt).await } else { attempt().await }
+    }
+
+    /// Makes whatever `output` lacks.
+    fn complete<'a>(&'a self, output: &'a Output) -> BoxFuture<'a, Result<(), QueryError>> {
+        async move {
+            while output.missing().contains(&true) {
+                match &output.recipe {
+                    Recipe::Inline { .. } => unreachable!("it lacks nothing"),
+                    Recipe::Scan { scan, partners, split } => match self.split_scan(scan, partners, *split).await {
+                        Ok(part) => output.parts.lock().push(part),
+                        // Under a row filter, the time that is missing must not be named.
+                        Err(QueryError::Missing(_)) => return Err(lost("some cannot be read again")),
+                        Err(error) => return Err(error),
+                    },
+                    Recipe::Stage(stage) => self.run_missing_tasks(output, stage).await?,
+                }
+                let summary = output.summary.lock().clone().filter(|_| !output.missing().contains(&true));
+                if let Some((question, before)) = summary
+                    && let again = self.summary(output, &question).await?
+                    && (again.checksum, &again.ranges) != (before.checksum, &before.ranges)
+                {
+                    return Err(lost("one side of a join came out otherwise the second time"));
+                }
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+
+    /// Makes one attempt at the partitions that `output` lacks.
+    async fn run_missing_tasks(&self, output: &Output, stage: &Stage) -> Result<(), QueryError> {
+        let inputs: Vec<_> = stage.inputs.iter().map(|(rows, share)| (Output::of(rows), *share)).collect();
+        // Completing one input can use another up, if both stages read it.
+        while let Some(&(input, share)) = inputs.iter().find(|(input, _)| input.missing().contains(&true)) {
+            self.complete(input).await?;
+            if !input.is_repeatable(share) {
+                output.parts.lock().clear();
+            }
+        }
+        let sizes: Vec<_> = inputs.iter().map(|(input, share)| input.size(*share)).collect();
+        let find_servers = || async { self.servers() };
+        let servers = if self.lease.is_some() { with_retries(find_servers).await? } else { self.servers()? };
+        let tasks = tasks::cut(&sizes, &output.missing(), servers.len(), stage.is_costly);
+        let assigned = servers.iter().zip(tasks::assign(tasks, servers.len()));
+        let mut failures = Vec::new();
+        let run = |((node, peer), tasks): (&(NodeId, Arc<Peer>), _)| {
+            self.run_tasks(stage, (*node, peer.clone()), tasks).map(|ended| match ended {
+                Err(Failure::Query(error)) => Err(error),
+                other => Ok(other),
+            })
+        };
+        for ended in try_join_all(assigned.map(run).collect::<Vec<_>>()).await? {
+            match ended {
+                Ok(part) => output.parts.lock().push(Arc::new(part)),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        if failures.is_empty() {
+            inputs.iter().for_each(|(input, _)| input.parts.lock().clear());
+            return Ok(());
+        }
+        self.recover(failures, inputs.iter().map(|(input, _)| *input).chain([output]).collect()).await
+    }
+
+    async fn run_tasks(
+        &self,
+        stage: &Stage,
+        (node, peer): (NodeId, Arc<Peer>),
+        tasks: Vec<FragmentTask>,
+    ) -> Result<Part, Failure> {
+        let mut span = Span::request(self.options.trace, "run fragment");
+        span.set("baton.peer", || peer.name.clone());
+        let from = tasks.iter().map(|task| task.partitions.clone()).collect();
+        let request = RunFragment {
+            query: self.options.id,
+            fragment: stage.fragment.clone(),
+            inputs: stage.inputs.iter().map(|(rows, share)| Output::of(rows).as_input(*share, node)).collect(),
+            tasks,
+            split: stage.split,
+            is_long: self.options.is_long,
+            refusal: stage.refusal.clone(),
+            origin: self.options.origin(&span),
+        };
+        // The server would wait for a silent node from which it fetches.
+        let mut involved = BTreeMap::from([(node, peer.clone())]);
+        for part in stage.inputs.iter().flat_map(|(rows, _)| Output::of(rows).parts()) {
+            involved.extend(part.runs.iter().map(|runs| (runs.node, runs.peer.clone())));
+        }
+        let silences: Vec<_> = involved.iter().map(|(node, peer)| self.silence(*node, peer).boxed()).collect();
+        let FragmentDone { produced, rows, cpu_us } = tokio::select! {
+            biased;
+            done = self.ask(node, &peer, request) => done?,
+            (silent, ..) = select_all(silences) => return Err(silent),
+        };
+        if let Some((_, trace)) = self.finished.lock().last_mut() {
+            trace.answered(node, RowsRead { cpu_us, ..RowsRead::default() });
+        }
+        let runs = KeptRuns::of_rows(&self.broker, self.options.timeout, (node, &peer), produced)?;
+        Ok(Part { from, rows, runs: Vec::from_iter(runs) })
+    }
+
+    async fn silence(&self, node: NodeId, peer: &Arc<Peer>) -> Failure {
+        self.broker.peers.until_silent(peer, SILENCE_TIMEOUT).await;
+        Failure::Node(node, format!("{}: it does not answer", peer.name))
+    }
+
+    async fn ask<C: Call>(&self, node: NodeId, peer: &Arc<Peer>, call: C) -> Result<C::Reply, Failure> {
+        tokio::select! {
+            biased;
+            reply = self.broker.peers.call(peer, call) => reply.map_err(|error| match error {
+                CallError::Query(error) => Failure::Query(error),
+                error => Failure::Node(node, format!("{}: {error}", peer.name)),
+            }),
+            silent = self.silence(node, peer) => Err(silent),
+        }
+    }
+
+    /// The servers that seem fit for a stage, in an order of the query's own.
+    fn servers(&self) -> Result<Vec<(NodeId, Arc<Peer>)>, QueryError> {
+        let (catalog, peers, now) = (self.broker.newest(), &self.broker.peers, tokio::time::Instant::now());
+        let unfit = &self.stage_failures.lock().unfit;
+        let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
+        let mut servers: Vec<_> = servers.filter_map(|(&id, _)| Some((id, peers.get(&catalog, id)?))).collect();
+        servers.retain(|(_, peer)| peers.health_penalty(peer, now) < DOWN_PENALTY);
+        if servers.iter().any(|(id, _)| !unfit.contains(id)) {
+            servers.retain(|(id, _)| !unfit.contains(id));
+        }
+        servers.sort_by_cached_key(|(id, _)| stable_hash((self.options.id, id)));
+        if servers.is_empty() { Err(lost("no server is running")) } else { Ok(servers) }
+    }
+
+    /// Finds out which parts of `outputs` are lost, and forgets them. Fails if the query may not try again.
+    async fn recover(&self, failures: Vec<Failure>, outputs: Vec<&Output>) -> Result<(), QueryError> {
+        let mut nodes = Vec::new();
+        for failure in failures {
+            match failure {
+                Failure::Query(error) => return Err(error),
+                Failure::Node(_, why) if self.stage_failures.lock().count == MAX_FAILURES => return Err(lost(&why)),
+                Failure::Node(node, why) => {
+                    tracing::debug!(query = %self.options.id, why, "a stage failed");
+                    nodes.push(node);
+                }
+            }
+        }
+        let losses = join_all(outputs.into_iter().map(|it| self.forget_lost_parts(it)).collect::<Vec<_>>()).await;
+        let mut so_far = self.stage_failures.lock();
+        so_far.count += 1;
+        if !losses.contains(&true) {
+            so_far.unfit.extend(nodes);
+        }
+        if let Some((_, trace)) = self.finished.lock().last_mut() {
+            trace.second_tries += 1;
+        }
+        metrics::counter!("baton_broker_stage_retries_total").increment(1);
+        Ok(())
+    }
+
+    /// Returns whether there were any.
+    async fn forget_lost_parts(&self, output: &Output) -> bool {
+        let if_kept = |part: Arc<Part>| async move {
+            let mut probes = Vec::new();
+            for KeptRuns { node, peer, id, .. } in &part.runs {
+                probes.push(self.ask(*node, peer, FetchRuns { id: *id, partitions: 0..1, first_run: u32::MAX }));
+            }
+            try_join_all(probes).await.is_ok().then_some(part)
+        };
+        let probed = join_all(output.parts().into_iter().map(if_kept)).await;
+        *output.parts.lock() = probed.iter().flatten().cloned().collect();
+        probed.iter().any(Option::is_none)
+    }
+
+    async fn summary(&self, output: &Output, question: &KeyQuestion) -> Result<KeySummary, QueryError> {
+        let bytes = question.bloom_words as usize * size_of::<u64>();
+        let _held = Reservation::new(bytes * (2 + output.parts().iter().map(|it| it.runs.len()).sum::<usize>()))?;
+        let origin = self.options.origin(&Span::request(self.options.trace, "summarise keys"));
+        let ask = |runs: &KeptRuns| {
+            let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
+            async move { self.ask(node, &peer, SummariseKeys { id, question: question.clone(), origin }).await }.boxed()
+        };
+        let parts = self.read_all(output, ask).await?;
+        let page = if let Recipe::Inline { page, .. } = &output.recipe { page.clone() } else { Bytes::new() };
+        let (work_bytes, mut all) = (bytes * parts.len() + page.len(), KeySummariser::new(question.clone()));
+        let merge = move || all.add_page(&page).and_then(|()| all.finish_with(&parts));
+        self.broker.work(work_bytes, merge).await.map_err(|error| QueryError::Internal(error.to_string()))
+    }
+
+    /// Calls `read` for each of a complete output's runs, and starts again if a node fails.
+    async fn read_all<'a, T>(
+        &'a self,
+        output: &Output,
+        read: impl Fn(&KeptRuns) -> BoxFuture<'a, Result<T, Failure>>,
+    ) -> Result<Vec<T>, QueryError> {
+        loop {
+            self.complete(output).await?;
+            let reads: Vec<_> = output.parts().iter().flat_map(|part| &part.runs).map(&read).collect();
+            match try_join_all(reads).await {
+                Ok(all) => return Ok(all),
+                Err(failure) => self.recover(vec![failure], vec![output]).await?,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Stages for Pinned {
+    fn inline(&self, rows: &RecordBatch) -> Result<StageRows, QueryError> {
+        let mut buffer = RowBuffer::default();
+        buffer.append(rows.columns(), rows.num_rows());
+        let page = buffer.take_page()?;
+        let _held = Reservation::new(page.len())?;
+        Ok(Output::new(Recipe::Inline { page: page.into(), rows: rows.num_rows() as u64, _held }).into_rows())
+    }
+
+    async fn run(&self, stage: Stage) -> Result<StageRows, QueryError> {
+        metrics::counter!("baton_broker_stages_total").increment(1);
+        if let Some(account) = self.options.account.filter(|_| self.options.is_long) {
+            self.broker.quotas.repaid(account).await;
+        }
+        let output = Output::new(Recipe::Stage(stage));
+        self.complete(&output).await?;
+        Ok(output.into_rows())
+    }
+
+    async fn summarise(&self, rows: &StageRows, question: &KeyQuestion) -> Result<KeySummary, QueryError> {
+        let summary = self.summary(Output::of(rows), question).await?;
+        let question = KeyQuestion { bloom_words: 0, ..question.clone() };
+        *Output::of(rows).summary.lock() = Some((question, KeySummary { bloom: Bytes::new(), ..summary.clone() }));
+        Ok(summary)
+    }
+
+    async fn fetch(&self, rows: &StageRows) -> Result<Vec<Bytes>, QueryError> {
+        let output = Output::of(rows);
+        if let Recipe::Inline { page, .. } = &output.recipe {
+            return Ok(vec![page.clone()]);
+        }
+        let pages = |runs: &KeptRuns| {
+            let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
+            async move {
+                let (mut pages, mut next_run) = (Vec::new(), Some(0));
+                while let Some(first_run) = next_run {
+                    let request = FetchRuns { id, partitions: 0..PARTITIONS as u16, first_run };
+                    let fetched = self.ask(node, &peer, request).await?;
+                    pages
+                        .push(baton_holder::page_of(fetched.slices).map_err(|it| Failure::Node(node, it.to_string()))?);
+                    next_run = fetched.next_run;
+                }
+                Ok(pages)
+            }
+            .boxed()
+        };
+        Ok(self.read_all(output, pages).await?.concat())
+    }
+}

@@ -1,0 +1,128 @@
+//! Decides whether a query runs on its broker or on the servers.
+//!
+//! It starts on the broker, where it costs least if its scans give few rows. A scan that would give many is not read: it closes
+//! the [`Gate`], and the query starts again on the servers. So does one that the broker refuses for memory.
+
+use crate::{Engine, Rows, Statement, refusal};
+use baton_types::{
+    QueryError, Snapshot, TableScan,
+    scan::{Aggregate, Filter, Function, Output, Scan},
+};
+use datafusion::{
+    arrow::{
+        array::{AsArray, RecordBatch},
+        datatypes::Int64Type,
+    },
+    common::tree_node::TreeNodeRecursion,
+    logical_expr::LogicalPlan,
+};
+use std::sync::Arc;
+use tokio::sync::Notify;
+
+/// One core takes some tens of milliseconds for this many rows, which is about what stages take to start.
+pub const MANY_ROWS: u64 = 1 << 19;
+
+/// What a query's scans are read through.
+pub struct Gate {
+    /// Set if a large scan may send the query to the servers.
+    closed: Option<Notify>,
+    /// Whether a table whose size the user may not know is taken for a small dimension.
+    has_other_facts: bool,
+}
+
+/// Whether some of the plan's operators could share their work among partitions.
+pub fn can_be_shared(plan: &LogicalPlan) -> bool {
+    let mut found = false;
+    _ = plan.apply_with_subqueries(|node| {
+        found |= match node {
+            LogicalPlan::Join(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Filter(_) => true,
+            LogicalPlan::Window(window) => !super::outline::window_keys(window).is_empty(),
+            LogicalPlan::Sort(sort) => sort.fetch.is_some(),
+            _ => false,
+        };
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
+}
+
+/// These aggregates of the rows that `scan` selects, or `None` if that fails, as when only summaries are left of them.
+pub async fn count(scan: &TableScan, functions: Vec<Function>, snapshot: &dyn Snapshot) -> Option<Vec<u64>> {
+    let aggregates = functions.into_iter().map(|function| Aggregate { function, filter: Filter::TRUE }).collect();
+    let output = Output::Groups { keys: Vec::new(), aggregates };
+    let counting = Arc::new(Scan { filter: scan.scan.filter.clone(), output, top: None, sieve: None });
+    let counts = snapshot.scan(&TableScan { scan: counting, stages: Vec::new(), ..scan.clone() }).await.ok()?;
+    Some(counts.columns().iter().map(|it| it.as_primitive::<Int64Type>().value(0) as u64).collect())
+}
+
+impl Gate {
+    pub fn open() -> Self {
+        Self { closed: None, has_other_facts: false }
+    }
+
+    /// Sends the query to the servers, and then never returns. Does nothing if the query cannot go there.
+    pub async fn close(&self) {
+        if let Some(closed) = &self.closed {
+            closed.notify_one();
+            std::future::pending().await
+        }
+    }
+
+    pub async fn read(&self, scan: &TableScan, snapshot: &dyn Snapshot) -> Result<RecordBatch, QueryError> {
+        if self.closed.is_none() {
+            return snapshot.scan(scan).await;
+        }
+        let has_many_rows = scan.is_plain_rows()
+            && snapshot.rough_rows(&scan.table).map_or(!self.has_other_facts, |rows| rows > MANY_ROWS)
+            && Box::pin(count(scan, vec![Function::Rows], snapshot)).await.is_some_and(|rows| rows[0] > MANY_ROWS);
+        if !has_many_rows && let Some(rows) = snapshot.scan_if_few_groups(scan).await? {
+            return Ok(rows);
+        }
+        self.close().await;
+        unreachable!("this gate can close")
+    }
+}
+
+impl Engine {
+    pub(crate) fn may_partition(&self, statement: &Statement, snapshot: &dyn Snapshot) -> bool {
+        statement.options.partitioned != Some(false) && self.processes.is_some() && snapshot.stages().is_some()
+    }
+
+    /// Answers a statement that [may be partitioned](Self::may_partition). `on_broker` must read its scans through the gate that it is given.
+    pub(crate) async fn on_broker_or_servers<F: Future<Output = Result<Rows, QueryError>>>(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+        has_other_facts: bool,
+        on_broker: impl Fn(Arc<Gate>) -> F,
+    ) -> Result<Rows, QueryError> {
+        let on_servers = |is_costly| Box::pin(self.run_partitioned(statement, snapshot, is_costly));
+        let only_on_broker = || Box::pin(on_broker(Arc::new(Gate::open())));
+        if statement.options.partitioned == Some(true) {
+            return if let Some(rows) = on_servers(true).await? { Ok(rows) } else { only_on_broker().await };
+        }
+        let gate = Arc::new(Gate { closed: Some(Notify::new()), has_other_facts });
+        let ended = tokio::select! {
+            biased;
+            ended = on_broker(gate.clone()) => Some(ended),
+            () = gate.closed.as_ref().expect("it was set").notified() => None,
+        };
+        match ended {
+            // A few rows may have become very many.
+            Some(Err(QueryError::TooLarge(why))) if refusal::is_for_memory(&why) => match on_servers(true).await {
+                Ok(None) | Err(QueryError::TooLarge(_) | QueryError::Unsupported(_)) => Err(QueryError::TooLarge(why)),
+                Ok(Some(rows)) => Ok(rows),
+                Err(error) => Err(error),
+            },
+            Some(ended) => ended,
+            None => match on_servers(false).await {
+                Ok(Some(rows)) => Ok(rows),
+                Ok(None) | Err(QueryError::Unsupported(_)) => only_on_broker().await,
+                // A broker may have more memory than a server, and may never get to a row that fails.
+                Err(error @ (QueryError::TooLarge(_) | QueryError::Invalid(_))) => {
+                    only_on_broker().await.or(Err(error))
+                }
+                Err(error) => Err(error),
+            },
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Runs joins, windows and aggregates of many rows on the servers, each partition on a core of its own. See journal/large-joins.md.
+//!
+//! ```text
+//! a broker's worker: plan ─► outline ─► the broker: drive ─► stages ─► a server's workers: plan again, run a fragment
+//! ```
+//!
+//! No plan is ever sent. A server's [`worker`] plans the statement again, from a recording of what the broker's worker was told,
+//! and must arrive at the same plan. The broker sees only the plan's [`outline`], and cuts it into fragments while it
+//! [`drive`]s the query, by the sizes that earlier stages turned out to have. The [`gate`] decides which queries come here.
+
+mod drive;
+pub mod gate;
+pub mod outline;
+pub mod worker;
+
+use crate::{Engine, Rows, Statement, plan::Attempt, process::Recording};
+use baton_types::{Millis, QueryError, Snapshot};
+use drive::{Driver, Stop};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// All that decides a plan.
+#[derive(Serialize, Deserialize)]
+pub struct PlanOrigin {
+    pub statement: Statement<'static>,
+    pub attempt: Attempt,
+    pub now: Millis,
+    pub recording: Recording,
+    /// See [`outline::Numbered::fingerprint`].
+    pub fingerprint: u64,
+}
+
+/// A place where a plan is cut: above the operator with this number, or between its two [halves](outline::halves).
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Cut {
+    Above(usize),
+    Within(usize),
+}
+
+/// The part of a plan between some cuts.
+#[derive(Serialize, Deserialize)]
+struct Fragment<'a> {
+    /// An encoded [`PlanOrigin`].
+    origin: &'a [u8],
+    output: Cut,
+    inputs: Vec<Cut>,
+}
+
+impl Engine {
+    /// Runs the statement on the servers. Returns `None` if they cannot run its plan. With `is_costly`, even a few rows are partitioned.
+    async fn run_partitioned(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+        is_costly: bool,
+    ) -> Result<Option<Rows>, QueryError> {
+        let (Some(processes), Some(stages)) = (&self.processes, snapshot.stages()) else { return Ok(None) };
+        let (mut statement, mut attempt) = (statement.borrowed(), Attempt::Shortcuts);
+        loop {
+            let Some((outline, origin)) = processes.outline(&statement, attempt, snapshot).await? else {
+                return Ok(None);
+            };
+            let driver = Driver::new(&outline, &origin, (&**snapshot, stages), is_costly);
+            match (driver.run(self.memory).await, outline.next_attempt) {
+                (Ok(rows), _) => return Ok(Some(rows)),
+                (Err(Stop::GroupingIsFutile), _) => statement.options.join_rewrites = false,
+                (Err(Stop::Failed(QueryError::Invalid(_))), Some(next)) => attempt = next,
+                (Err(Stop::Failed(error)), _) => return Err(error),
+            }
+        }
+    }
+}

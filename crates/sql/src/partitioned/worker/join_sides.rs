@@ -1,0 +1,65 @@
+//! Has each join hold the side that is smaller in this task. So the rows of a frequent key stream past, whichever side has them.
+
+use super::input::Input;
+use datafusion::{
+    common::{
+        JoinType,
+        tree_node::{Transformed, TransformedResult, TreeNode},
+    },
+    config::ConfigOptions,
+    error::Result,
+    physical_optimizer::PhysicalOptimizerRule,
+    physical_plan::{
+        ExecutionPlan,
+        aggregates::AggregateExec,
+        filter::FilterExec,
+        joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode},
+        union::UnionExec,
+    },
+};
+use std::sync::Arc;
+
+type Node = Arc<dyn ExecutionPlan>;
+
+#[derive(Debug)]
+pub struct HoldSmallerSide;
+
+/// A guess. Filters, and each of an aggregate's two steps, are taken to leave half of their rows.
+fn rows(node: &Node) -> u64 {
+    let inputs = node.children().into_iter().map(rows);
+    match node.downcast_ref::<Input>() {
+        Some(input) => input.rows,
+        None if node.is::<UnionExec>() => inputs.sum(),
+        None if node.is::<FilterExec>() || node.is::<AggregateExec>() => inputs.sum::<u64>() / 2,
+        None => inputs.max().unwrap_or(0),
+    }
+}
+
+fn swapped(node: &Node) -> Result<Option<Node>> {
+    if !matches!(node.children()[..], [held, streamed] if rows(held) > rows(streamed)) {
+        return Ok(None);
+    }
+    if let Some(join) = node.downcast_ref::<HashJoinExec>() {
+        let can_swap = join.join_type().supports_swap() && (!join.null_aware || join.join_type == JoinType::LeftAnti);
+        can_swap.then(|| join.swap_inputs(PartitionMode::CollectLeft))
+    } else if let Some(join) = node.downcast_ref::<NestedLoopJoinExec>() {
+        join.join_type().supports_swap().then(|| join.swap_inputs())
+    } else {
+        node.downcast_ref::<CrossJoinExec>().map(CrossJoinExec::swap_inputs)
+    }
+    .transpose()
+}
+
+impl PhysicalOptimizerRule for HoldSmallerSide {
+    fn name(&self) -> &str {
+        "hold_smaller_side"
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+
+    fn optimize(&self, plan: Node, _: &ConfigOptions) -> Result<Node> {
+        plan.transform_up(|node| Ok(swapped(&node)?.map_or(Transformed::no(node), Transformed::yes))).data()
+    }
+}
