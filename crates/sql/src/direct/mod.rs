@@ -141,7 +141,7 @@ impl Run {
     }
 }
 
-fn evaluate(expression: &Expression, rows: &RecordBatch) -> Result<ArrayRef> {
+pub fn evaluate(expression: &Expression, rows: &RecordBatch) -> Result<ArrayRef> {
     expression.evaluate(rows)?.into_array(rows.num_rows())
 }
 
@@ -150,11 +150,11 @@ fn evaluate_all(expressions: &[Expression], rows: &RecordBatch) -> Result<Vec<Ar
 }
 
 /// Keys are compared by their bits, so equal doubles must have equal bits.
-fn evaluate_key(key: &Expression, rows: &RecordBatch) -> Result<ArrayRef> {
+pub fn evaluate_key(key: &Expression, rows: &RecordBatch) -> Result<ArrayRef> {
     Ok(normalize_floats(&evaluate(key, rows)?))
 }
 
-fn evaluate_keys(keys: &[Expression], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+pub fn evaluate_keys(keys: &[Expression], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
     keys.iter().map(|it| evaluate_key(it, rows)).collect()
 }
 

@@ -8,7 +8,7 @@ use datafusion::{
     functions_aggregate::{count::count_udaf, sum::sum_udaf},
     logical_expr::{
         Aggregate, Expr, ExprSchemable, FetchType, GroupingSet, Limit, LogicalPlan, LogicalPlanBuilder, SkipType, Sort,
-        cast, expr::AggregateFunction, utils::grouping_set_to_exprlist,
+        cast, expr::AggregateFunction, lit, utils::grouping_set_to_exprlist, when,
     },
 };
 use std::sync::Arc;
@@ -129,6 +129,10 @@ pub fn second(plan: &LogicalPlan, parts: LogicalPlan) -> Result<LogicalPlan> {
         if call.func.name() == "avg" {
             // Where the count is zero, the sum is null.
             total = total / cast(totals.next().ok_or_else(no_halves)?, DataType::Float64);
+        }
+        if call.func.name() == "count" {
+            // The grand total of grouping sets has a row even if no part has.
+            total = when(total.clone().is_null(), lit(0_i64)).otherwise(total)?;
         }
         results.push(total.cast_to(plan.schema().field(results.len()).data_type(), merged.schema())?);
     }

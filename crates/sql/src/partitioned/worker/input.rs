@@ -61,6 +61,11 @@ fn batches(page: &[u8], schema: &SchemaRef) -> Result<Vec<RecordBatch>> {
     Ok(batches)
 }
 
+pub fn slices(batch: RecordBatch, most_rows: usize) -> impl Iterator<Item = Result<RecordBatch>> {
+    let rows = batch.num_rows();
+    (0..rows).step_by(most_rows).map(move |start| Ok(batch.slice(start, most_rows.min(rows - start))))
+}
+
 impl fmt::Debug for Input {
     fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
         write!(to, "input {}", self.place)
@@ -115,10 +120,7 @@ impl ExecutionPlan for Input {
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let (server, place, reader) = (self.server.clone(), self.place, READERS_SO_FAR.fetch_add(1, Relaxed));
         let (schema, most_rows) = (ExecutionPlan::schema(self), context.session_config().batch_size());
-        let cut = move |batch: RecordBatch| {
-            let rows = batch.num_rows();
-            (0..rows).step_by(most_rows).map(move |start| Ok(batch.slice(start, most_rows.min(rows - start))))
-        };
+        let cut = move |batch| slices(batch, most_rows);
         let pages = std::iter::from_fn(move || server.read(place, reader)).fuse();
         let batches = stream::iter(pages.map(move |page| batches(&page, &schema)));
         let batches = batches.map_ok(move |it| stream::iter(it.into_iter().flat_map(cut))).try_flatten();

@@ -3,10 +3,11 @@
 mod assemble;
 mod columns;
 mod input;
-mod join_sides;
+mod operators;
+mod window;
 
 use super::{Fragment, PlanOrigin, outline::Numbered};
-use crate::{Engine, error, optimizer::physical};
+use crate::{Engine, bounds, error, optimizer::physical};
 use baton_scan::{partitioned::Slice, shuffle::RowBuffer};
 use baton_types::{
     QueryError, Snapshot,
@@ -20,6 +21,7 @@ use datafusion::{
         memory_pool::FairSpillPool,
         runtime_env::RuntimeEnvBuilder,
     },
+    logical_expr::Expr,
     physical_plan::execute_stream,
     physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner},
 };
@@ -50,7 +52,8 @@ pub struct SpillFolder {
 }
 
 pub struct TaskRunner {
-    state: SessionState,
+    /// Without and with [`operators::ChooseOperators::replaces_windows`].
+    states: [SessionState; 2],
     /// The last task's encoded [`PlanOrigin`], and its plan.
     planned: Option<(Vec<u8>, Numbered)>,
 }
@@ -69,9 +72,12 @@ fn other_release() -> TaskError {
 
 impl TaskRunner {
     pub fn new(engine: &Engine) -> Self {
-        let rules = physical::rules_with(Arc::new(join_sides::HoldSmallerSide));
-        let state = SessionStateBuilder::new_from_existing(engine.plans.planner.state.clone());
-        Self { state: state.with_physical_optimizer_rules(rules).build(), planned: None }
+        let state = |replaces_windows| {
+            let rules = physical::rules_with(Arc::new(operators::ChooseOperators { replaces_windows }));
+            let state = SessionStateBuilder::new_from_existing(engine.plans.planner.state.clone());
+            state.with_physical_optimizer_rules(rules).build()
+        };
+        Self { states: [false, true].map(state), planned: None }
     }
 
     /// `replay` gives a snapshot that answers from the origin's recording.
@@ -103,9 +109,15 @@ impl TaskRunner {
     ) -> Result<()> {
         let table = |place: usize, schema| input::table(server.clone(), place, task.input_rows[place], schema);
         let logical = assemble::fragment(numbered, fragment, &table)?;
-        let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, &self.state).await?;
+        // DataFusion does not tell whether a window function has a `FILTER`, once it has planned it.
+        let mut replaces_windows = spill.is_none();
+        bounds::for_each_term(&logical, |term| {
+            replaces_windows &= !matches!(term, Expr::WindowFunction(call) if call.params.filter.is_some())
+        })?;
+        let state = &self.states[usize::from(replaces_windows)];
+        let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, state).await?;
         let memory = task.memory_bytes as usize;
-        let mut stream = execute_stream(physical, self.context(memory, numbered.row_bytes, spill)?)?;
+        let mut stream = execute_stream(physical, Self::context(state, memory, numbered.row_bytes, spill)?)?;
 
         let mut buffer = RowBuffer::default();
         let write = |buffer: &mut RowBuffer| -> Result<()> {
@@ -121,9 +133,14 @@ impl TaskRunner {
         if buffer.is_empty() { Ok(()) } else { write(&mut buffer) }
     }
 
-    fn context(&self, memory: usize, row_bytes: usize, spill: Option<SpillFolder>) -> Result<Arc<TaskContext>> {
-        let batch_rows = (memory / 4 / row_bytes.max(1)).clamp(1, self.state.config().batch_size());
-        let mut config = self.state.config().clone().with_batch_size(batch_rows);
+    fn context(
+        state: &SessionState,
+        memory: usize,
+        row_bytes: usize,
+        spill: Option<SpillFolder>,
+    ) -> Result<Arc<TaskContext>> {
+        let batch_rows = (memory / 4 / row_bytes.max(1)).clamp(1, state.config().batch_size());
+        let mut config = state.config().clone().with_batch_size(batch_rows);
         let disk = DiskManagerBuilder::default();
         let runtime = match spill {
             // Only the allocator counts. If it ends the process, the task gets more memory.
@@ -137,6 +154,6 @@ impl TaskRunner {
                     .with_memory_pool(Arc::new(FairSpillPool::new(pool_bytes)))
             }
         };
-        Ok(Arc::new(TaskContext::from(&self.state).with_session_config(config).with_runtime(runtime.build_arc()?)))
+        Ok(Arc::new(TaskContext::from(state).with_session_config(config).with_runtime(runtime.build_arc()?)))
     }
 }

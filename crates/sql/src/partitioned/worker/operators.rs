@@ -1,4 +1,5 @@
-//! Has each join hold the side that is smaller in this task. So the rows of a frequent key stream past, whichever side has them.
+//! Chooses a task's operators. Each join holds the side that is smaller in this task, so the rows of a frequent key stream past,
+//! whichever side has them.
 
 use super::input::Input;
 use datafusion::{
@@ -22,7 +23,10 @@ use std::sync::Arc;
 type Node = Arc<dyn ExecutionPlan>;
 
 #[derive(Debug)]
-pub struct HoldSmallerSide;
+pub struct ChooseOperators {
+    /// Whether to use [our window operator](super::window), which cannot spill.
+    pub replaces_windows: bool,
+}
 
 /// A guess. Filters, and each of an aggregate's two steps, are taken to leave half of their rows.
 fn rows(node: &Node) -> u64 {
@@ -50,9 +54,9 @@ fn swapped(node: &Node) -> Result<Option<Node>> {
     .transpose()
 }
 
-impl PhysicalOptimizerRule for HoldSmallerSide {
+impl PhysicalOptimizerRule for ChooseOperators {
     fn name(&self) -> &str {
-        "hold_smaller_side"
+        "choose_operators"
     }
 
     fn schema_check(&self) -> bool {
@@ -60,6 +64,13 @@ impl PhysicalOptimizerRule for HoldSmallerSide {
     }
 
     fn optimize(&self, plan: Node, _: &ConfigOptions) -> Result<Node> {
-        plan.transform_up(|node| Ok(swapped(&node)?.map_or(Transformed::no(node), Transformed::yes))).data()
+        let choose = |node| {
+            Ok(match swapped(&node)? {
+                Some(join) => Transformed::yes(join),
+                None if self.replaces_windows => super::window::replace(node),
+                None => Transformed::no(node),
+            })
+        };
+        plan.transform_up(choose).data()
     }
 }
