@@ -2,6 +2,7 @@
 //! adapts it to DataFusion's batches.
 
 use super::calendar;
+use super::{time, whole_columns};
 use crate::{
     error::{invalid, spend, too_large},
     values,
@@ -327,6 +328,19 @@ impl ScalarUDFImpl for Scalar {
         }
         if columns.is_empty() {
             return Ok(ColumnarValue::Scalar(values::scalar(self.evaluate(&call)?, self.definition.gives)));
+        }
+        let of_times = || match (&columns[..], time::effect(self.name(), &call)?) {
+            ([(only, ..)], (place, effect))
+                if *only == place
+                    && let ColumnarValue::Array(times) = &batch.args[place] =>
+            {
+                let has_null = constants.iter().enumerate().any(|(other, it)| other != place && *it == Value::Null);
+                whole_columns::of_times(effect, times).filter(|_| !has_null)
+            }
+            _ => None,
+        };
+        if let Some(results) = whole_columns::arithmetic(self.name(), &batch.args).or_else(of_times) {
+            return spend(batch.number_rows * CALL_STEPS).map(|()| results);
         }
         let results = (0..batch.number_rows).map(|row| {
             for (place, column, nulls) in &columns {
