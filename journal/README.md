@@ -53,6 +53,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
 | [arrays-and-json](arrays-and-json.md) | Arrays and JSON as canonical text, and frequent paths as columns; 0d8a2ca casts longs to strings in the scan instead of storing both |
 | [joins](joins.md) | Aggregating below a join, keys as filters, and small joins without a worker process |
+| [large-joins](large-joins.md) | Joins and windows by partition on the servers: sending no plans, spilling, and what a lost node costs |
 | [lookups](lookups.md) | Looking a join's keys up inside the scan, against grouping by them, and distinct counts in bitmaps |
 | [small-operators](small-operators.md) | Compiled steps in place of DataFusion's operators above a panel's scans |
 | [mergeable-states](mergeable-states.md) | Variances, `LATEST` and percentiles without sending rows |

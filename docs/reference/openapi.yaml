@@ -29,6 +29,7 @@ paths:
                 cache: {type: boolean, default: true}
                 summaries: {type: boolean, default: true}
                 join_rewrites: {type: boolean, default: true}
+                partitioned: {type: boolean}
                 estimate: {type: boolean, default: false, description: "Allows an estimate, as estimates.md describes. An export refuses it"}
                 estimate_rows: {type: integer, minimum: 1, description: About the most rows that a query may read if it allows an estimate}
                 time_zone: {type: string}

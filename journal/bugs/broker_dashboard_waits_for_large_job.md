@@ -1,4 +1,4 @@
-# A dashboard's query waits for a long job that fills the workers' memory (open)
+# A dashboard's query waits for a long job that fills the workers' memory
 
 **How it showed.** On a broker of 1 GiB, a window function of 0.2 s and an asynchronous query each need most of the heavy slot. The former gets `deadline`.
 
@@ -13,4 +13,7 @@ Two ways to do that were worked out, and not built. A worker could write its hea
 again; any slip there would be a silently wrong answer, where today there is an error. Or a long job's heap could be a mapped file from the start; then a full
 disk would kill the worker, and the kernel would write it back all the time. Both would put rows on the broker's disk, where no erasure looks.
 
-**Test.** The script, which is expected to fail.
+**Fix.** Jobs of many rows have left the broker ([large-joins](../large-joins.md)). Between stages their rows wait on the servers, which spill them, and
+giving way costs a long query one task and not its whole job.
+
+**Test.** The script. Its control now also accepts a job that runs on the server.

@@ -19,7 +19,7 @@ use crate::{
     explain,
     optimizer::physical::MaxJoinRows,
     parse::Mode,
-    partitioned::gate::Gate,
+    partitioned::gate::{Gate, Known},
     pg_catalog,
     plan::{Attempt, QueryPlan},
     process::{self, Prefetched},
@@ -381,7 +381,7 @@ impl Engine {
         if !self.may_partition(statement, &**snapshot) {
             return on_broker(Arc::new(Gate::open())).await;
         }
-        self.on_broker_or_servers(statement, snapshot, false, on_broker).await
+        self.on_broker_or_servers(statement, snapshot, Known::default(), on_broker).await
     }
 
     async fn read_for_worker(
@@ -434,7 +434,9 @@ impl Engine {
             Mode::ExplainAnalyze => Some(self.run_as_decided(statement, &bound, &decision, &snapshot).await?),
             Mode::Explain | Mode::Run => None,
         };
-        self.workers.plan(move || explain::rows(&bound, &decision, &*snapshot, result.as_ref())).await
+        self.workers
+            .plan(move || explain::as_rows(explain::lines(&bound, &decision, &*snapshot)?, result.as_ref()))
+            .await
     }
 
     /// Runs the reads, at most [`CONCURRENT_SCANS`] at a time. Each comes with the scan that it reads, if that scan may
@@ -478,7 +480,8 @@ impl Engine {
         }
         let has_other_facts = bound.plan.sources.iter().any(|it| it.is_below_joins());
         let on_broker = |gate: Arc<Gate>| async move { self.execute_here(statement, bound, snapshot, &gate).await };
-        Box::pin(self.on_broker_or_servers(statement, snapshot, has_other_facts, on_broker)).await
+        Box::pin(self.on_broker_or_servers(statement, snapshot, Known { is_exact: true, has_other_facts }, on_broker))
+            .await
     }
 
     /// Reads the plan's sources and computes its rows.

@@ -27,12 +27,16 @@ pub fn schema() -> SchemaRef {
 }
 
 /// The output of `EXPLAIN`, with a row for each line. `result` is given for `EXPLAIN ANALYZE`, which has run the query.
-pub fn rows(
+pub fn as_rows(mut lines: Vec<String>, result: Option<&Rows>) -> Result<Rows> {
+    lines.extend(result.map(|it| format!("Result: {} rows", it.count())));
+    Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
+}
+
+pub fn lines(
     bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
     decision: &Decision,
     snapshot: &dyn Snapshot,
-    result: Option<&Rows>,
-) -> Result<Rows> {
+) -> Result<Vec<String>> {
     let details = |scan: &TableScan| [scan_lines(scan), snapshot.explain(scan)].concat();
     let mut lines = Vec::from_iter(match decision {
         Decision::Exact => plan.estimable.is_some().then(|| "Exact: there is no need for an estimate".into()),
@@ -63,8 +67,7 @@ pub fn rows(
         };
         operator(&plan.logical, 0, &describe, &mut lines)?;
     }
-    lines.extend(result.map(|it| format!("Result: {} rows", it.count())));
-    Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
+    Ok(lines)
 }
 
 /// Which look-ups the scan at `place` may make or, once it has been read, what it made of them.

@@ -94,6 +94,8 @@ pub struct Stage {
     pub split: Split,
     /// Whether even a few rows are worth all servers.
     pub is_costly: bool,
+    /// The stage is too large if its rows take more than this, encoded, on one server.
+    pub most_bytes: u64,
     /// What to tell the client if one partition does not fit a server's memory.
     pub refusal: String,
 }

@@ -22,7 +22,8 @@ pub struct RunFragment {
     pub split: Split,
     /// Whether the query is an asynchronous one or an export, which gives way to the others.
     pub is_long: bool,
-    /// See [`baton_types::shuffle::Stage::refusal`].
+    /// See [`baton_types::shuffle::Stage`], for this field and the next.
+    pub most_bytes: u64,
     pub refusal: String,
     pub origin: Origin,
 }

@@ -20,9 +20,10 @@ def main():
         cluster.rows(DASHBOARD)
         alone = time.time() - started
         path = "/v1/queries/" + cluster.call("/v1/queries", {"query": LONG})[1]["id"]
-        broker = cluster.role("broker")[0]["pid"]
-        workers = lambda: subprocess.getoutput(f"cat /proc/{broker}/task/*/children 2>/dev/null").split()
-        need(until(lambda: any(anonymous_mib(pid) > 120 for pid in workers()), 60), "the long job does not hold much memory")
+        workers = lambda role: subprocess.getoutput(f"cat /proc/{cluster.role(role)[0]['pid']}/task/*/children 2>/dev/null").split()
+        # On a server, the rows that the job would hold wait in partitions.
+        is_on_server = lambda: any(") R " in subprocess.getoutput(f"cat /proc/{pid}/task/*/stat") for pid in workers("server"))
+        need(until(lambda: is_on_server() or any(anonymous_mib(pid) > 120 for pid in workers("broker")), 60), "the long job does not hold much memory")
         # The first dashboard kills the job after this long, so its next run is twice as long.
         limit = 3 * alone + 5
         time.sleep(2 * limit)

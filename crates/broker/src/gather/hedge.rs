@@ -10,7 +10,10 @@ use crate::{
     route::{SubRequest, Target},
 };
 use baton_catalog::Role;
-use baton_types::{NodeId, scan::Progress};
+use baton_types::{
+    NodeId,
+    scan::{Grouping, Progress},
+};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -127,7 +130,8 @@ impl<'a> Round<'_, 'a> {
             biased;
             () = cut_off, if target.read_through => {}
             () = peers.until_silent(peer, if is_easily_repeated(sub_requests) { SILENCE_TIMEOUT } else { LONG_SILENCE_TIMEOUT }) => {}
-            () = slow => {}
+            // Splitting rows takes ten times as long as scanning them, so such a request always seems slow.
+            () = slow, if !matches!(self.strategy.partitioned, Some(Grouping::Split(_))) => {}
             () = overdue => {}
         }
     }

@@ -289,6 +289,7 @@ impl Pinned {
             tasks,
             split: stage.split,
             is_long: self.options.is_long,
+            most_bytes: stage.most_bytes,
             refusal: stage.refusal.clone(),
             origin: self.options.origin(&span),
         };

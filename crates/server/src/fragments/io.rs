@@ -8,7 +8,7 @@ use baton_scan::{
     partitioned::{PARTITIONS, Runs, Slice},
 };
 use baton_types::{
-    EnvExt,
+    EnvExt, QueryError,
     shuffle::{Share, TaskError, TaskIo},
 };
 use baton_wire::{CallError, FragmentInput, RunsId};
@@ -80,6 +80,14 @@ pub struct Io<'a> {
     /// Absent only while it writes, and after that has failed.
     output: Option<RunCopier>,
     rows: u64,
+    bytes: u64,
+    most_bytes: u64,
+}
+
+/// Only a query's last stage has a limit.
+pub fn check_size(bytes: u64, most_bytes: u64) -> Result<(), QueryError> {
+    let why = "the result needs more memory than --query-memory allows; select fewer rows or columns";
+    if bytes > most_bytes { Err(QueryError::TooLarge(why.into())) } else { Ok(()) }
 }
 
 fn failed(error: CallError) -> TaskError {
@@ -90,8 +98,17 @@ fn failed(error: CallError) -> TaskError {
 }
 
 impl<'a> Io<'a> {
-    pub fn new(server: &'a Server, inputs: &'a [Input], partitions: Range<u16>) -> Self {
-        Self { server, inputs, partitions, readers: BTreeMap::new(), output: Some(server.pool.run_copier()), rows: 0 }
+    pub fn new(server: &'a Server, inputs: &'a [Input], partitions: Range<u16>, most_bytes: u64) -> Self {
+        Self {
+            server,
+            inputs,
+            partitions,
+            readers: BTreeMap::new(),
+            output: Some(server.pool.run_copier()),
+            rows: 0,
+            bytes: 0,
+            most_bytes,
+        }
     }
 
     /// The runs of a task that has succeeded, and how many rows they have.
@@ -109,6 +126,8 @@ impl TaskIo for Io<'_> {
     }
 
     async fn write(&mut self, rows: u64, chunk_bytes: Vec<u32>, chunks: Bytes) -> Result<(), TaskError> {
+        self.bytes += chunks.len() as u64;
+        check_size(self.bytes, self.most_bytes).map_err(TaskError::Query)?;
         let mut output = self.output.take().expect("a failed write fails the task");
         let copy = move || output.copy(0, Slice { chunk_bytes, chunks }).map(|()| output);
         self.output = Some(self.server.env.compute(copy).await.map_err(|error| failed(refusal(error)))?);

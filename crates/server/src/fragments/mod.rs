@@ -6,7 +6,7 @@ mod io;
 mod turns;
 
 use crate::Server;
-use baton_scan::partitioned::Runs;
+use baton_scan::partitioned::{PARTITIONS, Runs};
 use baton_types::{
     Budget, QueryError,
     shuffle::{FragmentWorkers, Task, TaskError},
@@ -62,6 +62,7 @@ impl Server {
         let (mut ending, mut all) = (stream::iter(tasks).buffer_unordered(fragments.threads), Made::default());
         while let Some(made) = ending.try_next().await? {
             all.runs.append(&made.runs);
+            io::check_size(all.runs.bytes(&(0..PARTITIONS)), request.most_bytes)?;
             all.rows += made.rows;
             all.cpu += made.cpu;
         }
@@ -88,7 +89,7 @@ impl Server {
         };
         let mut turn = turns.first(request.query, request.is_long);
         loop {
-            let mut io = Io::new(self, inputs, partitions.clone());
+            let mut io = Io::new(self, inputs, partitions.clone(), request.most_bytes);
             let Some(ended) = turn.take(task.memory_bytes, workers.run(&task, &mut io)).await else { continue };
             match ended {
                 Ok(cpu) => {

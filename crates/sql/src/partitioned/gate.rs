@@ -26,20 +26,24 @@ pub const MANY_ROWS: u64 = 1 << 19;
 pub struct Gate {
     /// Set if a large scan may send the query to the servers.
     closed: Option<Notify>,
-    /// Whether a table whose size the user may not know is taken for a small dimension.
-    has_other_facts: bool,
+    known: Known,
 }
 
-/// Whether some of the plan's operators could share their work among partitions.
+/// What the broker knows of a statement's plan. That is nothing, if only a worker process has it.
+#[derive(Clone, Copy, Default)]
+pub struct Known {
+    /// Whether it has been decided that the answer is not estimated.
+    pub is_exact: bool,
+    /// Whether some scan is aggregated below a join. A table whose size the user may not know is then taken for a small dimension.
+    pub has_other_facts: bool,
+}
+
+/// Whether the plan has operators whose work or memory the servers could take over.
 pub fn can_be_shared(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Aggregate, Filter, Join, Sort, Window};
     let mut found = false;
     _ = plan.apply_with_subqueries(|node| {
-        found |= match node {
-            LogicalPlan::Join(_) | LogicalPlan::Aggregate(_) | LogicalPlan::Filter(_) => true,
-            LogicalPlan::Window(window) => !super::outline::window_keys(window).is_empty(),
-            LogicalPlan::Sort(sort) => sort.fetch.is_some(),
-            _ => false,
-        };
+        found |= matches!(node, Join(_) | Aggregate(_) | Filter(_) | Window(_) | Sort(_));
         Ok(TreeNodeRecursion::Continue)
     });
     found
@@ -56,7 +60,7 @@ pub async fn count(scan: &TableScan, functions: Vec<Function>, snapshot: &dyn Sn
 
 impl Gate {
     pub fn open() -> Self {
-        Self { closed: None, has_other_facts: false }
+        Self { closed: None, known: Known::default() }
     }
 
     /// Sends the query to the servers, and then never returns. Does nothing if the query cannot go there.
@@ -72,7 +76,7 @@ impl Gate {
             return snapshot.scan(scan).await;
         }
         let has_many_rows = scan.is_plain_rows()
-            && snapshot.rough_rows(&scan.table).map_or(!self.has_other_facts, |rows| rows > MANY_ROWS)
+            && snapshot.rough_rows(&scan.table).map_or(!self.known.has_other_facts, |rows| rows > MANY_ROWS)
             && Box::pin(count(scan, vec![Function::Rows], snapshot)).await.is_some_and(|rows| rows[0] > MANY_ROWS);
         if !has_many_rows && let Some(rows) = snapshot.scan_if_few_groups(scan).await? {
             return Ok(rows);
@@ -92,15 +96,15 @@ impl Engine {
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
-        has_other_facts: bool,
+        known: Known,
         on_broker: impl Fn(Arc<Gate>) -> F,
     ) -> Result<Rows, QueryError> {
-        let on_servers = |is_costly| Box::pin(self.run_partitioned(statement, snapshot, is_costly));
+        let on_servers = |is_costly| Box::pin(self.run_partitioned(statement, snapshot, known, is_costly));
         let only_on_broker = || Box::pin(on_broker(Arc::new(Gate::open())));
         if statement.options.partitioned == Some(true) {
             return if let Some(rows) = on_servers(true).await? { Ok(rows) } else { only_on_broker().await };
         }
-        let gate = Arc::new(Gate { closed: Some(Notify::new()), has_other_facts });
+        let gate = Arc::new(Gate { closed: Some(Notify::new()), known });
         let ended = tokio::select! {
             biased;
             ended = on_broker(gate.clone()) => Some(ended),

@@ -52,12 +52,14 @@ impl Engine {
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
+        known: gate::Known,
         is_costly: bool,
     ) -> Result<Option<Rows>, QueryError> {
         let (Some(processes), Some(stages)) = (&self.processes, snapshot.stages()) else { return Ok(None) };
         let (mut statement, mut attempt) = (statement.borrowed(), Attempt::Shortcuts);
         loop {
-            let Some((outline, origin)) = processes.outline(&statement, attempt, snapshot).await? else {
+            let Some((outline, origin)) = processes.outline(&statement, attempt, known.is_exact, snapshot).await?
+            else {
                 return Ok(None);
             };
             let driver = Driver::new(&outline, &origin, (&**snapshot, stages), is_costly);

@@ -162,9 +162,10 @@ impl Pool {
         &self,
         statement: &Statement<'_>,
         attempt: plan::Attempt,
+        is_exact: bool,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Option<(Outline, Vec<u8>)>, QueryError> {
-        match self.perform(Task::Outline(statement.borrowed(), attempt), &[], Some(snapshot)).await? {
+        match self.perform(Task::Outline(statement.borrowed(), attempt, is_exact), &[], Some(snapshot)).await? {
             (Outcome::Outlined(outline), _) => Ok(outline),
             _ => Err(unexpected()),
         }

@@ -48,7 +48,8 @@ pub enum Task<'a> {
     Rehearse(Statement<'a>),
     Run(Statement<'a>),
     Diagnose(Statement<'a>),
-    Outline(Statement<'a>, crate::plan::Attempt),
+    /// The flag is [`crate::partitioned::gate::Known::is_exact`].
+    Outline(Statement<'a>, crate::plan::Attempt, bool),
     FindRowWiseScan(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),

@@ -6,7 +6,13 @@ use super::{
 };
 use crate::{
     Engine, Limits, Rows, error,
-    partitioned::{PlanOrigin, outline::Numbered},
+    estimate::Decision,
+    explain,
+    parse::Mode,
+    partitioned::{
+        PlanOrigin,
+        outline::{Numbered, Outline},
+    },
     workers::STACK_BYTES,
 };
 use async_trait::async_trait;
@@ -103,16 +109,23 @@ async fn perform(
             engine.run_as_planned(&statement.sql, &statement.parameters, statement.options, snapshot).await?,
         )?,
         Task::Diagnose(statement) => (Outcome::Diagnosed(engine.diagnose(&statement, &snapshot).await?), None),
-        Task::Outline(statement, attempt) => {
+        Task::Outline(statement, attempt, is_exact) => {
             let recorder = BrokerSnapshot { link: broker.link.clone(), recording: Some(Mutex::default()), ..*broker };
             let bound = engine.plans.plan_uncached(&statement, attempt, &recorder).map_err(error::classify)?;
             let (statement, recording) = (statement.to_static(), recorder.recording.unwrap_or_default().into_inner());
+            let explain = || explain::lines(&bound, &Decision::Exact, &*snapshot).map_err(error::classify);
+            let explanation = (bound.plan.mode == Mode::ExplainAnalyze).then(explain).transpose()?;
             let with_origin = |it: Numbered| {
                 let origin =
                     PlanOrigin { statement, attempt, now: broker.now, recording, fingerprint: it.fingerprint() };
-                (it.outline, postcard::to_stdvec(&origin).expect("it has only plain data"))
+                (Outline { explanation, ..it.outline }, postcard::to_stdvec(&origin).expect("it has only plain data"))
             };
-            (Outcome::Outlined(Numbered::of(&bound).map(with_origin)), None)
+            (
+                Outcome::Outlined(
+                    Numbered::of(&bound).filter(|_| is_exact || bound.plan.estimable.is_none()).map(with_origin),
+                ),
+                None,
+            )
         }
         Task::FindRowWiseScan(statement) => {
             (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)

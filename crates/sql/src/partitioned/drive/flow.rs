@@ -90,6 +90,11 @@ impl Flow {
         keys.len() == self.keys.len() && self.keys.iter().zip(keys).all(|(copies, key)| copies.contains(key))
     }
 
+    pub fn name(&self) -> String {
+        let what = if self.holders.is_empty() { "rows".into() } else { self.holders.join(", then ") };
+        format!("{what}, {}", if self.is_single() { "in one task" } else { "by partition" })
+    }
+
     /// See [`baton_types::shuffle::Stage::refusal`].
     pub fn refusal(&self) -> String {
         let what = if self.holders.is_empty() { "the query".into() } else { self.holders.join(" or ") };

@@ -13,7 +13,7 @@ use super::{
     Fragment,
     outline::{Aggregate, Node, Operator, Outline},
 };
-use crate::{Rows, error, execute};
+use crate::{Rows, error, execute, explain};
 use baton_scan::shuffle::PageReader;
 use baton_types::{
     QueryError, Snapshot,
@@ -25,6 +25,7 @@ use estimate::Estimate;
 use flow::Flow;
 use futures::{FutureExt, future::BoxFuture};
 use narrow::Narrowing;
+use parking_lot::Mutex;
 use std::sync::Arc;
 
 /// One task is quicker for so few rows than a further stage would be.
@@ -80,6 +81,8 @@ pub struct Driver<'a> {
     /// These go with the outline's nodes.
     estimates: Vec<Estimate>,
     sources: Vec<Option<scan::Source>>,
+    /// The lines of `EXPLAIN ANALYZE` for the stages so far.
+    history: Mutex<Vec<String>>,
 }
 
 impl<'a> Driver<'a> {
@@ -89,7 +92,16 @@ impl<'a> Driver<'a> {
         (snapshot, stages): (&'a dyn Snapshot, &'a dyn Stages),
         is_costly: bool,
     ) -> Self {
-        Self { outline, origin, snapshot, stages, is_costly, estimates: Vec::new(), sources: Vec::new() }
+        Self {
+            outline,
+            origin,
+            snapshot,
+            stages,
+            is_costly,
+            estimates: Vec::new(),
+            sources: Vec::new(),
+            history: Mutex::default(),
+        }
     }
 
     /// Computes the result, which may take `memory_bytes`.
@@ -97,8 +109,10 @@ impl<'a> Driver<'a> {
         self.sources = self.survey().await?;
         self.estimates = estimate::all(self.outline, &self.sources);
         let root = self.flow(self.outline.nodes.len() - 1, Demand::default()).await?;
-        let result = self.run_stage(root, Split::default()).await?;
-        Ok(self.fetch_result(&result, memory_bytes).await?)
+        let result = self.run_stage(root, Split::default(), memory_bytes as u64).await?;
+        let rows = self.fetch_result(&result, memory_bytes).await?;
+        let Some(plan) = self.outline.explanation.clone() else { return Ok(rows) };
+        Ok(explain::as_rows([plan, self.history.into_inner()].concat(), Some(&rows)).map_err(error::classify)?)
     }
 
     async fn fetch_result(&self, result: &StageRows, memory_bytes: usize) -> Result<Rows> {
@@ -126,17 +140,30 @@ impl<'a> Driver<'a> {
         Ok(rows)
     }
 
-    async fn run_stage(&self, flow: Flow, split: Split) -> Result<StageRows> {
-        let refusal = flow.refusal();
+    async fn run_stage(&self, flow: Flow, split: Split, most_bytes: u64) -> Result<StageRows> {
+        let (refusal, name) = (flow.refusal(), flow.name());
         let (cuts, inputs) = flow.inputs.into_iter().map(|it| (it.cut, (it.rows, it.share))).unzip();
         let fragment = Fragment { origin: self.origin, output: flow.output, inputs: cuts };
         let fragment = postcard::to_stdvec(&fragment).expect("it has only plain data").into();
-        self.stages.run(Stage { fragment, inputs, split, is_costly: self.is_costly, refusal }).await
+        let rows =
+            self.stages.run(Stage { fragment, inputs, split, is_costly: self.is_costly, most_bytes, refusal }).await?;
+        if self.outline.explanation.is_some() {
+            self.note_stage(&name, &rows);
+        }
+        Ok(rows)
+    }
+
+    fn note_stage(&self, name: &str, StageRows { rows, bytes, .. }: &StageRows) {
+        // Under a row filter, the size depends on how the user's rows are divided among files.
+        let is_known = |node: &Node| !matches!(&node.operator, Operator::Scan { scan, .. } if self.snapshot.rough_rows(&scan.table).is_none());
+        let size =
+            self.outline.nodes.iter().all(is_known).then(|| format!(", giving about {rows} rows in {bytes} bytes"));
+        self.history.lock().push(format!("Stage: {name}{}", size.unwrap_or_default()));
     }
 
     /// Runs the flow as a stage, and goes on from its rows.
     async fn moved(&self, flow: Flow, split: Split) -> Result<Flow> {
-        Ok(Flow::of_partitions(flow.output, self.run_stage(flow, split).await?, split))
+        Ok(Flow::of_partitions(flow.output, self.run_stage(flow, split, u64::MAX).await?, split))
     }
 
     fn is_small(&self, flow: &Flow) -> bool {

@@ -95,7 +95,12 @@ impl Driver<'_> {
                 for narrowing in &demand.narrowings {
                     narrowing.apply(self.stages, (&mut scan, estimate.rows), &mut partners).await?;
                 }
-                Flow::of_partitions(cut, self.snapshot.scan_into_partitions(&scan, partners, split).await?, split)
+                let rows = self.snapshot.scan_into_partitions(&scan, partners, split).await?;
+                if self.outline.explanation.is_some() {
+                    self.note_stage(&format!("a scan of {}", scan.table), &rows);
+                    self.history.lock().extend(self.snapshot.explain(&scan).iter().map(|line| format!("  {line}")));
+                }
+                Flow::of_partitions(cut, rows, split)
             }
             (None, _) => unreachable!("only a scan is read into partitions"),
         };

@@ -4,7 +4,7 @@ mod bounds;
 pub mod halves;
 mod number;
 
-pub use number::{Numbered, window_keys};
+pub use number::Numbered;
 
 use crate::plan::Attempt;
 use baton_types::{ColumnType, TableScan};
@@ -16,6 +16,8 @@ pub struct Outline {
     pub nodes: Vec<Node>,
     pub columns: Vec<(String, ColumnType)>,
     pub next_attempt: Option<Attempt>,
+    /// For `EXPLAIN ANALYZE`, the lines of a plain `EXPLAIN`. Servers do without them.
+    pub explanation: Option<Vec<String>>,
 }
 
 /// One operator. Its columns are named by their places. The keys that the operator above computes from them count as further columns.

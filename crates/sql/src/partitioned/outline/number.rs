@@ -29,7 +29,7 @@ pub struct Numbered {
 }
 
 /// What all the functions of a window are partitioned by.
-pub fn window_keys(window: &logical::Window) -> Vec<Expr> {
+fn window_keys(window: &logical::Window) -> Vec<Expr> {
     let mut all = window.window_expr.iter().map(|call| match call.clone().unalias_nested().data {
         Expr::WindowFunction(call) => call.params.partition_by,
         _ => Vec::new(),
@@ -79,11 +79,11 @@ impl Numbered {
     /// `None` if the plan has anything that servers cannot run.
     pub fn of(bound @ BoundPlan { plan, .. }: &BoundPlan) -> Option<Self> {
         let columns = plan.schema.fields().iter().map(|it| (it.name().clone(), ColumnType::of_field(it))).collect();
-        let outline = Outline { nodes: Vec::new(), columns, next_attempt: plan.next_attempt };
+        let outline = Outline { nodes: Vec::new(), columns, next_attempt: plan.next_attempt, explanation: None };
         let mut numbered =
             Self { outline, operators: Vec::new(), computed_keys: Vec::new(), row_bytes: plan.row_bytes };
         numbered.add(&plan.logical, true, bound)?;
-        (plan.mode == Mode::Run).then_some(numbered)
+        (plan.mode != Mode::Explain && plan.can_be_shared).then_some(numbered)
     }
 
     /// Two processes that have the same fingerprint mean the same by each cut.

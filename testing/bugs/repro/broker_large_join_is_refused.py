@@ -1,0 +1,48 @@
+#!/usr/bin/env python3
+"""Joins and windows whose rows do not fit in one broker's memory are refused, however many servers there are.
+
+Promise: docs/reference/sql.md, "Large joins and windows".
+Right: they run on the servers and spill there, also under a row filter. A key that has too many rows is named, and no work outlives its query.
+"""
+import subprocess
+
+from _large_joins import QUERIES, in_order, load
+from _secure import ADMIN, user
+from harness import Cluster, need, promised, run, until
+
+SMALL = ["--query-memory", "4MiB", "--scan-memory", "24MiB", "--operator-memory", "64MiB"]
+
+
+def running_workers(cluster):
+    lists = " ".join(f"/proc/{node['pid']}/task/*/children" for node in cluster.role("server"))
+    workers = subprocess.getoutput(f"cat {lists} 2>/dev/null").split()
+    return [pid for pid in workers if ") R " in subprocess.getoutput(f"cat /proc/{pid}/task/*/stat")]
+
+
+def main():
+    with Cluster("--servers", "2", "--threads", "2", *SMALL, token=ADMIN) as cluster:
+        oracle = load(cluster, 1_500_000)
+
+        def check(sql, theirs, token=None):
+            status, reply = cluster.sql(sql, token, timeout_ms=110_000)
+            promised(status == 200 and in_order(reply["rows"]) == in_order(oracle.execute(theirs).fetchall()), f"{sql} gives {reply}")
+            return reply
+
+        replies = [check(sql, sql) for sql in QUERIES]
+        need(any(reply.get("stats", {}).get("spilled_bytes") for reply in replies), "nothing was spilled")
+
+        token = user(cluster, "tenant", "events", "read", "kind <> 'k2'")
+        cluster.cli("user", "grant", "tenant", "orders", "read", "--where", "cents > 100")
+        own = "WITH events AS (FROM main.events WHERE kind <> 'k2'), orders AS (FROM main.orders WHERE cents > 100) "
+        for sql in QUERIES[:3]:
+            check(sql, own + sql, token)
+
+        status, reply = cluster.sql("SELECT MAX(s) FROM (SELECT MAX(REPEAT(kind, 200)) OVER (PARTITION BY u) AS s FROM events) t", timeout_ms=110_000)
+        promised(status == 400 and "a window function by events.u" in reply["message"], f"one key's 200 MB give {reply}")
+
+        status, reply = cluster.sql("SELECT COUNT(*) FROM events a JOIN events b ON a.u = b.u AND a.id * b.id % 7 = 1", timeout_ms=1_500)
+        need(status == 504, f"the endless join gives {reply}")
+        promised(until(lambda: not running_workers(cluster)), "workers go on after the deadline")
+
+
+run(main)
