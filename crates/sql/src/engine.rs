@@ -128,6 +128,7 @@ impl Engine {
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
         match self.run_as_planned(sql, parameters, options, snapshot.clone()).await {
+            Err(error) if error == baton_types::shuffle::result_too_large() => Err(error),
             Err(QueryError::TooLarge(why)) if refusal::is_for_memory(&why) => {
                 Box::pin(self.after_refusal(why, (sql, parameters, options), snapshot)).await
             }
@@ -475,7 +476,8 @@ impl Engine {
         bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        if !bound.plan.can_be_shared || !self.may_partition(statement, &**snapshot) {
+        let is_streamed_if_large = statement.options.may_stream && bound.streams_a_tables_rows();
+        if !bound.plan.can_be_shared || is_streamed_if_large || !self.may_partition(statement, &**snapshot) {
             return self.execute_here(statement, bound, snapshot, &Gate::open()).await;
         }
         let has_other_facts = bound.plan.sources.iter().any(|it| it.is_below_joins());

@@ -7,6 +7,7 @@ use crate::{Engine, Options, Parameter, Rows, Statement, bounds, cache::BoundPla
 use async_trait::async_trait;
 use baton_types::{
     Format, Millis, QueryError, Snapshot, TableScan, TableSpec, Version, ViewSpec, in_flight::Reservation,
+    shuffle::result_too_large,
 };
 use datafusion::{
     arrow::{array::RecordBatch, datatypes::SchemaRef},
@@ -80,6 +81,7 @@ impl Engine {
         let why =
             match self.run_as_planned(sql, parameters, Options { may_stream: true, ..options }, snapshot.clone()).await
             {
+                Err(error) if error == result_too_large() => return Ok(None),
                 Err(QueryError::TooLarge(why)) if refusal::is_for_memory(&why) => why,
                 result => return result.map(Some),
             };
@@ -101,7 +103,7 @@ impl Engine {
 
     /// Runs a query and sends its result as one or more batches. After an error, the batches already sent must be
     /// discarded.
-    /// A query that is not row by row, such as one that sorts or joins, has the limits of [`Self::run`].
+    /// A query that is not row by row, such as one that sorts or joins, is computed in full first, on the servers if it is large.
     pub async fn stream(
         &self,
         sql: &str,
@@ -112,7 +114,10 @@ impl Engine {
     ) -> Result<(), QueryError> {
         let statement = Statement::new(sql, parameters, options, snapshot.format());
         let Some(scan) = self.streamed_scan(&statement, &snapshot).await? else {
-            return send(self.run(sql, parameters, options, snapshot).await?, to).await;
+            return match self.run_unless_large(sql, parameters, options, snapshot.clone()).await? {
+                Some(rows) => send(rows, to).await,
+                None => self.stream_from_servers(&statement, &snapshot, to).await,
+            };
         };
         let compute = async |rows| {
             let share = Arc::new(OneShare { whole: snapshot.clone(), scan: scan.clone(), rows });

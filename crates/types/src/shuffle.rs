@@ -7,6 +7,7 @@ use crate::{QueryError, scan::Expr};
 use arrow_array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use std::{any::Any, sync::Arc, time::Duration};
 
@@ -94,10 +95,16 @@ pub struct Stage {
     pub split: Split,
     /// Whether even a few rows are worth all servers.
     pub is_costly: bool,
-    /// The stage is too large if its rows take more than this, encoded, on one server.
+    /// If its rows take more than this on one server, encoded, it fails with [`result_too_large`].
     pub most_bytes: u64,
     /// What to tell the client if one partition does not fit a server's memory.
     pub refusal: String,
+}
+
+/// The error for a result over `--query-memory`, which could still be [streamed](Stages::stream).
+pub fn result_too_large() -> QueryError {
+    let advice = "select fewer rows or columns, or use `baton export`";
+    QueryError::TooLarge(format!("the result needs more memory than --query-memory allows; {advice}"))
 }
 
 /// Runs the stages of one query. Rows that a node has lost are made again.
@@ -113,6 +120,9 @@ pub trait Stages: Send + Sync {
 
     /// The rows as pages, which `baton_scan::shuffle` reads. Those of a stage that was run once and has no keys are in order.
     async fn fetch(&self, rows: &StageRows) -> Result<Vec<Bytes>, QueryError>;
+
+    /// As [`Self::fetch`], a page at a time. Rows that are lost meanwhile are not made again, since some have been given out.
+    fn stream(&self, rows: &StageRows) -> BoxStream<'_, Result<Bytes, QueryError>>;
 }
 
 /// One run of a fragment, over some partitions.

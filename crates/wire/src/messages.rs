@@ -1,6 +1,8 @@
 //! Every request that one node can send to another.
 
-use crate::{AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, RunFragment, SummariseKeys, WatchTailChanges};
+use crate::{
+    AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, RunFragment, SummariseKeys, WatchTailChanges,
+};
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,

@@ -6,6 +6,7 @@
 //! Rows that are made again may not be the same, or not in the same partitions: ties fall otherwise, and sums round otherwise. A stage
 //! must not read some partitions of the old ones and some of the new. So it starts afresh, unless they [are sure to be](Output::is_repeatable).
 
+mod output;
 mod tasks;
 
 use crate::{
@@ -26,25 +27,23 @@ use baton_scan::{
 use baton_types::{
     NodeId, QueryError, TableScan,
     in_flight::Reservation,
-    scan::{self, Grouping},
+    scan::Grouping,
     shuffle::{KeyQuestion, KeySummary, PartnerFilter, Share, Split, Stage, StageRows, Stages},
 };
-use baton_wire::{
-    Call, CallError, FetchRuns, FragmentDone, FragmentInput, FragmentTask, RowsRead, RunFragment, Span, SummariseKeys,
-};
+use baton_wire::{Call, CallError, FetchRuns, FragmentDone, FragmentTask, RowsRead, RunFragment, Span, SummariseKeys};
 use bytes::Bytes;
 use futures::{
-    FutureExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{BoxFuture, join_all, select_all, try_join_all},
+    stream::{self, BoxStream},
 };
+use output::{Output, Part, Recipe};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
     sync::Arc,
     time::Duration,
 };
-use tasks::InputSize;
 
 /// A query fails once this many of its steps have.
 const MAX_FAILURES: usize = 8;
@@ -71,94 +70,6 @@ enum Failure {
 impl From<QueryError> for Failure {
     fn from(error: QueryError) -> Self {
         Self::Query(error)
-    }
-}
-
-enum Recipe {
-    Inline { page: Bytes, rows: u64, _held: Reservation },
-    Scan { scan: TableScan, partners: Vec<PartnerFilter>, split: Split },
-    Stage(Stage),
-}
-
-/// The rows of one stage.
-struct Output {
-    recipe: Recipe,
-    /// Invariant: no two have a partition in common.
-    parts: Mutex<Vec<Arc<Part>>>,
-    /// What other scans have been narrowed by, without the Bloom filter.
-    summary: Mutex<Option<(KeyQuestion, KeySummary)>>,
-}
-
-/// The rows that were made from some partitions of a stage's inputs. A scan has one part, which stands for all partitions.
-struct Part {
-    from: Vec<Range<u16>>,
-    rows: u64,
-    runs: Vec<KeptRuns>,
-}
-
-impl Output {
-    fn new(recipe: Recipe) -> Arc<Self> {
-        Arc::new(Self { recipe, parts: Mutex::default(), summary: Mutex::default() })
-    }
-
-    fn of(rows: &StageRows) -> &Self {
-        rows.handle.downcast_ref().expect("a broker made it")
-    }
-
-    fn parts(&self) -> Vec<Arc<Part>> {
-        self.parts.lock().clone()
-    }
-
-    /// For each partition, whether its rows are still to be made.
-    fn missing(&self) -> Vec<bool> {
-        let mut missing = vec![!matches!(self.recipe, Recipe::Inline { .. }); PARTITIONS];
-        for partition in self.parts().iter().flat_map(|part| part.from.iter().cloned().flatten()) {
-            assert!(std::mem::take(&mut missing[usize::from(partition)]), "a partition would count twice");
-        }
-        missing
-    }
-
-    /// Whether tasks that read it before and after it was made again add up to a right result.
-    fn is_repeatable(&self, share: Share) -> bool {
-        let Recipe::Scan { scan, split, .. } = &self.recipe else { return false };
-        let keys = split.keys();
-        match (&scan.scan.output, share) {
-            (scan::Output::Rows(_), _) => share == Share::Whole || !keys.is_empty(),
-            (scan::Output::Groups { keys: grouped, .. }, Share::Partitions) => {
-                scan.stages.is_empty() && !keys.is_empty() && keys.iter().all(|key| *key < grouped.len())
-            }
-            (scan::Output::Groups { .. }, Share::Whole) => false,
-        }
-    }
-
-    fn size(&self, share: Share) -> InputSize {
-        let mut size = InputSize { share, has_keys: false, rows: 0, partition_bytes: vec![0; PARTITIONS] };
-        match &self.recipe {
-            Recipe::Inline { page, rows, .. } => (size.rows, size.partition_bytes[0]) = (*rows, page.len() as u64),
-            Recipe::Scan { split, .. } | Recipe::Stage(Stage { split, .. }) => size.has_keys = !split.keys().is_empty(),
-        }
-        for part in self.parts() {
-            size.rows += part.rows;
-            for runs in &part.runs {
-                size.partition_bytes.iter_mut().zip(&runs.partition_bytes).for_each(|(sum, bytes)| *sum += bytes);
-            }
-        }
-        size
-    }
-
-    fn into_rows(self: Arc<Self>) -> StageRows {
-        let InputSize { rows, partition_bytes, .. } = self.size(Share::Whole);
-        StageRows { rows, bytes: partition_bytes.iter().sum(), handle: self }
-    }
-
-    /// How `reader` finds it.
-    fn as_input(&self, share: Share, reader: NodeId) -> FragmentInput {
-        if let Recipe::Inline { page, .. } = &self.recipe {
-            assert_eq!(share, Share::Whole, "every task would count these rows");
-            return FragmentInput::Inline(page.clone());
-        }
-        let source = |runs: &KeptRuns| ((runs.node != reader).then(|| runs.peer.address.clone()), runs.id);
-        FragmentInput::Kept { sources: self.parts().iter().flat_map(|part| &part.runs).map(source).collect(), share }
     }
 }
 
@@ -396,6 +307,21 @@ impl Pinned {
         self.broker.work(work_bytes, merge).await.map_err(|error| QueryError::Internal(error.to_string()))
     }
 
+    fn pages(&self, runs: &KeptRuns) -> BoxStream<'_, Result<Bytes, Failure>> {
+        let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
+        let page = move |next_run: Option<u32>| {
+            let peer = peer.clone();
+            async move {
+                let Some(first_run) = next_run else { return Ok(None) };
+                let fetched =
+                    self.ask(node, &peer, FetchRuns { id, partitions: 0..PARTITIONS as u16, first_run }).await?;
+                let page = baton_holder::page_of(fetched.slices).map_err(|it| Failure::Node(node, it.to_string()))?;
+                Ok(Some((page, fetched.next_run)))
+            }
+        };
+        stream::try_unfold(Some(0), page).boxed()
+    }
+
     /// Calls `read` for each of a complete output's runs, and starts again if a node fails.
     async fn read_all<'a, T>(
         &'a self,
@@ -445,21 +371,20 @@ impl Stages for Pinned {
         if let Recipe::Inline { page, .. } = &output.recipe {
             return Ok(vec![page.clone()]);
         }
-        let pages = |runs: &KeptRuns| {
-            let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
-            async move {
-                let (mut pages, mut next_run) = (Vec::new(), Some(0));
-                while let Some(first_run) = next_run {
-                    let request = FetchRuns { id, partitions: 0..PARTITIONS as u16, first_run };
-                    let fetched = self.ask(node, &peer, request).await?;
-                    pages
-                        .push(baton_holder::page_of(fetched.slices).map_err(|it| Failure::Node(node, it.to_string()))?);
-                    next_run = fetched.next_run;
-                }
-                Ok(pages)
-            }
-            .boxed()
+        Ok(self.read_all(output, |runs| self.pages(runs).try_collect::<Vec<_>>().boxed()).await?.concat())
+    }
+
+    fn stream(&self, rows: &StageRows) -> BoxStream<'_, Result<Bytes, QueryError>> {
+        let output = Output::of(rows);
+        assert!(
+            matches!(output.recipe, Recipe::Stage(_)) && !output.missing().contains(&true),
+            "rows would be missing"
+        );
+        let all: Vec<_> = output.parts().iter().flat_map(|part| &part.runs).map(|runs| self.pages(runs)).collect();
+        let error = |failure| match failure {
+            Failure::Node(_, why) => lost(&why),
+            Failure::Query(error) => error,
         };
-        Ok(self.read_all(output, pages).await?.concat())
+        stream::iter(all).flatten().map_err(error).boxed()
     }
 }

@@ -9,7 +9,7 @@ use baton_scan::{
 };
 use baton_types::{
     EnvExt, QueryError,
-    shuffle::{Share, TaskError, TaskIo},
+    shuffle::{Share, TaskError, TaskIo, result_too_large},
 };
 use baton_wire::{CallError, FragmentInput, RunsId};
 use bytes::Bytes;
@@ -86,8 +86,7 @@ pub struct Io<'a> {
 
 /// Only a query's last stage has a limit.
 pub fn check_size(bytes: u64, most_bytes: u64) -> Result<(), QueryError> {
-    let why = "the result needs more memory than --query-memory allows; select fewer rows or columns";
-    if bytes > most_bytes { Err(QueryError::TooLarge(why.into())) } else { Ok(()) }
+    if bytes > most_bytes { Err(result_too_large()) } else { Ok(()) }
 }
 
 fn failed(error: CallError) -> TaskError {

@@ -7,6 +7,7 @@ use crate::{Engine, Rows, Statement, refusal};
 use baton_types::{
     QueryError, Snapshot, TableScan,
     scan::{Aggregate, Filter, Function, Output, Scan},
+    shuffle::result_too_large,
 };
 use datafusion::{
     arrow::{
@@ -99,7 +100,9 @@ impl Engine {
         known: Known,
         on_broker: impl Fn(Arc<Gate>) -> F,
     ) -> Result<Rows, QueryError> {
-        let on_servers = |is_costly| Box::pin(self.run_partitioned(statement, snapshot, known, is_costly));
+        let on_servers = |is_costly| {
+            Box::pin(self.run_partitioned(statement, snapshot, known, is_costly, super::Delivery::Whole(self.memory)))
+        };
         let only_on_broker = || Box::pin(on_broker(Arc::new(Gate::open())));
         if statement.options.partitioned == Some(true) {
             return if let Some(rows) = on_servers(true).await? { Ok(rows) } else { only_on_broker().await };
@@ -113,6 +116,7 @@ impl Engine {
         match ended {
             // A few rows may have become very many.
             Some(Err(QueryError::TooLarge(why))) if refusal::is_for_memory(&why) => match on_servers(true).await {
+                Err(error) if error == result_too_large() => Err(error),
                 Ok(None) | Err(QueryError::TooLarge(_) | QueryError::Unsupported(_)) => Err(QueryError::TooLarge(why)),
                 Ok(Some(rows)) => Ok(rows),
                 Err(error) => Err(error),
@@ -121,6 +125,7 @@ impl Engine {
             None => match on_servers(false).await {
                 Ok(Some(rows)) => Ok(rows),
                 Ok(None) | Err(QueryError::Unsupported(_)) => only_on_broker().await,
+                Err(error) if error == result_too_large() => Err(error),
                 // A broker may have more memory than a server, and may never get to a row that fails.
                 Err(error @ (QueryError::TooLarge(_) | QueryError::Invalid(_))) => {
                     only_on_broker().await.or(Err(error))

@@ -14,10 +14,12 @@ pub mod outline;
 pub mod worker;
 
 use crate::{Engine, Rows, Statement, plan::Attempt, process::Recording};
-use baton_types::{Millis, QueryError, Snapshot};
-use drive::{Driver, Stop};
+use baton_types::{Millis, QueryError, Snapshot, shuffle::result_too_large};
+use datafusion::arrow::array::RecordBatch;
+use drive::{Delivery, Driver, Stop};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+use tokio::sync::mpsc::Sender;
 
 /// All that decides a plan.
 #[derive(Serialize, Deserialize)]
@@ -47,6 +49,18 @@ struct Fragment<'a> {
 }
 
 impl Engine {
+    /// Sends a result that has turned out [too large](result_too_large) to hold.
+    pub(crate) async fn stream_from_servers(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+        to: &Sender<RecordBatch>,
+    ) -> Result<(), QueryError> {
+        let known = gate::Known { is_exact: true, ..Default::default() };
+        let sent = self.run_partitioned(statement, snapshot, known, false, Delivery::Stream(to)).await?;
+        sent.map(drop).ok_or_else(result_too_large)
+    }
+
     /// Runs the statement on the servers. Returns `None` if they cannot run its plan. With `is_costly`, even a few rows are partitioned.
     async fn run_partitioned(
         &self,
@@ -54,6 +68,7 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
         known: gate::Known,
         is_costly: bool,
+        delivery: Delivery<'_>,
     ) -> Result<Option<Rows>, QueryError> {
         let (Some(processes), Some(stages)) = (&self.processes, snapshot.stages()) else { return Ok(None) };
         let (mut statement, mut attempt) = (statement.borrowed(), Attempt::Shortcuts);
@@ -63,7 +78,7 @@ impl Engine {
                 return Ok(None);
             };
             let driver = Driver::new(&outline, &origin, (&**snapshot, stages), is_costly);
-            match (driver.run(self.memory).await, outline.next_attempt) {
+            match (driver.run(delivery).await, outline.next_attempt) {
                 (Ok(rows), _) => return Ok(Some(rows)),
                 (Err(Stop::GroupingIsFutile), _) => statement.options.join_rewrites = false,
                 (Err(Stop::Failed(QueryError::Invalid(_))), Some(next)) => attempt = next,

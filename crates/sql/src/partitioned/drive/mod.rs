@@ -3,30 +3,29 @@
 //! Each operator asks its inputs for a [`Flow`], and says by which columns it would like their rows split. A scan can always
 //! grant that. If a flow is not split as the operator needs, it becomes a stage, whose rows are.
 
+mod deliver;
 mod estimate;
 mod flow;
 mod join;
 mod narrow;
 mod scan;
 
+pub use deliver::Delivery;
+
 use super::{
     Fragment,
     outline::{Aggregate, Node, Operator, Outline},
 };
-use crate::{Rows, error, execute, explain};
-use baton_scan::shuffle::PageReader;
+use crate::{Rows, error, explain};
 use baton_types::{
     QueryError, Snapshot,
-    in_flight::Reservation,
     shuffle::{Split, Stage, StageRows, Stages},
 };
-use datafusion::arrow::datatypes::Schema;
 use estimate::Estimate;
 use flow::Flow;
 use futures::{FutureExt, future::BoxFuture};
 use narrow::Narrowing;
 use parking_lot::Mutex;
-use std::sync::Arc;
 
 /// One task is quicker for so few rows than a further stage would be.
 const FEW_ROWS: u64 = 1 << 16;
@@ -104,40 +103,14 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Computes the result, which may take `memory_bytes`.
-    pub async fn run(mut self, memory_bytes: usize) -> std::result::Result<Rows, Stop> {
+    pub async fn run(mut self, delivery: Delivery<'_>) -> std::result::Result<Rows, Stop> {
         self.sources = self.survey().await?;
         self.estimates = estimate::all(self.outline, &self.sources);
         let root = self.flow(self.outline.nodes.len() - 1, Demand::default()).await?;
-        let result = self.run_stage(root, Split::default(), memory_bytes as u64).await?;
-        let rows = self.fetch_result(&result, memory_bytes).await?;
+        let result = self.run_stage(root, Split::default(), delivery.most_bytes()).await?;
+        let rows = self.deliver(&result, delivery).await?;
         let Some(plan) = self.outline.explanation.clone() else { return Ok(rows) };
         Ok(explain::as_rows([plan, self.history.into_inner()].concat(), Some(&rows)).map_err(error::classify)?)
-    }
-
-    async fn fetch_result(&self, result: &StageRows, memory_bytes: usize) -> Result<Rows> {
-        let fields: Vec<_> = self.outline.columns.iter().map(|(name, kind)| kind.field(name)).collect();
-        let kinds: Vec<_> = fields.iter().map(|field| field.data_type().clone()).collect();
-        let too_large = || error::out_of_memory_for("the result");
-        if result.bytes > memory_bytes as u64 {
-            return Err(too_large());
-        }
-        let (_encoded, mut decoded) = (Reservation::new(result.bytes as usize)?, Reservation::default());
-        let mut rows = Rows::exact(Arc::new(Schema::new(fields)), Vec::new());
-        for page in self.stages.fetch(result).await? {
-            let mut reader = PageReader::new(&page);
-            while let Some(next) = reader.next_rows().map_err(damaged)? {
-                let (count, columns) = (next.len(), next.into_arrays(&kinds).map_err(damaged)?);
-                let batch = execute::batch(&rows.schema, columns, count).map_err(error::classify)?;
-                decoded.grow(execute::bytes(&batch))?;
-                if decoded.bytes() > memory_bytes {
-                    return Err(too_large());
-                }
-                rows.batches.push(batch);
-                tokio::task::yield_now().await;
-            }
-        }
-        Ok(rows)
     }
 
     async fn run_stage(&self, flow: Flow, split: Split, most_bytes: u64) -> Result<StageRows> {
