@@ -55,7 +55,9 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.server(settings::Server::defaults());
                 // Each of these sizes a cache, and as much again for what scans are using.
                 let cached = config.read_through_bytes + config.open_file_bytes;
-                scans + self.operator_bytes() + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
+                scans
+                    + self.operator_bytes()
+                    + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
             }
             Role::Broker => {
                 let config = self.broker(settings::Broker::defaults());
