@@ -4,7 +4,9 @@
 Promise: docs/reference/sql.md, "Large joins and windows".
 Right: they run on the servers and spill there, also under a row filter. A key that has too many rows is named, and no work outlives its query.
 """
+import re
 import subprocess
+import urllib.request
 
 from _large_joins import QUERIES, in_order, load
 from _secure import ADMIN, user
@@ -26,12 +28,18 @@ def main():
         def check(sql, theirs, token=None):
             status, reply = cluster.sql(sql, token, timeout_ms=110_000)
             promised(status == 200 and in_order(reply["rows"]) == in_order(oracle.execute(theirs).fetchall()), f"{sql} gives {reply}")
-            return reply
 
-        replies = [check(sql, sql) for sql in QUERIES]
-        need(any(reply.get("stats", {}).get("spilled_bytes") for reply in replies), "nothing was spilled")
+        for sql in QUERIES:
+            check(sql, sql)
+        metrics = urllib.request.urlopen(cluster.role("server")[0]["url"] + "/metrics").read().decode()
+        need(re.search("^baton_scan_spilled_bytes_total.* [1-9]", metrics, re.MULTILINE), "nothing was spilled")
 
-        token = user(cluster, "tenant", "events", "read", "kind <> 'k2'")
+        joined, file = "SELECT e.id, e.kind, o.cents FROM events e LEFT JOIN orders o USING (id)", f"{cluster.dir}/joined.parquet"
+        cluster.cli("export", joined, file)
+        digests = [oracle.execute(f"SELECT COUNT(*), SUM(hash(id, kind, cents)) FROM {it}").fetchall() for it in (repr(file), f"({joined})")]
+        promised(digests[0] == digests[1], f"the export has other rows: {digests}")
+
+        token = user(cluster, "tenant", "events", ["read"], "kind <> 'k2'")
         cluster.cli("user", "grant", "tenant", "orders", "read", "--where", "cents > 100")
         own = "WITH events AS (FROM main.events WHERE kind <> 'k2'), orders AS (FROM main.orders WHERE cents > 100) "
         for sql in QUERIES[:3]:

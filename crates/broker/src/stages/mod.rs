@@ -28,7 +28,7 @@ use baton_types::{
     NodeId, QueryError, TableScan,
     in_flight::Reservation,
     scan::Grouping,
-    shuffle::{KeyQuestion, KeySummary, PartnerFilter, Share, Split, Stage, StageRows, Stages},
+    shuffle::{KeyQuestion, KeySummary, PartnerFilter, Split, Stage, StageRows, Stages},
 };
 use baton_wire::{Call, CallError, FetchRuns, FragmentDone, FragmentTask, RowsRead, RunFragment, Span, SummariseKeys};
 use bytes::Bytes;
@@ -38,7 +38,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use output::{Output, Part, Recipe};
-use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,

@@ -104,5 +104,5 @@ fn a_summary_has_every_key_and_few_others() {
 fn hashes_never_change() {
     let mut hashes = vec![0; ROWS as usize];
     buffer(&table()).columns.iter().for_each(|key| keys::add_to_hashes(key, &mut hashes));
-    assert_eq!(hashes[1..3], [0, 0]);
+    assert_eq!(hashes[1..3], [0xccfb_e4fc_2636_8dcd, 0x4d73_ad73_ab0a_5a84]);
 }
