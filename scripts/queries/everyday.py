@@ -60,7 +60,22 @@ GRAMMAR: dict[str, Any] = {
             "SELECT * FROM generate_series(<day>, <day>, '90 minutes')",
             "FROM generate_series(instant({0}, $ZONE), instant({1}, $ZONE), INTERVAL '90 minutes')",
         ),
+        (
+            """SELECT b, COUNT(id), SUM(n), COUNT(*) FROM generate_series(<day>, <day>, INTERVAL '90 minutes') g(b)
+            <join> $TABLE e ON <in bucket> GROUP BY 1""",
+            """SELECT b, COUNT(id), SUM(n), COUNT(*) FROM generate_series(instant({0}, $ZONE), instant({1}, $ZONE), INTERVAL '90 minutes') g(b)
+            {2} $TABLE e ON {3} GROUP BY 1""",
+        ),
         "SELECT i, SUM(n) FROM (SELECT e.k, e.n FROM <rows>) r, generate_series(k, n, 2) g(i) GROUP BY 1",
+    ],
+    "join": ["JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"],
+    "in bucket": [
+        "__time >= b AND __time < b + INTERVAL '90 minutes'",
+        "b <= __time AND b + INTERVAL '3' HOUR > __time AND <step>",
+        "__time > b AND __time <= b + INTERVAL '45 minutes'",
+        "__time BETWEEN b AND b + INTERVAL '45 minutes'",
+        "__time >= b - INTERVAL '1 millisecond' AND __time < b + INTERVAL '45 minutes' AND e.t < __time",
+        "DATE_TRUNC('minute', __time) = b",
     ],
     "funnel": [funnel("<rows>")],
     "first rows": [

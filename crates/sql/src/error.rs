@@ -109,6 +109,14 @@ pub fn classify(error: DataFusionError) -> QueryError {
             }
             other => other.to_string(),
         }),
+        DataFusionError::Plan(message) | DataFusionError::NotImplemented(message)
+            if message.starts_with("Unnest should be rewritten") =>
+        {
+            QueryError::Unsupported(
+                "UNNEST and GENERATE_SERIES may stand only after FROM, or among the columns outside an aggregate"
+                    .into(),
+            )
+        }
         DataFusionError::ResourcesExhausted(message) => exhausted(message),
         DataFusionError::NotImplemented(message) if message.contains("sliding") => QueryError::Unsupported(
             "this aggregate needs a frame that starts at UNBOUNDED PRECEDING; see docs/reference/sql.md".into(),

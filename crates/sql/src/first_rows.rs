@@ -10,7 +10,7 @@ use datafusion::{
     functions_window::expr_fn::row_number,
     logical_expr::{
         BinaryExpr, Distinct, DistinctOn, Expr, ExprFunctionExt, Filter, LogicalPlan, Operator, Projection, Sort,
-        Window,
+        Window, WindowFrame,
         expr::WindowFunctionParams,
         lit,
         utils::{conjunction, split_conjunction_owned},
@@ -29,7 +29,8 @@ pub fn distinct_on_as_window(plan: LogicalPlan) -> Result<LogicalPlan> {
         // DataFusion has checked that an order starts with the keys.
         let mut of_keys = sort_expr.unwrap_or_default();
         let within_keys = of_keys.split_off(on_expr.len().min(of_keys.len()));
-        let place = row_number().partition_by(on_expr).order_by(within_keys).build()?.alias(PLACE);
+        let frame = WindowFrame::new(None);
+        let place = row_number().partition_by(on_expr).order_by(within_keys).window_frame(frame).build()?.alias(PLACE);
         let numbered = LogicalPlan::Window(Window::try_new(vec![place], input)?);
         let is_first = Expr::Column(Column::from_name(PLACE)).eq(lit(1_u64));
         let mut rows = LogicalPlan::Filter(Filter::try_new(is_first, numbered.into())?);

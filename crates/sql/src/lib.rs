@@ -47,6 +47,7 @@ mod refusal;
 mod rehearsed;
 mod relations;
 mod rewrite;
+mod series_joins;
 mod shape;
 mod shares;
 mod stream;

@@ -24,6 +24,7 @@ use crate::{
     pushdown::{self, FormatGuard, Regrouping, Translator},
     relations::DruidRelations,
     rewrite::{self, Now},
+    series_joins,
     shape::{Argument, Shape},
     subqueries,
     summary::Kept,
@@ -477,6 +478,8 @@ impl Planner {
                     (true, false) => Regrouping::OverOneTable,
                     (true, true) => Regrouping::All(&sizes),
                 };
+                let logical =
+                    if may_take_shortcuts && query.join_rewrites { series_joins::apply(logical)? } else { logical };
                 let (logical, regroups) =
                     pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;

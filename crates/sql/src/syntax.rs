@@ -282,6 +282,11 @@ fn table(table: &TableFactor) -> Result<()> {
             absent([(sample.is_some(), "TABLESAMPLE")])?;
             alias
         }
+        TableFactor::Function { lateral: _, name, args: _, with_ordinality: false, alias }
+            if name.to_string().eq_ignore_ascii_case("generate_series") =>
+        {
+            alias
+        }
         TableFactor::NestedJoin { table_with_joins, alias } => {
             joins(table_with_joins)?;
             alias

@@ -182,6 +182,12 @@ fn named_zone(call: &Call) -> Result<Zone> {
             "SQLs differ in the sign of an offset after AT TIME ZONE; use a name such as Asia/Kolkata",
         ));
     }
+    if ["CET", "EET", "MET", "WET"].contains(&call.text(1)) {
+        return Err(invalid(format!(
+            "SQLs differ in whether {} has summer time; use a name such as Europe/Berlin",
+            call.text(1)
+        )));
+    }
     Ok(call.zone(1)?.unwrap_or_default())
 }
 

@@ -10,7 +10,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{
         Expr, FunctionArg, FunctionArgExpr, Ident, Query, SelectItem, SetExpr, TableAlias, TableAliasColumnDef,
-        TableFactor, VisitMut, Visitor, VisitorMut,
+        TableFactor, TableFunctionArgs, VisitMut, Visitor, VisitorMut,
     },
 };
 use std::ops::ControlFlow;
@@ -41,6 +41,23 @@ impl VisitorMut for Series {
 }
 
 fn rewrite_table(table: &mut TableFactor) -> Result<()> {
+    // As in PostgreSQL, it may read the tables before it without `LATERAL`.
+    if let TableFactor::Function { name, args, alias, .. } = table {
+        let args = Some(TableFunctionArgs { args: std::mem::take(args), settings: None });
+        let (with_hints, version, with_ordinality, partitions, json_path, sample, index_hints) = Default::default();
+        *table = TableFactor::Table {
+            name: name.clone(),
+            alias: alias.take(),
+            args,
+            with_hints,
+            version,
+            with_ordinality,
+            partitions,
+            json_path,
+            sample,
+            index_hints,
+        };
+    }
     let TableFactor::Table { name, args: Some(given), alias, .. } = table else { return Ok(()) };
     if !name.to_string().eq_ignore_ascii_case(NAME) {
         return Ok(());

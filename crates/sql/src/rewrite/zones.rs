@@ -11,6 +11,16 @@ use datafusion::{
     sql::sqlparser::ast::{self, BinaryOperator, DataType, Expr, TimezoneInfo},
 };
 
+fn is_written_without_zone(time: &Expr) -> bool {
+    match time {
+        Expr::TypedString(ast::TypedString { data_type, .. }) | Expr::Cast { data_type, .. } => {
+            matches!(data_type, DataType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone))
+        }
+        Expr::Function(call) => call.name.to_string().eq_ignore_ascii_case("localtimestamp"),
+        _ => false,
+    }
+}
+
 impl Rewriter<'_> {
     /// Must run before the operands are rewritten, while a `TIMESTAMP` can still be told from a `TIMESTAMPTZ`.
     pub(super) fn rewrite_zone(&mut self, expr: &mut Expr) -> Result<()> {
@@ -36,9 +46,7 @@ impl Rewriter<'_> {
     fn mark_times_without_zone(&self, operand: &mut Expr) -> Result<()> {
         let mut open = vec![operand];
         while let Some(time) = open.pop() {
-            if let Expr::TypedString(ast::TypedString { data_type, .. }) | Expr::Cast { data_type, .. } = time
-                && matches!(data_type, DataType::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone))
-            {
+            if is_written_without_zone(time) {
                 *time = grammar::call(WITHOUT_ZONE, [take(time)]);
                 continue;
             }

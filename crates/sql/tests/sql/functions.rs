@@ -56,3 +56,24 @@ async fn many_rows_give_the_same_in_a_scan_as_above_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_series_limits_and_groups_the_table_that_it_is_joined_to() {
+    use baton_types::{
+        scan::{Expr, Output},
+        time::DAY,
+    };
+    for on in
+        ["__time >= d AND __time < d + INTERVAL '1' DAY", "DATE_TRUNC('day', __time) = d", "d::date = __time::date"]
+    {
+        let (fixture, time_zone) = (Fixture::sample(), baton_types::Zone::named("Asia/Kolkata"));
+        let sql = format!(
+            "SELECT d, SUM(cost) FROM generate_series(CURRENT_DATE - 6, CURRENT_DATE, '1 day') d LEFT JOIN events ON {on} GROUP BY 1"
+        );
+        fixture.run(&sql, &[], Options { time_zone, ..Options::default() }).await.unwrap();
+        let read = fixture.scans.lock().pop().unwrap();
+        assert_eq!(read.intervals.length(), 7 * DAY, "{on}");
+        assert!(matches!(read.scan.output, Output::Groups { .. }), "{on}");
+        read.scan.for_each_input(&mut |input| assert!(!Expr::is_time(input), "{on}"));
+    }
+}
