@@ -2,9 +2,10 @@
 //!
 //! ```text
 //! source ─► input ─► records ─► profile ─► proposal ─► preview
-//!                       └─────► `baton load`
+//!                       └─────► load ─► segments
 //! ```
 
 pub mod infer;
 pub mod input;
+pub mod load;
 pub mod sample;

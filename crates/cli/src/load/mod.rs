@@ -1,14 +1,11 @@
 //! `baton load`: builds segment files here, in parallel, and has them committed together or not at all.
 //!
 //! ```text
-//! input, columnar ─► plan ─► gather ─► broker ─► deep storage ─► one commit
+//! input ─► `baton_import::load` ─► broker ─► deep storage ─► one commit
 //! ```
 
-mod columnar;
 mod create;
-mod gather;
 pub mod input;
-mod plan;
 
 use crate::{
     client::{CHANGE_RETRY_TIMEOUT, Client, Connection, Failure, LOOK_FIRST},
@@ -21,13 +18,17 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_import::{
     infer::Hints,
     input::{Input, NullMarkers, Quoting},
+    load::{
+        self, Holds,
+        gather::{self, Gatherer, LoadContext},
+        plan,
+    },
 };
 use baton_segment::Segment;
 use baton_types::{Format, TableSpec, format};
 use futures::{StreamExt, TryStreamExt, stream};
-use gather::{Gatherer, LoadContext};
 use indicatif::{ProgressBar, ProgressStyle};
-use input::{Holds, Reading};
+use input::Reading;
 use reqwest::Method;
 use serde_json::{Value, json};
 use std::{
@@ -247,7 +248,7 @@ async fn survey(
 ) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
     let one = |(position, input): (usize, &Input)| {
         let (input, spec) = (input.clone(), spec.clone());
-        input::blocking(move || input::survey(&input, position, &spec, holds).context(input.name))
+        input::blocking(move || load::survey(&input, position, &spec, holds).context(input.name))
     };
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
@@ -275,7 +276,7 @@ async fn build(
                 gatherer.begin_run(number);
                 for slice in run {
                     let input = &inputs[slice.input];
-                    input::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
+                    load::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
                     bar.inc(slice.bytes);
                 }
                 gatherer.write()?;

@@ -3,6 +3,7 @@
 //! As a shortcut, a batch of scalars is converted a whole column at a time, where that is sure to give the same rows.
 
 use super::{gather::Gatherer, plan::Slice};
+use crate::input::{Binding, Input, field_of};
 use anyhow::{Context, ensure};
 use arrow_array::{
     Array, ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray,
@@ -12,7 +13,6 @@ use arrow_array::{
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
 use baton_decode::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
-use baton_import::input::{Binding, Input, field_of};
 use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},
