@@ -269,6 +269,19 @@ paths:
         default: *error
   /v1/tables/{table}/loads:
     parameters: [*table]
+    get:
+      summary: Lists the caller's loads that are running on the servers, or for an admin all
+      responses:
+        "200":
+          description: The loads, and the cores of all servers
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  cores: *integer
+                  loads: {type: array, items: {type: object, properties: {load: *string, command: *string, progress: {type: number}, rows: *integer}}}
+        default: *error
     post:
       summary: Begins a load, or a replacement of FROM/TO
       requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string, sampled: {type: object, required: [one_in, interval], properties: {one_in: *integer, interval: *string}}}}}}}
@@ -295,6 +308,81 @@ paths:
       requestBody:
         content: {application/json: {schema: {type: object, required: [files], properties: {files: *integer}}}}
       responses: *committed
+  /v1/tables/{table}/loads/look-up:
+    parameters: [*table]
+    post:
+      summary: Says of each object whether a load that is in force has it
+      requestBody: &objects
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [objects]
+              properties:
+                objects:
+                  type: array
+                  items:
+                    type: object
+                    required: [name, etag]
+                    properties: {name: *string, etag: *string, marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}}
+      responses:
+        "200":
+          description: Their states in the same order
+          content: {application/json: {schema: {type: object, properties: {objects: {type: array, items: {enum: [new, loaded, changed]}}}}}}
+        default: *error
+  /v1/tables/{table}/loads/{load}/objects:
+    parameters: *load
+    post: {summary: Adds to the objects that a load reads, requestBody: *objects, responses: *committed}
+  /v1/tables/{table}/loads/{load}/run:
+    parameters: *load
+    post:
+      summary: Has the servers run the parts of a load, and then finishes it. It is safe to repeat with the same parts
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [command, access, parts]
+              properties:
+                command: {type: string, description: The client's own name for the load}
+                holds_rows: {type: boolean}
+                access:
+                  type: object
+                  properties:
+                    endpoint: *string
+                    region: *string
+                    virtual_hosted: {type: boolean}
+                    requester_pays: {type: boolean}
+                    keys: &s3_keys {type: object, required: [id, secret], properties: {id: *string, secret: *string, token: *string}}
+                parts:
+                  type: array
+                  items: {type: object, properties: {bytes: *integer, work: {type: string, description: What `baton load` of the same release wrote}}}
+      responses:
+        "200": {description: It has started, content: {application/json: {schema: {type: object}}}}
+        default: *error
+  /v1/tables/{table}/loads/{load}/watch:
+    parameters: *load
+    post:
+      summary: Says how far a load on the servers has come, and gives it fresh keys
+      requestBody: {content: {application/json: {schema: {type: object, properties: {keys: *s3_keys}}}}}
+      responses:
+        "200":
+          description: Its state. An idle load is open, and no broker is running it
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties:
+                  state: {enum: [idle, running, finished, failed]}
+                  progress: {type: number}
+                  problem: {type: [string, "null"]}
+                  error: *string
+                  version: *integer
+                  files: *integer
+                  rows: *integer
+                  filtered: {type: [integer, "null"]}
+        default: *error
   /v1/tables/{table}/delete:
     parameters: [*table]
     post:

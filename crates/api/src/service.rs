@@ -3,7 +3,7 @@
 
 use crate::{
     ApiError, Authenticator, Caller, Code, Credential,
-    http::UploadShares,
+    http::{ServerLoads, UploadShares},
     postgres::tokens::{Tokens, without_values},
     running::{QueryRecord, Registry},
     signed::{BadToken, renewal::Renewals},
@@ -50,6 +50,7 @@ pub struct Service {
     pub(crate) upload_shares: UploadShares,
     /// The same for PostgreSQL's long messages, which take from the memory for requests.
     pub(crate) message_shares: UploadShares,
+    pub(crate) server_loads: ServerLoads,
     registry: Arc<Registry>,
     /// The handles of the metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
@@ -152,6 +153,7 @@ impl Service {
             authenticator,
             upload_shares: UploadShares::default(),
             message_shares: UploadShares::default(),
+            server_loads: ServerLoads::default(),
             registry,
             seconds,
             complete,
@@ -338,6 +340,7 @@ impl Handler for Service {
         match request {
             Request::ListQueries(request) => answer::<ListQueries>(self.registry.list_here(&request)),
             Request::CancelQueries(request) => answer::<CancelQueries>(self.registry.cancel_here(&request)),
+            Request::WatchLoads(request) => answer::<baton_wire::WatchLoads>(self.server_loads.watch_here(&request)),
             other => self.broker.handle(other).await,
         }
     }

@@ -383,6 +383,10 @@ impl Broker {
         self.freshness.appends.lock().begin(table)
     }
 
+    pub fn transport(&self) -> &dyn Transport {
+        &*self.transport
+    }
+
     pub fn deep(&self) -> &dyn Store {
         &*self.deep
     }

@@ -287,6 +287,17 @@ pub enum TableOp {
         from: Option<Millis>,
     },
     Fold(crate::Fold),
+    /// Stages all files of one part of a load that runs on servers, unless the part with this key has been staged.
+    StagePart {
+        load: LoadId,
+        key: RequestKey,
+        files: Vec<SegmentMeta>,
+    },
+    /// Adds to the objects in buckets that a load reads.
+    NameObjects {
+        load: LoadId,
+        objects: crate::ObjectTags,
+    },
 }
 
 /// Why an op changed nothing.

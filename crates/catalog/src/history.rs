@@ -42,7 +42,7 @@ impl Table {
 
     /// Refuses unless the load is under way. The refusal advises "run it again" only if the load is known to be
     /// abandoned, since running a finished load again would add its rows twice.
-    fn open_load(&mut self, id: LoadId) -> Result<&mut Load, Refusal> {
+    pub(crate) fn open_load(&mut self, id: LoadId) -> Result<&mut Load, Refusal> {
         self.loads.get_mut(&id).ok_or_else(|| match self.ended_loads.get(&id) {
             Some(LoadEnd::Finished { version, files }) => {
                 Refusal::Stale(format!("the load was finished at version {version}, with {files} files"))
@@ -56,10 +56,21 @@ impl Table {
         })
     }
 
+    /// The version that finished this load, and its number of files, if the table remembers that.
+    pub fn finished_load(&self, id: LoadId) -> Option<(Version, u64)> {
+        match *self.ended_loads.get(&id)? {
+            LoadEnd::Finished { version, files } => Some((version, files)),
+            LoadEnd::Aborted { .. } => None,
+        }
+    }
+
     fn end_load(&mut self, id: LoadId, end: LoadEnd) -> Result<Load, Refusal> {
         let load = self.open_load(id)?.clone();
         self.loads.remove(&id);
         self.ended_loads.insert(id, end);
+        if let LoadEnd::Finished { version, .. } = end {
+            self.add_loaded_objects(&load, version);
+        }
         Ok(load)
     }
 
@@ -92,6 +103,7 @@ impl Table {
                 fence: self.fence(),
                 files: Default::default(),
                 uploads: Default::default(),
+                objects: Default::default(),
                 at: step.at,
                 began: step.version_since_0_3_1(),
             },
@@ -126,12 +138,12 @@ impl Table {
         &mut self,
         id: LoadId,
         key: RequestKey,
-        file: SegmentMeta,
+        files: Vec<SegmentMeta>,
         step: &Step,
     ) -> Result<(), Refusal> {
         match self.open_load(id)?.uploads.insert(key, step.version) {
             Some(version) => Err(Refusal::Repeated(version)),
-            None => self.stage(id, vec![file], step),
+            None => self.stage(id, files, step),
         }
     }
 
@@ -268,6 +280,7 @@ impl Table {
         let gone: Vec<_> = tainted.chain(unexpired).collect();
         gone.into_iter().try_for_each(|id| self.retire(id, step))?;
         self.roll_back_sampled_time(version);
+        self.roll_back_loaded_objects(version);
         self.undo_removal(version);
         self.rolled_back_at = step.version;
         self.changes.rewritten(step.version, tombstone.interval.into());
@@ -289,6 +302,7 @@ impl Table {
         self.dead_segments().into_iter().try_for_each(|id| self.retire(id, step))?;
         self.relist_freed_days(step);
         self.tidy_sampled_time();
+        self.tidy_loaded_objects();
         let finished: BTreeSet<_> = self.finished_tombstones(step.format).collect();
         let unfinished = self.tombstones.iter().enumerate().filter(|(position, _)| !finished.contains(position));
         self.tombstones = unfinished.map(|(_, tombstone)| tombstone.clone()).collect();

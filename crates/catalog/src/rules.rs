@@ -137,6 +137,7 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
         TableOp::Checkpoint(it) if it.records.is_some() && table.covers_records_of(catalog.version) => {
             Err(Refusal::NextCommit)
         }
+        TableOp::FinishLoad { load, .. } => table.loads.get(load).map_or(Ok(()), |it| table.require_new_objects(it)),
         TableOp::FinishReplay(replay) => table.check_replay(replay),
         _ => Ok(()),
     }

@@ -49,8 +49,7 @@ impl SampledTime {
     }
 
     fn time_outside<'a>(&self, tombstones: impl Iterator<Item = &'a Arc<Tombstone>>) -> Intervals {
-        let hiding_all = tombstones.filter(|tombstone| tombstone.version > self.version && tombstone.filter.is_true());
-        self.time.subtract(&hiding_all.map(|tombstone| tombstone.interval).collect())
+        Tombstone::time_left(&self.time, self.version, tombstones)
     }
 }
 

@@ -29,10 +29,11 @@ enum Part {
     Tombstones,
     Definitions,
     Loads,
+    Objects,
 }
 
 impl Part {
-    const ALL: [Self; 3] = [Self::Tombstones, Self::Definitions, Self::Loads];
+    const ALL: [Self; 4] = [Self::Tombstones, Self::Definitions, Self::Loads, Self::Objects];
 
     /// The part that `op` can add to, and by how much it may exceed the limits.
     fn grown_by(op: &TableOp) -> Option<(Self, usize)> {
@@ -41,7 +42,10 @@ impl Part {
             Delete { filter, .. } if filter.is_true() => (Self::Tombstones, DROP_BYTES),
             Delete { .. } | Forget { .. } | FinishLoad { .. } => (Self::Tombstones, 0),
             Update(_) | UpdateIfUnchanged { .. } | Tune { .. } => (Self::Definitions, 0),
-            BeginLoad { .. } | BeginSampledLoad { .. } | Stage { .. } | StageOnce { .. } => (Self::Loads, 0),
+            BeginLoad { .. } | BeginSampledLoad { .. } | Stage { .. } | StageOnce { .. } | StagePart { .. } => {
+                (Self::Loads, 0)
+            }
+            NameObjects { .. } => (Self::Objects, 0),
             _ => return None,
         })
     }
@@ -55,6 +59,7 @@ impl Part {
                 let definitions = (&table.spec, &table.earlier_definitions, &table.physical, &table.closing);
                 memory_bytes(&definitions) + ENTRY_BYTES * table.tails.len()
             }
+            Self::Objects => table.object_bytes(),
             Self::Loads => {
                 let bytes = |load: &Load| size_of_val(&load.fence[..]) + ENTRY_BYTES * (1 + load.files.len());
                 table.loads.values().map(bytes).sum()
@@ -73,6 +78,7 @@ impl Part {
                 "definitions, with the earlier ones that its tail or its rolled-up days still need,",
                 "make the table file smaller, or try again when the present chunk has been handed off",
             ),
+            Self::Objects => ("names of loaded objects", "delete its oldest time, or give it a retention"),
             Self::Loads => ("open loads", "finish or abort some, and load fewer or larger files at a time"),
         }
     }

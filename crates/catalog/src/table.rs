@@ -4,6 +4,7 @@ use crate::{
     Closing, EarlierDefinition, Expiry, KeptRejects, Keyed, Origin, Physical, RecordFile, Refusal, RequestKey,
     Rerouting, RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
+    loaded_objects::{LoadedObjects, ObjectTags},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
     removal::{FormerReading, Removal},
 };
@@ -43,6 +44,9 @@ pub struct Table {
     pub tombstones: Vec<Arc<Tombstone>>,
     #[serde(deserialize_with = "crate::codec::map")]
     pub loads: OrdMap<LoadId, Load>,
+    /// The objects of the finished loads that may be in force, oldest first.
+    #[serde(with = "Since0_4")]
+    pub(crate) loaded_objects: Vector<LoadedObjects>,
     pub expiry: Expiry,
     pub closing: Arc<Closing>,
     /// The time that has only a sample of its rows, oldest load first. Tombstones may hide some: see [`Table::sampled_times`].
@@ -110,6 +114,9 @@ pub struct Load {
     /// The version at which it began.
     #[serde(with = "Since0_3_1")]
     pub began: Version,
+    /// The objects in buckets that it reads.
+    #[serde(with = "Since0_4")]
+    pub objects: ObjectTags,
 }
 
 impl Load {
@@ -144,6 +151,7 @@ impl Table {
             keyed: None,
             tombstones: Vec::new(),
             loads: OrdMap::new(),
+            loaded_objects: Vector::new(),
             expiry: Expiry::default(),
             closing: Arc::default(),
             sampled: Arc::default(),
@@ -321,7 +329,9 @@ impl Table {
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, None, step),
             TableOp::BeginSampledLoad { load, replace, sampled } => self.begin_load(load, replace, Some(sampled), step),
             TableOp::Stage { load, files } => self.stage(load, files, step),
-            TableOp::StageOnce { load, key, file } => self.stage_once(load, key, file, step),
+            TableOp::StageOnce { load, key, file } => self.stage_once(load, key, vec![file], step),
+            TableOp::StagePart { load, key, files } => self.stage_once(load, key, files, step),
+            TableOp::NameObjects { load, objects } => self.name_objects(load, objects, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
             TableOp::FinishReplay(replay) => self.finish_replay(replay, step),
             TableOp::MergeRecordFiles { inputs, output } => self.merge_record_files(&inputs, output, step),

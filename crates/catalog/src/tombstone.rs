@@ -56,6 +56,16 @@ impl Tombstone {
         matches!(self.cause, Cause::Restorable { .. })
     }
 
+    /// The part of `time` in which rows that were loaded at `version` have been neither replaced nor dropped.
+    pub(crate) fn time_left<'a>(
+        time: &Intervals,
+        version: Version,
+        tombstones: impl IntoIterator<Item = &'a Arc<Self>>,
+    ) -> Intervals {
+        let hiding_all = tombstones.into_iter().filter(|it| it.version > version && it.filter.is_true());
+        time.subtract(&hiding_all.map(|it| it.interval).collect())
+    }
+
     /// What it hides among these offsets of the stream, whose rows lie within `spans`.
     pub(crate) fn over_stream(&self, partition: Partition, offsets: &Offsets, spans: &Intervals) -> Option<HiddenRows> {
         let fence = fence_of(&self.fence, partition);

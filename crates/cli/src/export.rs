@@ -9,6 +9,7 @@ use arrow_array::RecordBatch;
 use arrow_schema::{DataType, TimeUnit};
 use baton_api::export::{Frame, csv_lines, json_lines};
 use baton_sql::with_arrow_types;
+use baton_storage::ForeignBuckets;
 use baton_types::TIME;
 use bytes::BytesMut;
 use indicatif::ProgressBar;
@@ -17,7 +18,7 @@ use serde_json::json;
 use std::{
     collections::BTreeSet,
     fs::{File, Metadata, Permissions},
-    io::{self, Write},
+    io::{self, Seek, Write},
     os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     time::Duration,
@@ -31,7 +32,7 @@ const ROW_GROUP_BYTES: usize = 64 << 20;
 #[derive(clap::Args)]
 pub struct Args {
     query: String,
-    /// Ends in .parquet, .csv or .ndjson. It is created or replaced only once it is whole
+    /// Ends in .parquet, .csv or .ndjson, here or at s3://, gs:// or az://. It is created or replaced only once it is whole
     file: PathBuf,
     #[command(flatten)]
     connection: Connection,
@@ -116,8 +117,26 @@ impl<'a> Writer<'a> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (format, client) = (Format::of(&args.file)?, Client::new(&args.connection)?);
+    let fill = async |file: &File| receive(&client, &args.query, format, file, &terminal::progress_bar()).await;
+    let write = async {
+        match args.file.to_str().filter(|name| name.contains("://")) {
+            Some(address) => write_object(address, fill).await,
+            None => write_file(&args.file, fill).await,
+        }
+    };
+    let written = tokio::select! {
+        written = write => written,
+        () = machine::stop_requested()? => Err(anyhow::anyhow!("interrupted")),
+    };
+    let (rows, end) = written.with_context(|| format!("{} was not written", args.file.display()))?;
+    terminal::note(&format!("exported {} as of version {}", terminal::count(rows, "row"), end["version"]));
+    crate::sql::stale_notes(&end).for_each(|note| terminal::note(&note));
+    Ok(())
+}
+
+async fn write_file<T>(path: &Path, fill: impl AsyncFn(&File) -> anyhow::Result<T>) -> anyhow::Result<T> {
     // A symbolic link stays, and the file that it leads to is replaced.
-    let target = args.file.canonicalize().unwrap_or_else(|_| args.file.clone());
+    let target = path.canonicalize().unwrap_or_else(|_| path.into());
     let replaced = target.metadata().ok();
     let folder = target.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     // The temporary file is removed when dropped. Even if this process is killed, no partial export is left under the
@@ -128,21 +147,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .permissions(Permissions::from_mode(if replaced.is_some() { 0o600 } else { 0o666 }))
         .tempfile_in(folder)
         .with_context(|| format!("cannot write in {}", folder.display()))?;
-    let bar = terminal::progress_bar();
-    let received = tokio::select! {
-        received = receive(&client, &args.query, format, partial.as_file(), &bar) => received,
-        () = machine::stop_requested()? => Err(anyhow::anyhow!("interrupted")),
-    };
-    bar.finish_and_clear();
-    let (rows, end) = received.with_context(|| format!("{} was not written", args.file.display()))?;
+    let filled = fill(partial.as_file()).await?;
     if let Some(replaced) = target.metadata().ok().or(replaced) {
         inherit_access(partial.as_file(), &replaced)?;
     }
     partial.as_file().sync_all()?;
-    partial.persist(&target).with_context(|| format!("cannot write {}", args.file.display()))?;
-    terminal::note(&format!("exported {} as of version {}", terminal::count(rows, "row"), end["version"]));
-    crate::sql::stale_notes(&end).for_each(|note| terminal::note(&note));
-    Ok(())
+    partial.persist(&target)?;
+    Ok(filled)
+}
+
+/// The rows go to a temporary file first, so that a slow bucket does not make the broker cut off its reader.
+async fn write_object<T>(address: &str, fill: impl AsyncFn(&File) -> anyhow::Result<T>) -> anyhow::Result<T> {
+    let mut whole = tempfile::tempfile().context("cannot make a temporary file; set TMPDIR")?;
+    let filled = fill(&whole).await?;
+    whole.rewind()?;
+    ForeignBuckets::of_environment().write(address, tokio::fs::File::from_std(whole)).await?;
+    Ok(filled)
 }
 
 /// Gives `file` the owner, the group and the mode of the one that it replaces, so that nobody new can read it.

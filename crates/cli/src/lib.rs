@@ -11,6 +11,7 @@ mod estimate;
 mod export;
 mod infer;
 mod load;
+mod load_worker;
 mod machine;
 mod node;
 mod produce;
@@ -104,6 +105,9 @@ fn command_line() -> clap::Command {
 pub fn main() -> ExitCode {
     if sql_worker::is_this_process() {
         return sql_worker::run();
+    }
+    if load_worker::is_this_process() {
+        return load_worker::run();
     }
     let Err(error) = settings::parse(command_line).and_then(run) else { return ExitCode::SUCCESS };
     terminal::note(&format!("error: {error:#}"));

@@ -17,6 +17,11 @@ pub fn memory() -> Size {
     Size(limits.iter().filter_map(|file| fs::read_to_string(file).ok()?.trim().parse().ok()).fold(physical, usize::min))
 }
 
+/// The running binary. On Linux the path names it even after an upgrade has replaced its file.
+pub fn this_program() -> std::io::Result<std::path::PathBuf> {
+    if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
+}
+
 /// Raises the limit on open files, since clients' connections and mapped files need more than the usual 1,024. Call
 /// this before any thread is started.
 pub fn allow_many_files() {

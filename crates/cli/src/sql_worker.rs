@@ -1,7 +1,7 @@
 //! `baton sql-worker`: the process in which a broker runs the SQL, and reads the files, that it may have to kill.
 //! Servers run their share of large joins and windows in `baton fragment-worker`.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::process::ExitCode;
 
 const ARGUMENT: &str = "sql-worker";
 const FRAGMENTS_ARGUMENT: &str = "fragment-worker";
@@ -10,9 +10,7 @@ const FRAGMENT_NICENESS: i32 = 12;
 
 /// How a broker starts its workers, which may take `memory` bytes together.
 pub fn config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
-    // On Linux this names the running binary even after an upgrade has replaced its file.
-    let program = if cfg!(target_os = "linux") { PathBuf::from("/proc/self/exe") } else { std::env::current_exe()? };
-    Ok(baton_sql::process::Config { program, argument: ARGUMENT, memory })
+    Ok(baton_sql::process::Config { program: crate::machine::this_program()?, argument: ARGUMENT, memory })
 }
 
 /// How a server starts its workers, of which the idle ones may take `memory` bytes together.
@@ -32,10 +30,15 @@ pub fn is_this_process() -> bool {
 pub fn run() -> ExitCode {
     // SAFETY: takes plain integers. With huge pages, a worker that holds next to nothing would take tens of megabytes.
     unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
-    // Should the machine run out of memory all the same, the kernel is to kill this process and not a node.
-    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    die_before_nodes();
     crate::allocator::limit_spares(0);
     serve(crate::allocator::exit_beyond)
+}
+
+/// Should the machine run out of memory, the kernel is to kill this process and not a node.
+#[cfg(target_os = "linux")]
+pub fn die_before_nodes() {
+    _ = std::fs::write("/proc/self/oom_score_adj", "1000");
 }
 
 /// Without our allocator, only DataFusion's own count bounds a worker's memory.

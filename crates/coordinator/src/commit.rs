@@ -119,7 +119,7 @@ fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
 /// Roughly how many segments a replica touches when it replays this op.
 fn weight(op: &Op) -> u64 {
     match op {
-        Op::Table(_, TableOp::Stage { files, .. }) => files.len() as u64,
+        Op::Table(_, TableOp::Stage { files, .. } | TableOp::StagePart { files, .. }) => files.len() as u64,
         Op::Table(_, TableOp::Summarise { covers: segments, .. } | TableOp::Compact { inputs: segments, .. }) => {
             segments.len() as u64
         }

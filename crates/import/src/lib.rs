@@ -5,6 +5,7 @@
 //!                       └─────► load ─► segments
 //! ```
 
+pub mod iceberg;
 pub mod infer;
 pub mod input;
 pub mod load;

@@ -221,8 +221,10 @@ fn hives_folders_give_fields() {
 }
 
 async fn found(root: &Path, place: &str) -> String {
-    let names = |files: Vec<(String, _)>| Vec::from_iter(files.into_iter().map(|it| it.0)).join(" ");
-    let text = input::find(&root.join(place)).await.map_or_else(|error| format!("{error:#}"), names);
+    let names = |found: input::Listing| Vec::from_iter(found.files.into_iter().map(|it| it.name)).join(" ");
+    let text = input::find(&root.join(place), &baton_storage::ForeignBuckets::of_environment())
+        .await
+        .map_or_else(|error| format!("{error:#}"), names);
     text.replace(&format!("{}/", root.display()), "")
 }
 
@@ -238,9 +240,9 @@ async fn a_folder_gives_its_files_unless_a_log_says_which_count() {
     }
     assert_eq!(found(root.path(), "plain/").await, "plain/_e=1/a plain/d=1/b plain/d=2/a");
     assert_eq!(found(root.path(), "own/data").await, "own/data/a");
+    assert!(found(root.path(), "ice").await.contains("it is not a table's metadata"));
     assert!(found(root.path(), "sink").await.contains("failed and repeated batches"));
-    for (places, format) in [("delta delta/d=1 delta/d=1/a", "a Delta"), ("ice ice/data/ ice/data/d=1/a", "an Iceberg")]
-    {
+    for (places, format) in [("delta delta/d=1 delta/d=1/a", "a Delta"), ("ice/data/ ice/data/d=1/a", "an Iceberg")] {
         for place in places.split(' ') {
             assert!(found(root.path(), place).await.contains(&format!("belongs to {format} table")), "{place}");
         }

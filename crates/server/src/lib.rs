@@ -211,6 +211,15 @@ impl Server {
         }
     }
 
+    /// The memory for all jobs together, from which the parts of loads take theirs.
+    pub fn job_memory(&self) -> &Budget {
+        &self.job_memory
+    }
+
+    pub fn deep(&self) -> &DeepStore {
+        &self.deep
+    }
+
     /// Whether the server holds all the files that the catalog says it does.
     pub fn is_ready(&self) -> bool {
         self.leader.welcome().is_some_and(|welcome| welcome.caught_up)

@@ -20,10 +20,13 @@ struct TableFormat {
     surplus: &'static str,
 }
 
+/// The folder of an Iceberg table's metadata, and what is in the name of each of its versions there.
+pub const ICEBERG_LOG: &str = "metadata/";
+pub const ICEBERG_ENTRY: &str = ".metadata.json";
 const DELETED: &str = "deleted and replaced rows";
 const TABLE_FORMATS: [TableFormat; 4] = [
     TableFormat { name: "a Delta", data: "", log: "_delta_log/", entry: ".json", surplus: DELETED },
-    TableFormat { name: "an Iceberg", data: "data/", log: "metadata/", entry: ".metadata.json", surplus: DELETED },
+    TableFormat { name: "an Iceberg", data: "data/", log: ICEBERG_LOG, entry: ICEBERG_ENTRY, surplus: DELETED },
     TableFormat { name: "a Hudi", data: "", log: ".hoodie/", entry: "hoodie.properties", surplus: DELETED },
     TableFormat {
         name: "a Spark streaming",
@@ -64,10 +67,11 @@ impl PossibleLog {
 
     /// Why the files cannot be loaded, if it is a log.
     pub fn refusal(&self) -> String {
-        format!(
-            "it belongs to {} table, whose files also hold {} (its log is {}); have the engine \
-             that writes the table export it as plain Parquet, and load that",
-            self.format.name, self.format.surplus, self.folder
-        )
+        let advice = match self.format.log {
+            ICEBERG_LOG => "load the table's own folder, or one of its .metadata.json files",
+            _ => "have the engine that writes the table export it as plain Parquet, and load that",
+        };
+        let TableFormat { name, surplus, .. } = self.format;
+        format!("it belongs to {name} table, whose files also hold {surplus} (its log is {}); {advice}", self.folder)
     }
 }

@@ -24,7 +24,8 @@ pub use store::{
     bucket::{BucketStore, Provider},
     deferred::DeferredStore,
     dir::DirStore,
-    foreign::ForeignObject,
+    foreign::{ForeignBuckets, ForeignObject, ObjectVersion, REQUESTS_AT_ONCE},
+    lent::{S3Access, S3Keys, S3Lender},
     memory::MemoryStore,
     probe::require_atomic_create,
 };

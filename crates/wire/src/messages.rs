@@ -9,6 +9,7 @@ use crate::{
     LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce,
     ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
+use crate::{GetLoadParts, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
@@ -123,6 +124,11 @@ requests! {
     RunFragment -> crate::FragmentDone;
     // To servers and ingesters
     SummariseKeys -> baton_types::shuffle::KeySummary;
+    // To brokers
+    WatchLoads -> Vec<(baton_types::LoadId, LoadProgress)>;
+    // To servers
+    RunLoadPart -> LoadPartDone;
+    GetLoadParts -> LoadParts;
 }
 
 impl Request {

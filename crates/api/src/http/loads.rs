@@ -50,7 +50,7 @@ fn check_right(access: &TableWriter, replaces_or_is_sampled: bool) -> Result<(),
     Ok(())
 }
 
-fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
+pub(super) fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiError> {
     let id = LoadId(name.parse().map_err(|_| Code::NotFound.because(format!("{name:?} is not the id of a load")))?);
     let load = access.table.loads.get(&id);
     check_right(access, load.is_some_and(|load| load.replace.is_some() || load.sampled.is_some())).map(|()| id)

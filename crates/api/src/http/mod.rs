@@ -11,11 +11,13 @@ mod guard;
 mod idempotency;
 mod infer;
 mod listen;
+mod loaded_objects;
 mod loads;
 mod long_queries;
 mod message;
 mod replay;
 mod sample;
+mod server_loads;
 mod sql;
 mod statements;
 mod strict;
@@ -32,6 +34,8 @@ pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
 pub use message::interval;
 pub(crate) use message::{UploadShare, UploadShares};
+pub use server_loads::MAX_PARTS_BYTES;
+pub(crate) use server_loads::ServerLoads;
 pub use takeover::keep_taking_over;
 pub use worker::perform_in_worker;
 
@@ -96,10 +100,14 @@ fn routes() -> Vec<(&'static str, Route)> {
         ("/v1/tables/{table}/timeline", get(timeline::show)),
         ("/v1/tables/{table}/advice", get(tables::advice)),
         ("/v1/tables/{table}/events", post(events::append)),
-        ("/v1/tables/{table}/loads", post(loads::begin)),
+        ("/v1/tables/{table}/loads", post(loads::begin).merge(get(server_loads::list))),
         ("/v1/tables/{table}/loads/{load}", delete(loads::abort)),
         ("/v1/tables/{table}/loads/{load}/files", post(loads::upload)),
         ("/v1/tables/{table}/loads/{load}/finish", post(loads::finish)),
+        ("/v1/tables/{table}/loads/{load}/run", post(server_loads::run)),
+        ("/v1/tables/{table}/loads/{load}/watch", post(server_loads::watch)),
+        ("/v1/tables/{table}/loads/{load}/objects", post(loaded_objects::name)),
+        ("/v1/tables/{table}/loads/look-up", post(loaded_objects::look_up)),
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),
         ("/v1/tables/{table}/skip", post(changes::skip)),
@@ -128,10 +136,12 @@ fn routes() -> Vec<(&'static str, Route)> {
 
 /// Whether the middleware [`idempotency::replay`] wraps a route, which is the default under `/v1`. Queries, exports,
 /// samples and inference are exempt because they change nothing. The handlers of appends, of uploads and of
-/// SQL's [`statements`] look at the key themselves.
+/// SQL's [`statements`] look at the key themselves. Running a load on the servers, and asking about one, is safe to repeat.
 fn is_replayed(path: &str) -> bool {
     path.starts_with("/v1/")
-        && !["/sql", "/export", "/sample", "/infer", "/events", "/files"].iter().any(|end| path.ends_with(end))
+        && !["/sql", "/export", "/sample", "/infer", "/events", "/files", "/run", "/watch", "/look-up"]
+            .iter()
+            .any(|end| path.ends_with(end))
 }
 
 /// Builds the router of a broker's HTTP API.

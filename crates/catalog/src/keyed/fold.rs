@@ -92,6 +92,7 @@ impl Table {
             }
             self.retire(segment.id(), step)?;
         }
+        self.tidy_loaded_objects();
         self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_purged(tombstone)).cloned().collect();
         Ok(())
     }

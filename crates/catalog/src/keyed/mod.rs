@@ -89,7 +89,13 @@ impl Table {
             | Tidy
             | Place { .. }
             | SetUnreadable { .. } => op,
-            BeginLoad { .. } | Stage { .. } | StageOnce { .. } | FinishLoad { .. } | AbortLoad(_) => op,
+            BeginLoad { .. }
+            | Stage { .. }
+            | StageOnce { .. }
+            | StagePart { .. }
+            | NameObjects { .. }
+            | FinishLoad { .. }
+            | AbortLoad(_) => op,
             Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
             Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
             Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } => op,

@@ -1,13 +1,16 @@
-//! Finds and opens a load's files.
+//! Finds, opens and surveys a load's files.
 
-use crate::machine;
+use crate::{infer, machine};
 use anyhow::Context;
-use baton_import::input::{self, Format, Input, NullMarkers, Quoting};
+use baton_import::input::{self, Format, Found, Input, Listing, NullMarkers, Quoting};
+use baton_import::load::{self, Holds, plan::Slice};
+use baton_storage::{ForeignBuckets, REQUESTS_AT_ONCE};
+use baton_types::TableSpec;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
 /// How files are read.
-#[derive(Default, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct Reading {
     /// For files whose names and contents do not tell
     #[arg(long, value_enum)]
@@ -33,13 +36,58 @@ pub async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.context("a file could not be read; it may be damaged")?
 }
 
-pub async fn open_all(places: &[PathBuf], &Reading { format, quoting, .. }: &Reading) -> anyhow::Result<Vec<Input>> {
-    let mut found = Vec::new();
+/// Finds the files at all the places. An object that several of them stand for is given once.
+pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
+    let (buckets, mut all, mut seen) = (ForeignBuckets::of_environment(), Listing::default(), BTreeSet::new());
     for place in places {
-        found.extend(input::find(place).await?);
+        let Listing { files, snapshots } = input::find(place, &buckets).await?;
+        all.files.extend(
+            files.into_iter().filter(|it| it.source.object_version().is_none() || seen.insert(it.name.clone())),
+        );
+        all.snapshots.extend(snapshots);
     }
-    let open = |(name, source): (String, _)| {
-        blocking(move || Ok(Input::open(name.clone(), source, format).context(name)?.with_quoting(quoting)))
+    for snapshot in &all.snapshots {
+        infer::note(&format!("reading snapshot {} of {}", snapshot.id, snapshot.metadata_file));
+    }
+    Ok(all)
+}
+
+/// How many files are opened or surveyed at a time. In a bucket that is mostly waiting.
+pub fn files_at_once() -> usize {
+    machine::cores().max(REQUESTS_AT_ONCE)
+}
+
+pub async fn open_all(found: Vec<Found>, &Reading { format, quoting, .. }: &Reading) -> anyhow::Result<Vec<Input>> {
+    let open = |file: Found| blocking(move || Ok(file.open(format)?.with_quoting(quoting)));
+    stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
+}
+
+/// A load's files, cut into slices for its table.
+pub struct Surveyed {
+    /// The table's definition when they were surveyed.
+    pub declared: TableSpec,
+    /// The definition that their records are read by.
+    pub spec: Arc<TableSpec>,
+    pub inputs: Vec<Input>,
+    pub slices: Vec<Slice>,
+    pub nulls: NullMarkers,
+}
+
+/// Cuts the files into slices, and learns how the CSV files among them write null.
+pub async fn survey(
+    inputs: &[Input],
+    spec: &Arc<TableSpec>,
+    holds: Option<Holds>,
+    mut nulls: NullMarkers,
+) -> anyhow::Result<(Vec<Slice>, NullMarkers)> {
+    let one = |(position, input): (usize, &Input)| {
+        let (input, spec) = (input.clone(), spec.clone());
+        blocking(move || load::survey(&input, position, &spec, holds).context(input.name))
     };
-    stream::iter(found).map(open).buffered(machine::cores()).try_collect().await
+    let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(files_at_once());
+    let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
+    let (inputs, spec) = (inputs.to_vec(), spec.clone());
+    let (of_nulls, nulls) = blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
+    BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
+    Ok((slices.concat(), nulls))
 }

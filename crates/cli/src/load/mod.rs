@@ -1,49 +1,39 @@
-//! `baton load`: builds segment files here, in parallel, and has them committed together or not at all.
+//! `baton load`: turns files into segments, and has them committed together or not at all.
 //!
 //! ```text
-//! input ─► `baton_import::load` ─► broker ─► deep storage ─► one commit
+//! input ─► objects ─► create ─► survey ─► begin ─┬─► here ─► broker ─┬─► deep storage ─► one commit
+//!                                                └─► on_servers ─────┘
 //! ```
 
 mod create;
+mod here;
 pub mod input;
+mod objects;
+mod on_servers;
+mod open;
 
 use crate::{
-    client::{CHANGE_RETRY_TIMEOUT, Client, Connection, Failure, LOOK_FIRST},
+    client::{Client, Connection, Failure},
     infer,
     machine::{self, Size},
     terminal,
 };
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_import::{
     infer::Hints,
-    input::{Input, NullMarkers, Quoting},
-    load::{
-        self, Holds,
-        gather::{self, Gatherer, LoadContext},
-        plan,
-    },
+    input::{Input, Listing, Quoting, is_for_servers},
+    load::Holds,
 };
-use baton_segment::Segment;
 use baton_types::{Format, TableSpec, format};
-use futures::{StreamExt, TryStreamExt, stream};
-use indicatif::{ProgressBar, ProgressStyle};
-use input::Reading;
+use input::{Reading, Surveyed};
+use objects::ListedObject;
+use on_servers::{Outcome, Servers};
+use open::{FinishedLoad, OpenLoad, definition_request, nothing_loaded};
 use reqwest::Method;
-use serde_json::{Value, json};
-use std::{
-    collections::BTreeSet,
-    path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    },
-    time::{Duration, Instant},
-};
-use tokio::{runtime::Handle, task::JoinSet};
-
-/// How many small files one worker uploads at a time.
-const CONCURRENT_UPLOADS: usize = 16;
+use serde_json::json;
+use std::{path::PathBuf, sync::Arc, time::Instant};
+use tokio_util::sync::CancellationToken;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,9 +57,14 @@ pub struct Args {
     holds: Option<Holds>,
     #[command(flatten)]
     reading: Reading,
-    /// About how much to use for sorting [default: a quarter of the machine's, at most 6GiB]
+    /// About how much to use for sorting on this machine [default: a quarter of the machine's, at most 6GiB]
     #[arg(long, value_name = "SIZE")]
     memory: Option<Size>,
+    // This loads from a bucket that the servers cannot reach, or keeps the credentials from them. It is off because it uses
+    // one machine's cores, and ends with the command. See journal/lake.md.
+    /// Read objects of S3 on this machine, as all other files are, and not on the servers
+    #[arg(long)]
+    on_client: bool,
     /// Taken for symmetry: a replacement can be undone, so it does not ask
     #[arg(long, hide = true)]
     yes: bool,
@@ -91,19 +86,22 @@ impl Args {
             reading: Reading::default(),
             hints: Hints::default(),
             memory: None,
+            on_client: false,
             yes: false,
             connection,
         }
     }
 }
 
-/// A load that has begun.
-struct Load {
+/// One run of `baton load`.
+struct Run {
+    args: Args,
     client: Client,
-    table: String,
-    id: String,
-    files: AtomicU64,
-    rows: AtomicU64,
+    started: Instant,
+    /// It is cancelled by Ctrl-C.
+    interrupt: CancellationToken,
+    /// What the servers know this command by. `None` if its load must run here.
+    command: Option<String>,
 }
 
 pub async fn run(mut args: Args) -> anyhow::Result<()> {
@@ -111,102 +109,160 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     if args.holds == Some(Holds::Rows) {
         args.reading.quoting.get_or_insert(Quoting::On);
     }
-    let inputs = input::open_all(&args.files, &args.reading).await?;
+    let mut listing = input::find_all(&args.files).await?;
+    let (interrupt, stop_requested) = (CancellationToken::new(), machine::stop_requested()?);
+    let mut run =
+        Run { command: name_for_servers(&args, &listing), args, client, started, interrupt: interrupt.clone() };
+    tokio::spawn(async move {
+        stop_requested.await;
+        interrupt.cancel();
+    });
+
+    let has_attached = run.attach().await?;
+    if run.args.replace.is_none() {
+        // Objects may have come since the load that was attached to began.
+        let note = run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing)).await?;
+        note.filter(|_| !has_attached).inspect(|note| infer::note(note));
+    } else if has_attached {
+        return Ok(());
+    }
+    if listing.files.is_empty() {
+        if !has_attached {
+            terminal::report(&format!("loaded 0 rows into {}, which has all these objects already\n", run.args.table));
+        }
+        return Ok(());
+    }
+
+    let objects = objects::of(&listing);
+    let inputs = run.prepare(input::open_all(listing.files, &run.args.reading)).await?;
     // A replacement concerns existing rows, so with `--replace` a missing table means a misspelt name and is not
     // created.
-    let is_new = args.replace.is_none() && create::if_absent(&client, &args, &inputs).await.map_err(nothing_loaded)?;
-    let table = args.table.clone();
+    let is_new = run.args.replace.is_none() && run.prepare(create::if_absent(&run.client, &run.args, &inputs)).await?;
     // A table that was inferred from the files is made to read them as events.
-    args.holds = if is_new { Some(Holds::Events) } else { args.holds };
-    let loaded = load_files(client, args, inputs, started).await;
+    run.args.holds = if is_new { Some(Holds::Events) } else { run.args.holds };
+    let loaded = run.load(inputs, &objects).await;
     // Others may be writing to the new table by now, so dropping it is left to the user.
     if is_new && loaded.is_err() {
+        let table = &run.args.table;
         infer::note(&format!("table {table} stays; `baton table drop {table}` lets the next load infer it anew"));
     }
     loaded
 }
 
-async fn load_files(client: Client, args: Args, inputs: Vec<Input>, started: Instant) -> anyhow::Result<()> {
-    let declared = client.send(definition_request(&client, &args.table)).await.map_err(nothing_loaded)?;
-    let declared: TableSpec = serde_json::from_value(declared)?;
-    let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
-    let spec = Arc::new(with_stored_formulas(&client, spec).await.map_err(nothing_loaded)?);
-    let (slices, nulls) = survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
-    let memory = args.memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
-    let plan = plan::plan(&slices, &spec, machine::cores(), memory.0);
-    let style = ProgressStyle::with_template("{wide_bar} {percent}%  {msg}  {elapsed}")?;
-    let bar = ProgressBar::new(slices.iter().map(|slice| slice.bytes).sum()).with_style(style);
-    bar.enable_steady_tick(Duration::from_millis(200));
-
-    let interrupted = machine::stop_requested()?;
-    let mut begin = json!({"replace": args.replace});
-    if let Some(one_in) = args.sampled_one_in {
-        begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
-    }
-    let begun = client.post_change(&["tables", &args.table, "loads"], &begin).await;
-    let begun = begun.map_err(nothing_loaded)?;
-    let (id, file_bytes) = (terminal::cell(&begun["load"]), begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX));
-    let load = Arc::new(Load { client, table: args.table, id, files: 0.into(), rows: 0.into() });
-    let upload = {
-        let (load, bar, runtime) = (load.clone(), bar.clone(), Handle::current());
-        Box::new(move |files: Vec<Segment>| {
-            let uploads = stream::iter(files).map(Ok);
-            runtime.block_on(uploads.try_for_each_concurrent(CONCURRENT_UPLOADS, |file| load.upload(file, &bar)))
-        })
-    };
-    let context = Arc::new(LoadContext {
-        spec,
-        // Only brokers of the previous release do not name it.
-        cluster_format: serde_json::from_value(begun["format"].clone()).unwrap_or(Format::PREVIOUS),
-        plan,
-        split: gather::by_month(),
-        file_bytes,
-        upload,
-        abandoned: false.into(),
-        filtered: 0.into(),
-    });
-    let mut interrupted = std::pin::pin!(interrupted);
-    let checked = async {
-        build(&context, inputs, nulls, &bar).await?;
-        load.check_definition(&declared).await
-    };
-    let built = tokio::select! {
-        built = checked => built,
-        () = &mut interrupted => Err(anyhow!("interrupted")),
-    };
-    if let Err(error) = built {
-        context.abandoned.store(true, Relaxed);
-        bar.finish_and_clear();
-        load.abort().await;
-        return Err(nothing_loaded(error));
-    }
-    bar.set_message("copying to servers");
-    let finished = tokio::select! {
-        finished = load.finish() => finished,
-        () = interrupted => Err(Failure::Unknown("interrupted".into())),
-    };
-    bar.finish_and_clear();
-    let version = match finished {
-        Ok(reply) => reply["version"].clone(),
-        Err(failure) => return Err(load.settle(failure).await),
-    };
-    let (rows, files) = (terminal::count(load.rows.load(Relaxed), "row"), load.files.load(Relaxed));
-    let (files, table, took) = (terminal::count(files, "segment"), &load.table, started.elapsed());
-    terminal::report(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
-    if let filtered @ 1.. = context.filtered.load(Relaxed) {
-        terminal::note(&format!("the table's explode or where left no row of {}", terminal::count(filtered, "record")));
-    }
-    if context.spec.dedupe.is_some() {
-        infer::note(baton_types::dedupe::Dedupe::NOTE_FOR_LOADS);
-    }
-    if let Some(interval) = args.replace {
-        terminal::note(&format!("they replace {interval}; `baton table rollback {table} {version}` undoes that"));
-    }
-    Ok(())
+/// A hash of all that decides which rows a command loads, if the servers can run it.
+fn name_for_servers(args: &Args, listing: &Listing) -> Option<String> {
+    let Args { files, replace, sampled_one_in, sampled_time, holds, reading, on_client, .. } = args;
+    let can_run = listing.files.iter().all(|file| file.source.object_version().is_some_and(is_for_servers));
+    // An append goes on to load what a running load lacks, but a replacement is the same only with the same objects.
+    let objects = replace.as_ref().map(|_| json!(objects::of(listing)).to_string());
+    let asked = format!("{:?}", (files, replace, sampled_one_in, sampled_time, holds, reading, objects));
+    (can_run && !on_client).then(|| format!("{:032x}", xxhash_rust::xxh3::xxh3_128(asked.as_bytes())))
 }
 
-fn definition_request(client: &Client, table: &str) -> reqwest::RequestBuilder {
-    client.request(Method::GET, &["tables", table]).query(&[("tuned_layout", true)])
+impl Run {
+    async fn unless_interrupted<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        self.interrupt.run_until_cancelled(work).await.unwrap_or_else(|| Err(anyhow!("interrupted")))
+    }
+
+    /// Runs a step before the load begins.
+    async fn prepare<T>(&self, step: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+        self.unless_interrupted(step).await.map_err(nothing_loaded)
+    }
+
+    async fn servers(&self) -> anyhow::Result<Option<Servers>> {
+        let Some(command) = &self.command else { return Ok(None) };
+        self.prepare(Servers::ask(&self.client, &self.args.table, command)).await
+    }
+
+    fn open_load(&self, id: String) -> OpenLoad {
+        OpenLoad { client: self.client.clone(), table: self.args.table.clone(), id }
+    }
+
+    /// Follows the load that the same command has left running on the servers, and returns whether one has finished.
+    async fn attach(&self) -> anyhow::Result<bool> {
+        let Some(servers) = self.servers().await? else { return Ok(false) };
+        let Some(load) = servers.running.clone().map(|id| self.open_load(id)) else { return Ok(false) };
+        match servers.attach(&load, &self.interrupt).await? {
+            Outcome::Finished(finished) => {
+                self.report(&finished);
+                Ok(true)
+            }
+            Outcome::NotRun(why) if load.abort().await => {
+                infer::note(&format!("the load starts again, since {why}"));
+                Ok(false)
+            }
+            Outcome::NotRun(why) => Err(load.settle(Failure::Unknown(why)).await),
+        }
+    }
+
+    async fn survey(&self, inputs: Vec<Input>) -> anyhow::Result<Surveyed> {
+        let Self { client, args, .. } = self;
+        let declared: TableSpec = serde_json::from_value(client.send(definition_request(client, &args.table)).await?)?;
+        let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
+        let spec = Arc::new(with_stored_formulas(client, spec).await?);
+        let (slices, nulls) = input::survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
+        Ok(Surveyed { declared, spec, inputs, slices, nulls })
+    }
+
+    async fn load(&self, inputs: Vec<Input>, objects: &[ListedObject]) -> anyhow::Result<()> {
+        let Self { client, args, interrupt, .. } = self;
+        let (surveyed, servers) = (self.prepare(self.survey(inputs)).await?, self.servers().await?);
+        let mut begin = json!({"replace": args.replace});
+        if let Some(one_in) = args.sampled_one_in {
+            begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
+        }
+        let begun =
+            self.prepare(async { Ok(client.post_change(&["tables", &args.table, "loads"], &begin).await?) }).await?;
+        let load = self.open_load(terminal::cell(&begun["load"]));
+        let limits = here::Limits {
+            // Only brokers of the previous release do not name it.
+            cluster_format: serde_json::from_value(begun["format"].clone()).unwrap_or(Format::PREVIOUS),
+            file_bytes: begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX),
+            memory: args.memory,
+        };
+        if !objects.is_empty() && limits.cluster_format < Format::V0_4 {
+            infer::note("the table will not remember these objects, since `baton upgrade finish` has not been run");
+        } else if !objects.is_empty() {
+            let named = async {
+                objects::name_in(&load, objects).await?;
+                load.check_definition(&surveyed.declared).await
+            };
+            if let Err(error) = self.unless_interrupted(named).await {
+                return Err(load.give_up(error).await);
+            }
+        }
+        let is_deduplicated = surveyed.spec.dedupe.is_some();
+        let on_servers = match servers {
+            Some(servers) => Some(servers.run(&load, &surveyed, args.holds == Some(Holds::Rows), interrupt).await?),
+            None => None,
+        };
+        if let Some(Outcome::NotRun(why)) = &on_servers {
+            infer::note(&format!("the load runs on this machine: {why}"));
+        }
+        self.report(&match on_servers {
+            Some(Outcome::Finished(finished)) => finished,
+            _ => here::run(&load, surveyed, limits, interrupt).await?,
+        });
+        if is_deduplicated {
+            infer::note(baton_types::dedupe::Dedupe::NOTE_FOR_LOADS);
+        }
+        Ok(())
+    }
+
+    fn report(&self, &FinishedLoad { version, files, rows, filtered }: &FinishedLoad) {
+        let rows = rows.map_or_else(|| "the rows".into(), |rows| terminal::count(rows, "row"));
+        let (files, table, took) = (terminal::count(files, "segment"), &self.args.table, self.started.elapsed());
+        terminal::report(&format!("loaded {rows} into {table} as {files} in {took:.1?}, at version {version}\n"));
+        if let Some(filtered @ 1..) = filtered {
+            terminal::note(&format!(
+                "the table's explode or where left no row of {}",
+                terminal::count(filtered, "record")
+            ));
+        }
+        if let Some(interval) = &self.args.replace {
+            terminal::note(&format!("they replace {interval}; `baton table rollback {table} {version}` undoes that"));
+        }
+    }
 }
 
 /// Gets the formulas that the table's topics are read with, since this release may compile their text to others.
@@ -225,124 +281,4 @@ pub async fn with_formulas(spec: TableSpec) -> anyhow::Result<TableSpec> {
         return Ok(spec);
     }
     Ok(baton_sql::Engine::new(baton_sql::Limits::default()).compile_formulas(spec).await?)
-}
-
-/// Formats an error without the advice on repeating a single request, since the outcome of the whole load is reported
-/// separately.
-fn cause(error: impl Into<anyhow::Error>) -> String {
-    format!("{:#}", error.into()).replace(LOOK_FIRST, "")
-}
-
-/// Adds "nothing was loaded" to an error. Use this only if the load can never be committed, whatever became of the
-/// failed request.
-fn nothing_loaded(error: impl Into<anyhow::Error>) -> anyhow::Error {
-    anyhow!("{}\nnothing was loaded", cause(error))
-}
-
-/// Cuts the files into slices, and learns how the CSV files among them write null.
-async fn survey(
-    inputs: &[Input],
-    spec: &Arc<TableSpec>,
-    holds: Option<Holds>,
-    mut nulls: NullMarkers,
-) -> anyhow::Result<(Vec<plan::Slice>, NullMarkers)> {
-    let one = |(position, input): (usize, &Input)| {
-        let (input, spec) = (input.clone(), spec.clone());
-        input::blocking(move || load::survey(&input, position, &spec, holds).context(input.name))
-    };
-    let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(machine::cores());
-    let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
-    let (inputs, spec) = (inputs.to_vec(), spec.clone());
-    let (of_nulls, nulls) = input::blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
-    BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
-    Ok((slices.concat(), nulls))
-}
-
-/// Runs the workers that read the inputs and upload segments. Returns at the first error.
-async fn build(
-    context: &Arc<LoadContext>,
-    inputs: Vec<Input>,
-    nulls: NullMarkers,
-    bar: &ProgressBar,
-) -> anyhow::Result<()> {
-    let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
-    for _ in 0..context.plan.workers {
-        let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
-        workers.spawn_blocking(move || {
-            let ((inputs, nulls, next), mut gatherer) = (&*shared, Gatherer::new(&context)?);
-            while let number = next.fetch_add(1, Relaxed)
-                && let Some(run) = context.plan.runs.get(number)
-            {
-                gatherer.begin_run(number);
-                for slice in run {
-                    let input = &inputs[slice.input];
-                    load::read(input, slice, nulls, &mut gatherer).with_context(|| input.name.clone())?;
-                    bar.inc(slice.bytes);
-                }
-                gatherer.write()?;
-            }
-            anyhow::Ok(())
-        });
-    }
-    while let Some(ended) = workers.join_next().await {
-        ended.context("a file could not be read; it may be damaged")??;
-    }
-    Ok(())
-}
-
-impl Load {
-    fn request(&self, method: Method, step: &[&str]) -> reqwest::RequestBuilder {
-        self.client.request(method, &[&["tables", &self.table, "loads", &self.id], step].concat())
-    }
-
-    async fn upload(&self, file: Segment, bar: &ProgressBar) -> anyhow::Result<()> {
-        let reply = self.client.change(self.request(Method::POST, &["files"]).body(file.bytes().clone())).await?;
-        let rows = reply["rows"].as_u64().unwrap_or(0);
-        self.files.fetch_add(1, Relaxed);
-        bar.set_message(terminal::count(self.rows.fetch_add(rows, Relaxed) + rows, "row"));
-        Ok(())
-    }
-
-    /// Fails if the table no longer makes the rows that `declared` made. The catalog abandons the loads that are under
-    /// way at such an update, but not one that begins just after it.
-    async fn check_definition(&self, declared: &TableSpec) -> anyhow::Result<()> {
-        let request = || definition_request(&self.client, &self.table);
-        let present = serde_json::from_value(self.client.send_with_retries(CHANGE_RETRY_TIMEOUT, request).await?)?;
-        ensure!(declared.loads_like(&present), "the table's columns were changed during the load; run it again");
-        Ok(())
-    }
-
-    async fn finish(&self) -> Result<Value, Failure> {
-        self.client
-            .change(self.request(Method::POST, &["finish"]).json(&json!({"files": self.files.load(Relaxed)})))
-            .await
-    }
-
-    /// Aborts the load, and returns whether it is now certain never to be committed. If this fails, the coordinator
-    /// abandons the load later.
-    async fn abort(&self) -> bool {
-        self.client.send(self.request(Method::DELETE, &[]).timeout(Duration::from_secs(10))).await.is_ok()
-    }
-
-    /// Finds out what a failed finish means for the load. An abort that succeeds proves that the load will never be
-    /// committed.
-    async fn settle(&self, failure: Failure) -> anyhow::Error {
-        if self.abort().await || !matches!(failure, Failure::Unknown(_)) {
-            return nothing_loaded(failure);
-        }
-        let advice =
-            "the load is committed whole or not at all, but which is unknown; count its rows before you repeat it";
-        Failure::Unknown(format!("{}\n{advice}", cause(failure))).into()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_load_that_is_known_to_have_failed_casts_no_doubt_on_that() {
-        let told = format!("nobody answered{LOOK_FIRST}");
-        assert_eq!(nothing_loaded(Failure::Unknown(told)).to_string(), "nobody answered\nnothing was loaded");
-    }
 }

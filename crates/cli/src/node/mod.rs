@@ -4,6 +4,7 @@ mod admission;
 mod drain;
 mod early_start;
 mod hangs;
+mod load_parts;
 mod lone_log;
 mod memory;
 mod observe;

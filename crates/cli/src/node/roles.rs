@@ -1,6 +1,6 @@
 //! Builds and starts each role from its configuration, storage, transport and thread pools.
 
-use super::{Args, admission::Admitted, memory::MemoryPlan};
+use super::{Args, admission::Admitted, load_parts::LoadingServer, memory::MemoryPlan};
 use baton_api::{Authenticator, Service};
 use baton_broker::Broker;
 use baton_catalog::{Node, Replica, Role, Snapshots};
@@ -99,10 +99,8 @@ pub async fn start(
                 config.read_through_disk_bytes =
                     config.read_through_disk_bytes.min(disk_bytes / 100 * DISK_CACHE_PERCENT);
             }
-            started(
-                Server::start(env, config, transport, admitted.storage().deep.clone(), disk, pool().into()),
-                Server::is_ready,
-            )
+            let server = Server::start(env, config, transport, admitted.storage().deep.clone(), disk, pool().into());
+            started(LoadingServer::new(server, threads), |it| it.server.is_ready())
         }
         Role::Coordinator => {
             let mut config = settings.coordinator.apply(baton_coordinator::Config::new(node, coordinators), memory);

@@ -1,6 +1,6 @@
 //! Other people's clients, unmodified, against a cluster of real processes. The checks are in their own languages.
 
-use baton_testkit::{Cluster, free_port, install};
+use baton_testkit::{Cluster, ConditionalPuts, S3, free_port, install};
 use serde_json::json;
 use std::{ffi::OsStr, process::Command};
 
@@ -131,6 +131,16 @@ fn the_jdbc_driver_works() {
     let (jars, (_cluster, port)) = (install::jars("jdbc", include_str!("jdbc.pom.xml")), start());
     let url = format!("jdbc:postgresql://127.0.0.1:{port}/druid?user=anyone");
     run(Command::new("java").args([OsStr::new("-cp"), jars.join("*").as_ref()]).args(["Jdbc.java", &url]));
+}
+
+#[test]
+fn tables_that_pyiceberg_wrote_load_with_the_rows_that_it_reads() {
+    let python = install::python("iceberg", include_str!("iceberg/requirements.txt"));
+    let (cluster, dir) = (Cluster::start(BATON, &["--threads", "2"]), tempfile::tempdir().unwrap());
+    let s3 = S3::start_at(dir.path(), ([127, 0, 0, 1], 0).into(), ConditionalPuts::Atomic);
+    let mut script = Command::new(python);
+    script.args(["-B", "iceberg/tables.py"]).arg(dir.path().join(S3::BUCKET));
+    run(script.envs(s3.variables()).envs([("BATON", BATON), ("BATON_URL", cluster.url())]));
 }
 
 #[test]

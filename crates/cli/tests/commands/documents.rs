@@ -139,6 +139,17 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     let loads = [json!({}), replace].map(|body| call("post /v1/tables/{table}/loads", "", body, 200)["load"].take());
     let [plain, replacing] = loads.each_ref().map(|load| load.as_str().unwrap());
     call("post /v1/tables/{table}/loads/{load}/files", plain, "no segment".into(), 400);
+    let objects = json!({"objects": [{"name": "s3://a/b", "etag": "1"}]});
+    call("post /v1/tables/{table}/loads/look-up", "", objects.clone(), 200);
+    call("post /v1/tables/{table}/loads/{load}/objects", plain, objects, 200);
+    assert_eq!(call("post /v1/tables/{table}/loads/{load}/watch", plain, json!({}), 200)["state"], "idle");
+    let empty = call("post /v1/tables/{table}/loads", "", json!({}), 200)["load"].take();
+    let (empty, no_parts) = (empty.as_str().unwrap(), json!({"command": "a", "access": {}, "parts": []}));
+    call("post /v1/tables/{table}/loads/{load}/run", empty, no_parts, 200);
+    call("get /v1/tables/{table}/loads", "", none(), 200);
+    wait_for("the load", || {
+        (call("post /v1/tables/{table}/loads/{load}/watch", empty, json!({}), 200)["state"] == "finished").then_some(())
+    });
     call("delete /v1/tables/{table}/loads/{load}", plain, none(), 200);
     let replaced = call("post /v1/tables/{table}/loads/{load}/finish", replacing, json!({"files": 0}), 200);
     call("post /v1/users", "", json!({"name": "u"}), 200);

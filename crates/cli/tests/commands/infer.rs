@@ -91,16 +91,20 @@ fn files_are_read_from_a_bucket_by_key_folder_or_wildcard() {
         command.envs(s3.variables());
         run(command, &["load", table, &format!("s3://baton/{key}")], "")
     };
-    for (table, key) in [("trips", "trips/"), ("trips", "trips/2*.parquet"), ("flights", "f.csv.gz")] {
+    for (table, key) in
+        [("trips", "trips/"), ("trips", "trips/2*.parquet"), ("matched", "trips/2*.parquet"), ("flights", "f.csv.gz")]
+    {
         load(table, key).unwrap();
     }
     assert_eq!(columns(&cluster.get("/v1/tables/trips").1), "__time timestamp, fare double, stops long[]");
-    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(fare) FROM trips"), json!([[3, 37.5]]));
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(fare) FROM trips"), json!([[2, 25.0]]));
+    assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(fare) FROM matched"), json!([[1, 12.5]]));
     assert_eq!(rows(cluster.command(), "SELECT COUNT(*), SUM(delay) FROM flights"), json!([[2, 2]]));
     assert!(load("trips", "absent").unwrap_err().1.contains("s3://baton/absent"));
+    assert!(load("trips", "iceberg/").unwrap_err().1.contains("it is not a table's metadata"));
     load("hive", "hive/").unwrap();
     assert_eq!(rows(cluster.command(), "SELECT city FROM hive"), json!([["Köln"]]));
-    for key in ["delta/", "delta/city=Bonn/", "delta/*/*.parquet", "iceberg/", "iceberg/data/1.parquet"] {
+    for key in ["delta/", "delta/city=Bonn/", "delta/*/*.parquet", "iceberg/data/", "iceberg/data/1.parquet"] {
         assert!(load("trips", key).unwrap_err().1.contains("deleted and replaced rows"), "{key}");
     }
 }

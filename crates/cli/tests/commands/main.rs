@@ -9,6 +9,7 @@ mod identity;
 mod infer;
 mod kafka;
 mod keyed;
+mod lake;
 mod long_queries;
 mod native;
 mod outages;

@@ -47,12 +47,16 @@ impl Input {
 
     fn add_parquet_to(&self, profile: &mut Profile) -> anyhow::Result<()> {
         profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?;
-        for column in self.parquet_footer()?.metadata().row_groups().iter().flat_map(|it| it.columns()) {
+        let footer = self.parquet_footer()?;
+        for column in footer.metadata().row_groups().iter().flat_map(|it| it.columns()) {
             if let Some(Statistics::Int64(statistics)) = column.statistics() {
+                let mut path = column.column_path().parts().to_vec();
+                let Some(name) = self.present_name(footer.schema().field_with_name(&path[0])?) else { continue };
+                path[0] = name.into();
                 let is_unsigned = column.column_descr().sort_order() == SortOrder::UNSIGNED;
                 for &bits in [statistics.min_opt(), statistics.max_opt()].into_iter().flatten() {
                     let bound = if is_unsigned { bits.cast_unsigned().into() } else { bits.into() };
-                    profile.add_bound(column.column_path().parts(), bound);
+                    profile.add_bound(&path, bound);
                 }
             }
         }
@@ -61,10 +65,15 @@ impl Input {
 
     /// Reads the first `rows` rows of a Parquet file.
     pub fn first_rows(&self, rows: usize) -> anyhow::Result<RecordBatch> {
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(self.source.clone(), self.parquet_footer()?);
-        let schema = reader.schema().clone();
+        let footer = self.parquet_footer()?;
+        let (schema, all) = (footer.schema().clone(), footer.metadata().file_metadata().num_rows() as u64);
+        self.parquet_schema(&footer)?;
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(self.source.clone(), footer);
+        let reader = self.live_rows(0..all).into_iter().fold(reader, |reader, it| reader.with_row_selection(it));
         let batch = reader.with_batch_size(rows).build()?.next().transpose();
-        Ok(batch.context("it is damaged; write it again")?.unwrap_or_else(|| RecordBatch::new_empty(schema)))
+        self.with_present_columns(
+            batch.context("it is damaged; write it again")?.unwrap_or_else(|| RecordBatch::new_empty(schema)),
+        )
     }
 }
 

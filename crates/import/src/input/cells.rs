@@ -10,7 +10,7 @@ const OTHER_QUOTING: &str = "if quotes are ordinary characters in this file, add
 const MAX_TEXT_BYTES: usize = 16 * MAX_RECORD_BYTES;
 
 /// Whether a cell that starts with a double quote is quoted.
-#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum, serde::Serialize, serde::Deserialize)]
 pub enum Quoting {
     /// It reaches to the closing quote, even over lines that look like records
     On,

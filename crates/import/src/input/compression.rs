@@ -10,7 +10,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The endings that are passed over in a file's name, to find that of its format.
 pub const EXTENSIONS: [&str; 5] = ["gz", "zst", "zstd", "bz2", "zip"];
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub enum Compression {
     None,
     Gzip,

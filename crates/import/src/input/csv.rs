@@ -28,7 +28,7 @@ const SEARCHED_RECORDS: usize = 10_000;
 /// How MySQL and PostgreSQL write null. Unlike the other markers, it is nobody's name or code.
 const ESCAPED_NULL: &str = "\\N";
 
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Csv {
     pub delimiter: u8,
     pub quoting: Option<Quoting>,
@@ -291,7 +291,7 @@ fn is_number(cell: &str) -> bool {
 }
 
 /// The cells that mean null. An empty one always does, but among strings `""` is the empty string.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct NullMarkers {
     /// The markers that mean null in a column of numbers, booleans or times.
     typed: Vec<String>,

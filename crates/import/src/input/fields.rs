@@ -26,7 +26,7 @@ impl Input {
         let mut names = IndexSet::new();
         match &self.layout {
             Layout::Parquet => {
-                for field in self.parquet_footer()?.schema().fields() {
+                for field in self.parquet_schema(&self.parquet_footer()?)?.fields() {
                     ensure!(names.insert(field.name().clone()), "it has two columns {:?}; rename one", field.name());
                 }
             }

@@ -7,6 +7,7 @@ mod fields;
 mod folders;
 mod int96;
 mod json;
+mod parquet_rows;
 mod pg_array;
 mod source;
 
@@ -18,13 +19,15 @@ pub use json::OnRecord;
 pub use source::Source;
 
 use self::csv::Csv;
-use anyhow::{Context, bail};
+use crate::iceberg::{self, IcebergFile, IcebergSnapshot};
+use anyhow::{Context, bail, ensure};
 use baton_decode::MAX_RECORD_BYTES;
-use baton_storage::ForeignObject;
+use baton_storage::{ForeignBuckets, ForeignObject, ObjectVersion};
 use baton_types::TableSpec;
 use compression::Compression;
 use indexmap::IndexMap;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
+use serde::{Deserialize, Serialize};
 use std::{
     io::{BufRead, Read},
     ops::Range,
@@ -48,7 +51,7 @@ pub enum Format {
     Csv,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Layout {
     Parquet,
     JsonLines,
@@ -66,16 +69,84 @@ pub struct Input {
     pub(crate) layout: Layout,
     /// What folders such as `country=DE/` add to each record, unless the file has a column of that name. `None` is null.
     pub folder_fields: IndexMap<String, Option<String>>,
+    pub(crate) iceberg: Option<IcebergFile>,
 }
 
-/// The files at a path, or the objects at an address such as `s3://BUCKET/KEY`, with their names.
-pub async fn find(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
-    let name = place.display().to_string();
-    if name.contains("://") {
-        let named = |object: ForeignObject| (object.address.clone(), Source::object(object, Handle::current()));
-        return Ok(ForeignObject::find(&name).await?.into_iter().map(named).collect());
+/// A file that has been found, and not yet opened.
+pub struct Found {
+    /// Its path or its address.
+    pub name: String,
+    pub source: Source,
+    pub iceberg: Option<IcebergFile>,
+}
+
+impl Found {
+    pub fn open(self, format: Option<Format>) -> anyhow::Result<Input> {
+        let Self { name, source, iceberg } = self;
+        if iceberg.is_none() {
+            return Input::open(name.clone(), source, format).context(name);
+        }
+        // The folders of an Iceberg table are named after transforms, such as `ts_day=2027-01-04`, and give no fields.
+        let (compression, folder_fields) = (Compression::None, IndexMap::new());
+        Ok(Input { name, source, compression, layout: Layout::Parquet, folder_fields, iceberg })
     }
-    folders::local_files(place).context(name)
+}
+
+/// What is at a path, or at an address such as `s3://BUCKET/KEY`.
+#[derive(Default)]
+pub struct Listing {
+    pub files: Vec<Found>,
+    /// The snapshots of Iceberg tables that some of the files belong to.
+    pub snapshots: Vec<IcebergSnapshot>,
+}
+
+pub async fn find(place: &Path, buckets: &ForeignBuckets) -> anyhow::Result<Listing> {
+    let name = place.display().to_string();
+    if let Some(table) = iceberg::find(&name, buckets).await.with_context(|| format!("the Iceberg table {name}"))? {
+        return Ok(table);
+    }
+    let files = if name.contains("://") {
+        let named = |object: ForeignObject| (object.version.address.clone(), Source::object(object, Handle::current()));
+        buckets.find(&name).await?.into_iter().map(named).collect()
+    } else {
+        folders::local_files(place).context(name)?
+    };
+    let files = files.into_iter().map(|(name, source)| Found { name, source, iceberg: None }).collect();
+    Ok(Listing { files, snapshots: Vec::new() })
+}
+
+/// An [`Input`] in a bucket, as another process opens it. That process guesses nothing anew, since two readers that
+/// took a file for different things could both read one record.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RemoteInput {
+    object: ObjectVersion,
+    compression: Compression,
+    layout: Layout,
+    folder_fields: Vec<(String, Option<String>)>,
+    iceberg: Option<IcebergFile>,
+}
+
+impl RemoteInput {
+    /// `None` for an input that only this process can read.
+    pub fn of(input: &Input) -> Option<Self> {
+        let Input { source, compression, layout, folder_fields, iceberg, .. } = input.clone();
+        let object = source.object_version().filter(|it| is_for_servers(it))?.clone();
+        Some(Self { object, compression, layout, folder_fields: folder_fields.into_iter().collect(), iceberg })
+    }
+
+    pub fn open(self, buckets: &ForeignBuckets, runtime: &Handle) -> anyhow::Result<Input> {
+        let Self { object, compression, layout, folder_fields, iceberg } = self;
+        ensure!(is_for_servers(&object), "servers read only objects in S3 whose ETags they are given");
+        let (name, source) = (object.address.clone(), Source::object(buckets.open(object)?, runtime.clone()));
+        Ok(Input { name, source, compression, layout, folder_fields: folder_fields.into_iter().collect(), iceberg })
+    }
+}
+
+/// Whether servers may read the object for a client. Only access to S3 can be lent. The ETag shows that the client could
+/// reach the object itself, where a bucket trusts the servers' network more than the client's.
+pub fn is_for_servers(object: &ObjectVersion) -> bool {
+    object.address.starts_with("s3://") && object.etag.is_some()
 }
 
 /// The last ending of a file's name that is not that of a compression, in lower case.
@@ -125,7 +196,7 @@ impl Input {
             }
         };
         let mut folder_fields = folders::fields_of(&name)?;
-        let input = Self { name, source, compression, layout, folder_fields: IndexMap::new() };
+        let input = Self { name, source, compression, layout, folder_fields: IndexMap::new(), iceberg: None };
         if !folder_fields.is_empty() {
             let own = input.fields()?;
             // Only some records of JSON may have the field, and theirs counts only if both are spelled alike.
@@ -171,7 +242,9 @@ impl Input {
     }
 
     pub fn parquet_footer(&self) -> anyhow::Result<ArrowReaderMetadata> {
-        let footer = ArrowReaderMetadata::load(&self.source, ArrowReaderOptions::new());
+        // Iceberg goes by the ids in Parquet's own schema, which the Arrow schema beside it may lack.
+        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(self.iceberg.is_some());
+        let footer = ArrowReaderMetadata::load(&self.source, options);
         int96::in_microseconds(footer.context("it is not a whole Parquet file; write it again")?)
     }
 

@@ -1,6 +1,6 @@
 //! Where a file's bytes are: on this machine, in a bucket, or in a request.
 
-use baton_storage::ForeignObject;
+use baton_storage::{ForeignObject, ObjectVersion};
 use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, Length};
 use std::{
@@ -58,7 +58,7 @@ impl Source {
     }
 
     pub fn object(object: ForeignObject, runtime: Handle) -> Self {
-        Self { bytes: object.bytes(), place: Place::Bucket(object, runtime), held: Default::default() }
+        Self { bytes: object.version.bytes, place: Place::Bucket(object, runtime), held: Default::default() }
     }
 
     pub fn memory(bytes: Bytes) -> Self {
@@ -67,6 +67,11 @@ impl Source {
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Which version of which object it is, if it is in a bucket.
+    pub fn object_version(&self) -> Option<&ObjectVersion> {
+        if let Place::Bucket(object, _) = &self.place { Some(&object.version) } else { None }
     }
 
     /// Prepares a range that is about to be read in many small reads. A bucket is asked for the whole range at once.

@@ -38,6 +38,7 @@ const SLICE_ROWS: u64 = 500_000;
 pub fn survey(file: &Input, input: usize, time: &str) -> anyhow::Result<Vec<Slice>> {
     let footer = file.parquet_footer()?;
     let (schema, groups) = (footer.schema(), footer.metadata().row_groups());
+    let time = schema.fields().iter().find(|it| file.present_name(it) == Some(time)).map_or(time, |it| it.name());
     let starts = statistics::StatisticsConverter::try_new(time, schema, footer.parquet_schema());
     let starts = starts.and_then(|starts| starts.row_group_mins(groups)).ok().and_then(|starts| times(&starts).ok());
     let mut slices: Vec<Slice> = Vec::new();
@@ -103,11 +104,10 @@ fn converts(found: &DataType, kind: ColumnType) -> bool {
 
 pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<()> {
     let (mut footer, spec) = (file.parquet_footer()?, into.spec().clone());
-    let binding = Binding::new(
-        &spec,
-        footer.schema().fields().iter().map(|it| it.name()).chain(file.folder_fields.keys()).cloned(),
-    );
-    let direct = direct_columns(&spec, &binding, footer.schema());
+    let schema = file.parquet_schema(&footer)?;
+    let binding =
+        Binding::new(&spec, schema.fields().iter().map(|it| it.name()).chain(file.folder_fields.keys()).cloned());
+    let direct = direct_columns(&spec, &binding, &schema);
     let groups = slice.range.start as usize..slice.range.end as usize;
     // Strings are read as views into their pages, without a copy. Dictionary-encoded columns are read as dictionaries,
     // so that each distinct value is looked up only once.
@@ -127,7 +127,8 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     footer = ArrowReaderMetadata::try_new(footer.metadata().clone(), ArrowReaderOptions::new().with_schema(viewed))?;
 
     let fields = footer.schema().fields().iter().enumerate();
-    let wanted = fields.filter(|(_, field)| binding.reads(field.name())).map(|(i, _)| i);
+    let wanted =
+        fields.filter(|(_, field)| file.present_name(field).is_some_and(|name| binding.reads(name))).map(|(i, _)| i);
     let wanted = ProjectionMask::roots(footer.parquet_schema(), wanted);
     let earlier = footer.metadata().row_groups().iter().take(groups.start);
     let first: u64 = earlier.map(|group| group.num_rows() as u64).sum();
@@ -137,10 +138,13 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let read_groups = footer.metadata().row_groups().get(groups.clone()).context("it has changed meanwhile")?;
     let bytes = file.source.prefetch(extent(read_groups))?;
     let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, footer).with_projection(wanted);
+    let live = file.live_rows(first..first + slice.rows);
+    let expected = live.as_ref().map_or(slice.rows, |live| live.row_count() as u64);
+    let reader = live.into_iter().fold(reader, |reader, live| reader.with_row_selection(live));
     let mut row = first;
     for batch in reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
-        let batch = file.with_folder_columns(batch)?;
+        let batch = file.with_folder_columns(file.with_present_columns(batch)?)?;
         match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
             Some(converted) => into.push_batch(&converted)?,
             None => into.push_records(&batch, row)?,
@@ -148,12 +152,7 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
         into.write_if_full()?;
         row += batch.num_rows() as u64;
     }
-    ensure!(
-        row - first == slice.rows,
-        "it has {} rows where its footer says {}; write it again",
-        row - first,
-        slice.rows
-    );
+    ensure!(row - first == expected, "it has {} rows where its footer says {expected}; write it again", row - first);
     Ok(())
 }
 

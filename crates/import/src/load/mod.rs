@@ -6,6 +6,7 @@
 
 mod columnar;
 pub mod gather;
+pub mod part;
 pub mod plan;
 
 use crate::input::{Binding, Format, Input, NullMarkers, time_field};
@@ -18,7 +19,7 @@ use std::ops::ControlFlow;
 const EXPANSION: u64 = 6;
 
 /// What the records of a load's files are.
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Holds {
     /// Records as the table's source has them, which the table file shapes
     Events,

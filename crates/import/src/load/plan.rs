@@ -12,7 +12,7 @@ const MIN_TARGET_ROWS: u64 = 500_000;
 const WRITING_BYTES: u64 = 60;
 
 /// A range of one input file, which is the smallest unit of work for a worker.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Slice {
     pub input: usize,
     /// For Parquet, a range of row groups. For text, a range of bytes, to which belong the lines that start in it.
@@ -34,6 +34,13 @@ pub struct LoadPlan {
     /// A worker writes what it has when it has this many rows, or when they take this much memory.
     pub most_rows: usize,
     pub most_bytes: usize,
+}
+
+impl LoadPlan {
+    /// The limits for a lone worker that is given its slices.
+    pub fn of_one_worker(spec: &TableSpec, memory: usize) -> Self {
+        plan(&[], spec, 1, memory)
+    }
 }
 
 pub fn plan(slices: &[Slice], spec: &TableSpec, cores: usize, memory: usize) -> LoadPlan {

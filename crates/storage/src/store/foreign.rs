@@ -1,4 +1,4 @@
-//! Objects that others have put into a bucket, such as the files of a load. They are only read.
+//! Objects in other people's buckets: the files of a load, and that of an export.
 
 use super::bucket::{Bucket, Provider, environment};
 use crate::{
@@ -6,59 +6,212 @@ use crate::{
     lake::{PossibleLog, is_hidden},
 };
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 use glob::{MatchOptions, Pattern};
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, path::Path};
-use std::{ops::Range, sync::Arc};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStoreExt, buffered::BufWriter, path::Path};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+use tokio::io::{AsyncRead, AsyncWriteExt, BufReader};
+
+/// How many small requests a bucket is sent at a time.
+pub const REQUESTS_AT_ONCE: usize = 32;
+
+/// The buckets that one set of credentials opens.
+pub struct ForeignBuckets {
+    variables: Vec<(String, String)>,
+    /// By their [`Place::root`].
+    connected: Mutex<BTreeMap<String, Arc<dyn Bucket>>>,
+    had_passing_failure: Arc<AtomicBool>,
+}
+
+/// An address, taken apart.
+struct Place {
+    provider: Provider,
+    bucket: Arc<dyn Bucket>,
+    /// Like `s3://BUCKET`.
+    root: String,
+    key: String,
+}
+
+impl Place {
+    fn failed(&self, verb: &str, error: impl std::fmt::Display) -> StoreError {
+        let Self { root, key, provider, .. } = self;
+        StoreError::Failed(format!("cannot {verb} {root}/{key}: {error}; check {}", provider.usual_variables()))
+    }
+
+    fn path(&self) -> Result<Path, StoreError> {
+        Path::parse(&self.key).map_err(|error| StoreError::Failed(error.to_string()))
+    }
+
+    fn version_of(&self, meta: ObjectMeta) -> ObjectVersion {
+        ObjectVersion { address: format!("{}/{}", self.root, meta.location), bytes: meta.size, etag: meta.e_tag }
+    }
+}
+
+/// Names one version of an object.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ObjectVersion {
+    /// Like `s3://BUCKET/KEY`.
+    pub address: String,
+    pub bytes: u64,
+    pub etag: Option<String>,
+}
+
+impl ObjectVersion {
+    /// The ETag without its quotes, which some stores leave out of listings.
+    pub fn bare_etag(&self) -> Option<&str> {
+        bare(&self.etag)
+    }
+}
+
+fn bare(etag: &Option<String>) -> Option<&str> {
+    etag.as_deref().map(|etag| etag.trim_matches('"'))
+}
+
+impl ForeignBuckets {
+    /// With the credentials of this process.
+    pub fn of_environment() -> Self {
+        Self::new(environment())
+    }
+
+    pub(super) fn new(variables: Vec<(String, String)>) -> Self {
+        Self { variables, connected: Mutex::default(), had_passing_failure: Arc::default() }
+    }
+
+    /// Whether a read of an object has failed in a way that a later one may not.
+    pub fn had_passing_failure(&self) -> bool {
+        self.had_passing_failure.load(Relaxed)
+    }
+
+    fn place(&self, address: &str) -> Result<Place, StoreError> {
+        let Ok(Location::Bucket { provider, bucket: name, prefix: key }) = address.parse() else {
+            let schemes = Provider::ALL.map(Provider::scheme).join(", ");
+            return Err(StoreError::Failed(format!("{address} is not SCHEME://BUCKET/KEY, with one of {schemes}")));
+        };
+        // The name becomes a part of the URL, where other characters could lead to another host.
+        if name.starts_with('.') || !name.chars().all(|it| it.is_ascii_alphanumeric() || "-._$".contains(it)) {
+            return Err(StoreError::Failed(format!("{name:?} is not the name of a bucket")));
+        }
+        let root = format!("{}://{name}", provider.scheme());
+        let unusable =
+            |error| StoreError::Failed(format!("cannot use {address}: {error}; check {}", provider.usual_variables()));
+        let bucket = match self.connected.lock().entry(root.clone()) {
+            Entry::Occupied(known) => known.get().clone(),
+            Entry::Vacant(new) => new.insert(provider.connect(&name, &self.variables).map_err(unusable)?).clone(),
+        };
+        Ok(Place { provider, bucket, root, key })
+    }
+
+    /// The objects at an address such as `s3://BUCKET/KEY`, in order of their keys. The key may be that of a folder, or
+    /// have wildcards. [Hidden](is_hidden) names are then left out. The files of a table that has a log are refused.
+    pub async fn find(&self, address: &str) -> Result<Vec<ForeignObject>, StoreError> {
+        let place = &self.place(address)?;
+        let pattern = place.key.contains('*').then(|| Pattern::new(&place.key)).transpose();
+        let pattern =
+            pattern.map_err(|error| StoreError::Failed(format!("{address} is no valid pattern: {}", error.msg)))?;
+        let failed = |error| place.failed("read", error);
+        let (found, listing) =
+            matching(&*place.bucket, &place.key, pattern, address.ends_with('/')).await.map_err(failed)?;
+        if found.is_empty() {
+            return Err(StoreError::NotFound(address.into()));
+        }
+        for log in PossibleLog::of(found.iter().map(|it| it.location.as_ref())) {
+            if exists(&*place.bucket, &log, listing.as_ref()).await {
+                return Err(StoreError::Failed(format!("{address}: {}", log.refusal())));
+            }
+        }
+        // The listings of some stores have no ETags.
+        let with_etag = |meta: ObjectMeta| async move {
+            let meta =
+                if meta.e_tag.is_some() { meta } else { place.bucket.head(&meta.location).await.map_err(failed)? };
+            self.open(place.version_of(meta))
+        };
+        stream::iter(found).map(with_etag).buffered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// The present version of the object with exactly this address.
+    pub async fn object(&self, address: &str) -> Result<ForeignObject, StoreError> {
+        let place = self.place(address)?;
+        match place.bucket.head(&place.path()?).await {
+            Ok(meta) => self.open(place.version_of(meta)),
+            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(address.into())),
+            Err(error) => Err(place.failed("read", error)),
+        }
+    }
+
+    /// A version that has been found before, maybe by another process.
+    pub fn open(&self, version: ObjectVersion) -> Result<ForeignObject, StoreError> {
+        let place = self.place(&version.address)?;
+        let had_passing_failure = self.had_passing_failure.clone();
+        Ok(ForeignObject { path: place.path()?, bucket: place.bucket, version, had_passing_failure })
+    }
+
+    /// The names of the objects that lie directly in a folder.
+    pub async fn names_in(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        let place = self.place(folder)?;
+        let listing = place.bucket.list_with_delimiter(Some(&place.path()?)).await;
+        let objects = listing.map_err(|error| place.failed("list", error))?.objects;
+        Ok(objects.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect())
+    }
+
+    /// Creates or replaces an object, whole or not at all.
+    pub async fn write(&self, address: &str, content: impl AsyncRead + Unpin) -> Result<(), StoreError> {
+        /// S3 takes 10,000 parts, so an object may have 320 GiB.
+        const PART_BYTES: usize = 32 << 20;
+        let place = self.place(address)?;
+        let mut writer = BufWriter::with_capacity(place.bucket.clone(), place.path()?, PART_BYTES);
+        if let Err(error) = tokio::io::copy_buf(&mut BufReader::with_capacity(1 << 20, content), &mut writer).await {
+            _ = writer.abort().await;
+            return Err(place.failed("write", error));
+        }
+        writer.shutdown().await.map_err(|error| place.failed("write", error))
+    }
+}
 
 /// One version of an object in somebody else's bucket.
 #[derive(Clone)]
 pub struct ForeignObject {
     bucket: Arc<dyn Bucket>,
-    meta: ObjectMeta,
-    /// Like `s3://BUCKET/KEY`.
-    pub address: String,
+    path: Path,
+    pub version: ObjectVersion,
+    had_passing_failure: Arc<AtomicBool>,
 }
 
 impl ForeignObject {
-    /// The objects at an address such as `s3://BUCKET/KEY`, in order of their keys. The key may be that of a folder, or
-    /// have wildcards. [Hidden](is_hidden) names are then left out. The files of a table that has a log are refused.
-    pub async fn find(address: &str) -> Result<Vec<Self>, StoreError> {
-        let Ok(Location::Bucket { provider, bucket: name, prefix: key }) = address.parse() else {
-            let schemes = Provider::ALL.map(Provider::scheme).join(", ");
-            return Err(StoreError::Failed(format!("{address} is not SCHEME://BUCKET/KEY, with one of {schemes}")));
-        };
-        let pattern = key.contains('*').then(|| Pattern::new(&key)).transpose();
-        let pattern =
-            pattern.map_err(|error| StoreError::Failed(format!("{address} is no valid pattern: {}", error.msg)))?;
-        let usual = provider.usual_variables();
-        let failed = |error: Error| StoreError::Failed(format!("cannot read {address}: {error}; check {usual}"));
-        let bucket = provider.connect(&name, &environment()).map_err(failed)?;
-        let (found, listing) = matching(&*bucket, &key, pattern, address.ends_with('/')).await.map_err(failed)?;
-        if found.is_empty() {
-            return Err(StoreError::NotFound(address.into()));
-        }
-        for log in PossibleLog::of(found.iter().map(|it| it.location.as_ref())) {
-            if exists(&*bucket, &log, listing.as_ref()).await {
-                return Err(StoreError::Failed(format!("{address}: {}", log.refusal())));
-            }
-        }
-        let object = |meta: ObjectMeta| {
-            let address = format!("{}://{name}/{}", provider.scheme(), meta.location);
-            Self { bucket: bucket.clone(), meta, address }
-        };
-        Ok(found.into_iter().map(object).collect())
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.meta.size
-    }
-
     /// Fails if the object has been overwritten since it was found, so that two versions are never read as one.
     pub async fn read(&self, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let options = GetOptions { range: Some(range.into()), if_match: self.meta.e_tag.clone(), ..Default::default() };
-        let read = async { self.bucket.get_opts(&self.meta.location, options).await?.bytes().await };
-        read.await.map_err(|error| StoreError::Failed(format!("cannot read {}: {error}", self.address)))
+        let options =
+            GetOptions { range: Some(range.into()), if_match: self.version.etag.clone(), ..Default::default() };
+        let read = async {
+            let reply = self.bucket.get_opts(&self.path, options).await?;
+            // Some stores ignore `If-Match`, and all take `*` for any version.
+            let is_that_version = bare(&reply.meta.e_tag) == self.version.bare_etag();
+            if is_that_version { reply.bytes().await.map(Some) } else { Ok(None) }
+        };
+        let why = match read.await {
+            Ok(Some(bytes)) => return Ok(bytes),
+            // One message for all these tells whoever only guessed at the object nothing about it.
+            Ok(None)
+            | Err(
+                Error::NotFound { .. }
+                | Error::Precondition { .. }
+                | Error::PermissionDenied { .. }
+                | Error::Unauthenticated { .. },
+            ) => "it has changed or gone since it was listed, or these credentials may not read it".into(),
+            Err(error) => {
+                self.had_passing_failure.store(true, Relaxed);
+                error.to_string()
+            }
+        };
+        Err(StoreError::Failed(format!("cannot read {}: {why}", self.version.address)))
     }
 }
 

@@ -5,6 +5,7 @@ pub mod deferred;
 mod deletion_pace;
 pub mod dir;
 pub mod foreign;
+pub mod lent;
 mod mapped;
 pub mod memory;
 pub mod probe;

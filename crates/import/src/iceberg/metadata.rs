@@ -1,0 +1,110 @@
+//! An Iceberg table's metadata file: its snapshots, its schema and how it is partitioned.
+
+use super::columns::{IcebergColumn, MappedField, columns_of};
+use anyhow::{Context, ensure};
+use flate2::read::MultiGzDecoder;
+use serde::Deserialize;
+use serde_json::Value;
+use std::{collections::BTreeMap, io::BufReader};
+
+const NEWEST_FORMAT_VERSION: u32 = 3;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct TableMetadata {
+    format_version: u32,
+    table_uuid: Option<String>,
+    pub location: String,
+    current_snapshot_id: Option<i64>,
+    #[serde(default)]
+    snapshots: Vec<SnapshotMetadata>,
+    current_schema_id: Option<i64>,
+    #[serde(default)]
+    schemas: Vec<Value>,
+    #[serde(default)]
+    partition_specs: Vec<PartitionSpec>,
+    /// Version 1 may have only these two in place of the lists.
+    schema: Option<Value>,
+    #[serde(default)]
+    partition_spec: Vec<PartitionField>,
+    #[serde(default)]
+    properties: BTreeMap<String, String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct SnapshotMetadata {
+    pub snapshot_id: i64,
+    parent_snapshot_id: Option<i64>,
+    pub manifest_list: Option<String>,
+    #[serde(default)]
+    summary: Value,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct PartitionSpec {
+    spec_id: i64,
+    fields: Vec<PartitionField>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct PartitionField {
+    source_id: Option<i64>,
+    transform: String,
+}
+
+impl TableMetadata {
+    pub fn parse(bytes: &[u8]) -> anyhow::Result<Self> {
+        let parsed = match bytes {
+            [0x1f, 0x8b, ..] => serde_json::from_reader(BufReader::new(MultiGzDecoder::new(bytes))),
+            _ => serde_json::from_slice(bytes),
+        };
+        let metadata: Self = parsed.context("it is not a table's metadata")?;
+        let version = metadata.format_version;
+        ensure!(version <= NEWEST_FORMAT_VERSION, "Baton does not read format version {version}");
+        ensure!(!metadata.properties.contains_key("encryption.key-id"), "Baton does not read tables with encryption");
+        Ok(metadata)
+    }
+
+    pub fn name(&self) -> String {
+        format!("iceberg:{}", self.table_uuid.as_ref().unwrap_or(&self.location))
+    }
+
+    pub fn keeps_metadata_in_its_folder(&self) -> bool {
+        !self.properties.contains_key("write.metadata.path")
+    }
+
+    pub fn current_snapshot(&self) -> anyhow::Result<&SnapshotMetadata> {
+        self.snapshots.iter().find(|it| Some(it.snapshot_id) == self.current_snapshot_id).context("it has no rows")
+    }
+
+    /// Names the newest snapshot up to this one that did more than append, or that has expired and so may have.
+    pub fn lineage(&self, snapshot: &SnapshotMetadata) -> String {
+        let appends = self.snapshots.iter().filter(|it| it.summary["operation"] == "append");
+        let mut parents: BTreeMap<_, _> = appends.map(|it| (it.snapshot_id, it.parent_snapshot_id)).collect();
+        let mut id = snapshot.snapshot_id;
+        loop {
+            match parents.remove(&id) {
+                Some(Some(parent)) => id = parent,
+                Some(None) => return "only appends".into(),
+                None => return format!("appends after {id}"),
+            }
+        }
+    }
+
+    pub fn columns(&self) -> anyhow::Result<Vec<IcebergColumn>> {
+        let current = self.schemas.iter().find(|it| it["schema-id"].as_i64() == self.current_schema_id);
+        let mapping = self.properties.get("schema.name-mapping.default").map_or("[]", String::as_str);
+        let mapping: Vec<MappedField> = serde_json::from_str(mapping).context("its name mapping is damaged")?;
+        columns_of(current.or(self.schema.as_ref()).context("it has no schema")?, &mapping)
+    }
+
+    /// The ids of the columns whose very values the files of this spec are partitioned by.
+    pub fn identity_columns(&self, spec: i64) -> Vec<i64> {
+        let spec = self.partition_specs.iter().find(|it| it.spec_id == spec);
+        let fields = spec.map_or(&self.partition_spec, |it| &it.fields);
+        fields.iter().filter(|it| it.transform == "identity").filter_map(|it| it.source_id).collect()
+    }
+}
