@@ -27,5 +27,6 @@ pub use access::{Authenticator, Caller, Credential, new_token};
 pub use baton_wire::ADMIN;
 pub use encode::csv_string;
 pub use error::{ApiError, Code, LOOK_FIRST, MAY_YET_HAPPEN};
+pub use native::native_filter_sql;
 pub use service::{Query, Service};
 pub use statements::is_change;

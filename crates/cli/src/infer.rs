@@ -5,7 +5,7 @@ use crate::{
     load::input::{self, Reading},
     machine,
     sql::items,
-    table, terminal,
+    supervisor, table, terminal,
 };
 use anyhow::{Context, anyhow};
 use baton_import::{
@@ -20,7 +20,7 @@ use std::{path::PathBuf, time::Duration};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files or folders of Parquet, JSON or CSV, here or at s3://, gs:// or az://
+    /// Files or folders of Parquet, JSON or CSV, here or at s3://, gs:// or az://. Or one file with the spec of Druid's Kafka supervisor
     #[arg(value_name = "FILE", required_unless_present = "kafka", conflicts_with = "kafka")]
     files: Vec<PathBuf>,
     /// The table's name [default: that of the first file, or of the topic]
@@ -88,6 +88,12 @@ impl Topic {
 pub async fn run(Args { files, name, reading, hints, topic, connection }: Args) -> anyhow::Result<()> {
     let mut table = if files.is_empty() {
         from_topic(&Client::new(&connection)?, topic, &hints).await?
+    } else if let [file] = &files[..]
+        && let Some(spec) = supervisor::read(file)
+    {
+        let (table, notes) = supervisor::convert(spec).await.with_context(|| file.display().to_string())?;
+        notes.iter().for_each(|it| note(it));
+        table
     } else {
         let listing = input::find_all(&files).await?;
         let folder = listing.snapshots.first().and_then(|it| it.metadata_file.rsplit('/').nth(2));

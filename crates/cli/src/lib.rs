@@ -21,6 +21,7 @@ mod settings;
 mod sql;
 mod sql_worker;
 mod status;
+mod supervisor;
 mod table;
 mod table_file;
 mod terminal;
@@ -66,7 +67,7 @@ enum Command {
     /// Loads files into a table, all or nothing, and returns once the rows are queryable. A table that does not
     /// exist is made from the files
     Load(load::Args),
-    /// Prints the table file that fits some files, or a Kafka topic
+    /// Prints the table file that fits some files, a Kafka topic, or the spec of a Druid supervisor
     Infer(infer::Args),
     /// Appends NDJSON from standard input to the built-in log
     Produce(produce::Args),

@@ -25,6 +25,10 @@ impl TableFile {
     /// Puts the text of `source.schema_file` in the place of its name, since the nodes cannot read this machine's files.
     fn parse(text: &str, directory: &Path) -> anyhow::Result<Self> {
         let mut body: Value = serde_json::from_str(text)?;
+        anyhow::ensure!(
+            !crate::supervisor::is_spec(&body),
+            "this is a spec of Druid's; `baton infer FILE` turns it into a table file (docs/guides/from-druid.md)"
+        );
         let source = body.get_mut("source").and_then(Value::as_object_mut);
         let Some((name, source)) = source.and_then(|source| Some((source.remove("schema_file")?, source))) else {
             return Ok(Self { spec: TableSpec::from_json(text)?, body });

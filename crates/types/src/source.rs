@@ -188,11 +188,18 @@ impl Credentials {
         [Self::REGISTRY_USERNAME, Self::REGISTRY_PASSWORD, Self::REGISTRY_TOKEN, Self::REGISTRY_CA];
     /// The properties of librdkafka that may be set. It has others that read files, load libraries or run commands,
     /// which a table file must not reach.
-    const FOR_KAFKA: [&str; 9] = [
+    const FOR_KAFKA: [&str; 16] = [
         "security.protocol",
         "sasl.mechanism",
         "sasl.username",
         "sasl.password",
+        "sasl.oauthbearer.method",
+        "sasl.oauthbearer.token.endpoint.url",
+        "sasl.oauthbearer.client.id",
+        "sasl.oauthbearer.client.secret",
+        "sasl.oauthbearer.scope",
+        "sasl.oauthbearer.extensions",
+        "https.ca.pem",
         "ssl.ca.pem",
         "ssl.certificate.pem",
         "ssl.key.pem",

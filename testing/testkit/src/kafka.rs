@@ -120,16 +120,29 @@ impl Kafka {
             listener.name.sasl_ssl.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule \
             required user_{user}=\"{password}\";"
         );
-        Self::start_with(Some(free_port()), &settings)
+        Self::start_with(Some("SASL_SSL"), &settings)
+    }
+
+    /// Also listens at [`Self::secured_address`] for unsigned OAuth tokens, and ends a session when its token expires.
+    pub fn start_with_oauth() -> Self {
+        let settings =
+            "listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+            sasl.enabled.mechanisms=OAUTHBEARER
+            connections.max.reauth.ms=3600000
+            listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config=\
+            org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required;";
+        Self::start_with(Some("SASL_PLAINTEXT"), settings)
     }
 
     pub fn secured_address(&self) -> String {
         format!("127.0.0.1:{}", self.secured_port.unwrap())
     }
 
-    fn start_with(secured_port: Option<u16>, more: &str) -> Self {
+    fn start_with(secured_protocol: Option<&str>, more: &str) -> Self {
         let (port, controller) = (free_port(), free_port());
-        let secured = secured_port.map_or(String::new(), |port| format!(",SASL_SSL://127.0.0.1:{port}"));
+        let secured_port = secured_protocol.map(|_| free_port());
+        let secured =
+            secured_protocol.zip(secured_port).map_or(String::new(), |(it, port)| format!(",{it}://127.0.0.1:{port}"));
         let settings = format!(
             "node.id=1
             process.roles=broker,controller

@@ -140,6 +140,15 @@ fn read<T: serde::de::DeserializeOwned>(value: Json) -> Result<T> {
     })
 }
 
+/// Translates a native filter into a SQL condition. `column` gives the name and the type of the column for each field.
+pub fn native_filter_sql(filter: Json, column: &dyn Fn(&str) -> (String, baton_types::ColumnType)) -> Result<String> {
+    let term = |field: &str| {
+        let (name, kind) = column(field);
+        Ok(parts::Term::of_column(&name, kind))
+    };
+    read::<filter::Filter>(filter)?.sql(&term)
+}
+
 /// Reads a flag, which may also be written as a string. A null is `None`.
 fn flag(name: &str, value: &Json) -> Result<Option<bool>> {
     let refusal = || invalid(format!("{name} must be true or false, not {value}"));

@@ -196,6 +196,15 @@ pub struct Times {
 }
 
 impl Term {
+    pub fn of_column(column: &str, kind: ColumnType) -> Self {
+        if !matches!(kind, ColumnType::Timestamp | ColumnType::Date) {
+            return Self::new(name(column), kind);
+        }
+        let pattern = if kind == ColumnType::Date { "yyyy-MM-dd" } else { "yyyy-MM-dd'T'HH:mm:ss.SSS'Z'" };
+        let times = Times { column: name(column), pattern: (column != TIME).then_some(pattern) };
+        Self { times: Some(times), ..Self::new(format!("TIMESTAMP_TO_MILLIS({})", name(column)), ColumnType::Long) }
+    }
+
     pub fn new(sql: String, kind: ColumnType) -> Self {
         Self { sql, kind, times: None }
     }
@@ -234,15 +243,8 @@ pub struct Columns<'a>(pub &'a TableSpec);
 
 impl Columns<'_> {
     pub fn column(self, wanted: &str) -> Result<Term> {
-        match self.0.columns.find(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?.kind {
-            kind @ (ColumnType::Timestamp | ColumnType::Date) => {
-                let pattern = if kind == ColumnType::Date { "yyyy-MM-dd" } else { "yyyy-MM-dd'T'HH:mm:ss.SSS'Z'" };
-                let times = Times { column: name(wanted), pattern: (wanted != TIME).then_some(pattern) };
-                let millis = Term::new(format!("TIMESTAMP_TO_MILLIS({})", name(wanted)), ColumnType::Long);
-                Ok(Term { times: Some(times), ..millis })
-            }
-            kind => Ok(Term::new(name(wanted), kind)),
-        }
+        let column = self.0.columns.find(wanted).ok_or_else(|| invalid(format!("there is no column {wanted:?}")))?;
+        Ok(Term::of_column(wanted, column.kind))
     }
 
     /// Translates a dimension into its name in the result and its value.
@@ -390,7 +392,7 @@ struct Aggregator {
 }
 
 #[derive(Deserialize)]
-#[serde(rename_all = "camelCase", deny_unknown_fields)]
+#[serde(rename_all = "camelCase")]
 pub struct PostAggregator {
     #[serde(rename = "type")]
     kind: String,
@@ -401,6 +403,8 @@ pub struct PostAggregator {
     #[serde(rename = "fn")]
     operator: Option<String>,
     value: Option<serde_json::Number>,
+    #[serde(flatten)]
+    unknown: std::collections::BTreeMap<String, serde::de::IgnoredAny>,
 }
 
 /// The columns of a result, by name.
@@ -422,6 +426,9 @@ impl PostAggregator {
                 operands.try_fold(first, |sql, next| check_sql(sql.len()).and(next).map(|next| form(sql, next)))?;
             check_sql(sql.len()).map(|()| Term::new(sql, kind))
         };
+        if let Some(field) = self.unknown.keys().next() {
+            return Err(unsupported(format!("the post-aggregator {}, with the unknown field `{field}`,", self.kind)));
+        }
         let given = [self.field_name.is_some(), self.value.is_some(), !self.fields.is_empty()];
         if given.into_iter().filter(|it| *it).count() > 1 || self.operator.is_some() && self.kind != "arithmetic" {
             return Err(unsupported(format!("the post-aggregator {}, with these fields,", self.kind)));

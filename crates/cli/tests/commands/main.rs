@@ -5,6 +5,7 @@ mod console;
 mod documents;
 mod files;
 mod freshness;
+mod from_druid;
 mod identity;
 mod infer;
 mod kafka;

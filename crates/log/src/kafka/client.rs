@@ -1,6 +1,10 @@
 //! A librdkafka client that reports what the library would otherwise hide: that it has connected anew, or was refused.
 
-use super::{native::text, quota::Quota};
+use super::{
+    native::text,
+    oauth::{Login, SharedToken},
+    quota::Quota,
+};
 use parking_lot::Mutex;
 use rdkafka::{
     ClientConfig, ClientContext,
@@ -40,6 +44,7 @@ pub struct Connections {
     established: AtomicU64,
     fetched_bytes: AtomicU64,
     quota: Arc<Quota>,
+    login: Option<Login>,
     /// Why the last attempt failed, unless one has succeeded since.
     failure: Mutex<Option<ConnectFailure>>,
 }
@@ -73,6 +78,7 @@ pub struct Connector {
     /// The properties for librdkafka: first the operator's, and then the table's own.
     pub properties: Vec<(String, String)>,
     pub quota: Arc<Quota>,
+    pub token: Arc<SharedToken>,
 }
 
 impl Connector {
@@ -84,7 +90,8 @@ impl Connector {
         config.set("socket.connection.setup.timeout.ms", "3000").set("enable.metrics.push", "false");
         config.extend(self.properties.iter().cloned());
         config.extend(SIZE_SETTINGS.iter().chain(settings).map(|&(key, value)| (key.into(), value.into())));
-        connect(&config, self.quota.clone()).map_err(|error| match error {
+        let login = Login::take_from(&mut config, self.token.clone());
+        connect(&config, self.quota.clone(), login).map_err(|error| match error {
             // The error's own text has the property's value, which may be a password.
             KafkaError::ClientConfig(_, _, key, _) => format!("the property {key} will not do"),
             other => other.to_string(),
@@ -92,16 +99,34 @@ impl Connector {
     }
 }
 
-fn connect(config: &ClientConfig, quota: Arc<Quota>) -> KafkaResult<Client> {
-    let native = config.create_native_config()?;
+fn connect(config: &ClientConfig, quota: Arc<Quota>, login: Option<Login>) -> KafkaResult<Client> {
+    let (native, has_login) = (config.create_native_config()?, login.is_some());
     // SAFETY: the configuration is alive, and the callbacks have the signatures that librdkafka declares.
     unsafe {
         rd_kafka_conf_set_log_cb(native.ptr(), Some(on_log));
         rd_kafka_conf_set_error_cb(native.ptr(), Some(on_error));
         rd_kafka_conf_set_throttle_cb(native.ptr(), Some(on_throttle));
         rd_kafka_conf_interceptor_add_on_new(native.ptr(), INTERCEPTOR.as_ptr(), Some(on_new), ptr::null_mut());
+        if has_login {
+            rd_kafka_conf_set_oauthbearer_token_refresh_cb(native.ptr(), Some(on_token_due));
+            rd_kafka_conf_enable_sasl_queue(native.ptr(), 1);
+        }
     }
-    Client::new(config, native, RDKafkaType::RD_KAFKA_CONSUMER, Connections { quota, ..Connections::default() })
+    let client = Client::new(
+        config,
+        native,
+        RDKafkaType::RD_KAFKA_CONSUMER,
+        Connections { quota, login, ..Connections::default() },
+    )?;
+    // Tokens are fetched on a thread of the client's own, since nobody polls it while a request waits for a connection.
+    // SAFETY: the client is alive, and the error is ours to destroy.
+    unsafe {
+        if has_login && let Some(error) = rd_kafka_sasl_background_callbacks_enable(client.native_ptr()).as_mut() {
+            rd_kafka_error_destroy(error);
+            return Err(KafkaError::ClientCreation("cannot start a thread for OAuth".into()));
+        }
+    }
+    Ok(client)
 }
 
 /// Runs the callbacks for the client's errors, pauses and log lines, which would otherwise pile up.
@@ -197,6 +222,11 @@ unsafe extern "C" fn on_error(client: *mut rd_kafka_t, code: c_int, reason: *con
         // Other errors, such as "all brokers are down", follow the one that says why, and must not replace it.
         _ => return,
     });
+}
+
+unsafe extern "C" fn on_token_due(client: *mut rd_kafka_t, _config: *const c_char, _: *mut c_void) {
+    // SAFETY: the client is one of ours, and is alive.
+    unsafe { connections(client).login.iter().for_each(|login| login.refresh(client)) }
 }
 
 unsafe extern "C" fn on_throttle(

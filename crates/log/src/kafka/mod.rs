@@ -13,6 +13,7 @@ mod inflation;
 mod landmarks;
 mod native;
 #[cfg(target_os = "linux")]
+mod oauth;
 mod oversized;
 mod prefetch;
 mod probe;
@@ -82,7 +83,8 @@ impl Topics {
         let cluster = topics.iter().find(|((its, _), _)| *its == login).map(|(_, (topic, _))| topic.cluster.clone());
         let (topic, used) = topics.entry((login, name.clone())).or_insert_with(|| {
             let properties = self.properties.iter().cloned().chain(credentials.reveal().clone()).collect();
-            let connector = Connector { servers: servers.clone(), properties, quota: Arc::default() };
+            let connector =
+                Connector { servers: servers.clone(), properties, quota: Arc::default(), token: Arc::default() };
             (Arc::new(Topic::new(cluster.unwrap_or_else(|| Arc::new(Cluster::new(connector))), name)), now)
         });
         *used = now;

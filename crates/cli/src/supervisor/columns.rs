@@ -1,0 +1,276 @@
+//! A supervisor's `dataSchema`: its time, dimensions, metrics, transforms and filter.
+//!
+//! Each column gets the name that Druid's queries use, so a metric is named after its output and read from its input.
+
+use super::{expression, is_set, lost, part, source::Fields, take, take_list, take_text};
+use baton_types::{ColumnType, TIME};
+use serde::Serialize;
+use serde_json::Value;
+use std::{cell::RefCell, collections::BTreeMap};
+
+/// The start of the names of Druid's aggregators, and the type of the values that each takes.
+const METRIC_TYPES: [(&str, ColumnType); 12] = [
+    ("long", ColumnType::Long),
+    ("double", ColumnType::Double),
+    ("float", ColumnType::Double),
+    ("string", ColumnType::String),
+    ("hyperUnique", ColumnType::String),
+    ("thetaSketch", ColumnType::String),
+    ("HLLSketchBuild", ColumnType::String),
+    ("quantilesDoublesSketch", ColumnType::Double),
+    ("Kll", ColumnType::Double),
+    ("tDigestSketch", ColumnType::Double),
+    ("approxHistogram", ColumnType::Double),
+    ("fixedBucketsHistogram", ColumnType::Double),
+];
+/// The first this many of those keep plain values, and the rest sketches.
+const PLAIN_METRICS: usize = 4;
+
+#[derive(Clone, Serialize)]
+pub struct ConvertedColumn {
+    name: String,
+    #[serde(rename = "type")]
+    kind: ColumnType,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    format: Option<String>,
+    #[serde(rename = "as", skip_serializing_if = "Option::is_none")]
+    sql: Option<String>,
+    #[serde(skip_serializing_if = "Clone::clone")]
+    stored: bool,
+    /// The field whose very value it holds, if any.
+    #[serde(skip)]
+    field: Option<String>,
+}
+
+impl ConvertedColumn {
+    fn computed(name: &str, kind: ColumnType, sql: String) -> Self {
+        Self { name: name.into(), kind, from: None, format: None, sql: Some(sql), stored: true, field: None }
+    }
+}
+
+/// A column that the datasource has.
+struct Wanted {
+    name: String,
+    kind: ColumnType,
+    /// A field of the record, or a transform.
+    input: String,
+}
+
+struct Columns {
+    columns: Vec<ConvertedColumn>,
+    fields: Fields,
+    transforms: BTreeMap<String, String>,
+    /// The names that helper columns must avoid.
+    reserved: Vec<String>,
+}
+
+/// Returns the table's columns and its `where`.
+pub fn convert(schema: &mut Value, fields: Fields, notes: &mut Vec<String>) -> (Vec<ConvertedColumn>, Option<String>) {
+    let transform =
+        |it: Value| Some((it["name"].as_str()?.to_owned(), it["expression"].as_str().unwrap_or_default().to_owned()));
+    let transforms = take_list(part(schema, "transformSpec"), "transforms").into_iter().filter_map(transform).collect();
+    let (mut wanted, mut counts) = (dimensions(part(schema, "dimensionsSpec"), notes), Vec::new());
+    for it in take_list(schema, "metricsSpec") {
+        match (it["type"].as_str().unwrap_or_default(), it["name"].as_str().unwrap_or_default()) {
+            ("count", name) => counts.push(ConvertedColumn::computed(name, ColumnType::Long, "1".into())),
+            (kind, name) => wanted.extend(metric(kind, name, &it, notes)),
+        }
+    }
+    let reserved = wanted.iter().map(|it| &it.name).chain(counts.iter().map(|it| &it.name)).cloned().collect();
+    let mut table = Columns { columns: Vec::new(), fields, transforms, reserved };
+    table.add_time(part(schema, "timestampSpec"), notes);
+    // The columns that are read as they are come first, so that expressions can use them.
+    wanted.sort_by_key(|it| table.transforms.contains_key(&it.input));
+    for Wanted { name, kind, input } in wanted {
+        if let Err(why) = table.or_unchanged(|table| table.add(&name, kind, &input)) {
+            notes.push(lost(&format!("the column {name}"), &why));
+        }
+    }
+    table.columns.extend(counts);
+    let filter = Some(take(part(schema, "transformSpec"), "filter")).filter(is_set);
+    let condition = filter.map(|filter| table.or_unchanged(|table| table.condition(filter))).transpose();
+    let condition = condition.unwrap_or_else(|why| {
+        notes
+            .push(lost("transformSpec.filter", &format!("{why}. Until you write source.where, all events are stored")));
+        None
+    });
+    let guessed = table.columns.iter().filter(|it| !it.stored && it.sql.is_none());
+    notes.extend(
+        guessed.map(|it| format!("a spec has no types for inputs, so check that {} is a {}", it.name, it.kind)),
+    );
+    (table.columns, condition)
+}
+
+fn dimensions(spec: &mut Value, notes: &mut Vec<String>) -> Vec<Wanted> {
+    let listed = take_list(spec, "dimensions");
+    let discovers = ["useSchemaDiscovery", "includeAllDimensions"].map(|flag| take(spec, flag) == true);
+    if listed.is_empty() || discovers.contains(&true) {
+        let advice = "a table has only the columns that it lists, and `baton infer --kafka` finds the others";
+        notes.push(lost(
+            "the discovery of dimensions (useSchemaDiscovery, includeAllDimensions or an empty list)",
+            advice,
+        ));
+    }
+    take(spec, "dimensionExclusions");
+    let mut wanted = Vec::new();
+    for it in listed {
+        let name = it.as_str().or(it["name"].as_str()).unwrap_or_default();
+        let kind = match it["type"].as_str().unwrap_or("string") {
+            _ if name == TIME => continue,
+            "string" => ColumnType::String,
+            "long" => ColumnType::Long,
+            "float" | "double" => ColumnType::Double,
+            "json" => ColumnType::Json,
+            other => {
+                notes.push(lost(&format!("the type {other} of {name}"), "it is json, which takes any value"));
+                ColumnType::Json
+            }
+        };
+        wanted.push(Wanted { name: name.into(), kind, input: name.into() });
+    }
+    if wanted.iter().any(|it| it.kind == ColumnType::String) {
+        notes.push("a spec does not say which dimensions have several values; give those the type string[]".into());
+    }
+    wanted
+}
+
+fn metric(kind: &str, name: &str, metric: &Value, notes: &mut Vec<String>) -> Option<Wanted> {
+    let position = METRIC_TYPES.iter().position(|(start, _)| kind.starts_with(start));
+    let takes_sketches = ["isInputHyperUnique", "isInputThetaSketch"].iter().any(|flag| metric[flag] == true);
+    let (Some(position), Some(input), false) = (position, metric["fieldName"].as_str(), takes_sketches) else {
+        notes.push(lost(
+            &format!("the {kind} metric {name}"),
+            "add columns for what it reads, and aggregate those in queries",
+        ));
+        return None;
+    };
+    if position >= PLAIN_METRICS {
+        notes.push(lost(&format!("the {kind} sketch of {name}"), &format!("that column holds the values of {input}")));
+    }
+    Some(Wanted { name: name.into(), kind: METRIC_TYPES[position].1, input: input.into() })
+}
+
+impl Columns {
+    fn or_unchanged<T>(&mut self, change: impl FnOnce(&mut Self) -> Result<T, String>) -> Result<T, String> {
+        let columns = self.columns.len();
+        change(self).inspect_err(|_| self.columns.truncate(columns))
+    }
+
+    fn add_time(&mut self, spec: &mut Value, notes: &mut Vec<String>) {
+        let field = take_text(spec, "column").unwrap_or("timestamp".into());
+        let format = take_text(spec, "format").and_then(|format| match format.to_lowercase().as_str() {
+            "auto" | "iso" => None,
+            "posix" | "ruby" => Some("epoch_s".into()),
+            "millis" => Some("epoch_ms".into()),
+            "micro" => Some("epoch_us".into()),
+            "nano" => Some("epoch_ns".into()),
+            _ => Some(format),
+        });
+        let from = self.fields.path_of(&field).inspect_err(|why| notes.push(lost("timestampSpec", why))).ok();
+        let format = format.filter(|_| from.as_deref() != Some("$kafka.timestamp"));
+        let (name, kind, from) = (TIME.into(), ColumnType::Timestamp, from.filter(|from| from != TIME));
+        self.columns.push(ConvertedColumn {
+            name,
+            kind,
+            from,
+            format,
+            sql: None,
+            stored: true,
+            field: Some(TIME.into()),
+        });
+        if self.transforms.remove(TIME).is_some() {
+            notes
+                .push(lost("the transform of __time", "give that column the from, the format or the as that it needs"));
+        }
+    }
+
+    /// Adds a column for a field or a transform.
+    fn add(&mut self, name: &str, kind: ColumnType, input: &str) -> Result<(), String> {
+        let column = match self.transforms.get(input).cloned() {
+            Some(text) => {
+                ConvertedColumn::computed(name, kind, self.translate(&text, Some(kind), Self::field)?.cast_to(kind)?)
+            }
+            None => self.reading(name, kind, input)?,
+        };
+        self.columns.push(ConvertedColumn { stored: true, ..column });
+        Ok(())
+    }
+
+    fn reading(&self, name: &str, kind: ColumnType, field: &str) -> Result<ConvertedColumn, String> {
+        let from = Some(self.fields.path_of(field)?).filter(|from| from != name);
+        Ok(ConvertedColumn {
+            name: name.into(),
+            kind,
+            from,
+            format: None,
+            sql: None,
+            stored: false,
+            field: Some(field.into()),
+        })
+    }
+
+    fn translate(&mut self, text: &str, hint: Option<ColumnType>, find: Find) -> Result<expression::Typed, String> {
+        expression::translate(text, hint, &mut |field, hint| find(self, field, hint))
+    }
+
+    /// The column with a field's value, before any transform. It adds a helper column if there is none.
+    fn field(&mut self, field: &str, hint: Option<ColumnType>) -> Result<(String, ColumnType), String> {
+        // A dimension is a string unless it says otherwise, even where the records have numbers.
+        let wants_number = hint.is_some_and(ColumnType::is_number);
+        let fits = |it: &&ConvertedColumn| {
+            it.field.as_deref() == Some(field) && !(wants_number && it.kind == ColumnType::String)
+        };
+        if let Some(column) = self.columns.iter().find(fits) {
+            return Ok((column.name.clone(), column.kind));
+        }
+        let (name, kind) = (self.free_name(field), if wants_number { ColumnType::Double } else { ColumnType::String });
+        self.columns.push(self.reading(&name, kind, field)?);
+        Ok((name, kind))
+    }
+
+    /// As [`Self::field`], for the filter, which also sees the transforms.
+    fn field_or_transform(&mut self, field: &str, hint: Option<ColumnType>) -> Result<(String, ColumnType), String> {
+        let Some(text) = self.transforms.get(field).cloned() else { return self.field(field, hint) };
+        let expression::Typed { sql, kind } = self.translate(&text, hint, Self::field)?;
+        if let Some(column) = self.columns.iter().find(|it| it.sql.as_ref() == Some(&sql)) {
+            return Ok((column.name.clone(), column.kind));
+        }
+        let name = self.free_name(field);
+        self.columns.push(ConvertedColumn { stored: false, ..ConvertedColumn::computed(&name, kind, sql) });
+        Ok((name, kind))
+    }
+
+    fn free_name(&self, field: &str) -> String {
+        let taken = || self.reserved.iter().chain(self.columns.iter().map(|it| &it.name));
+        let mut names = std::iter::successors(Some(field.to_owned()), |name| Some(format!("{name}_input")));
+        names.find(|name| !taken().any(|it| it.eq_ignore_ascii_case(name))).expect("there is no end of them")
+    }
+
+    fn condition(&mut self, filter: Value) -> Result<String, String> {
+        match (filter["type"].as_str(), &filter["expression"], &filter["fields"]) {
+            (Some("expression"), Value::String(text), _) => {
+                self.translate(text, None, Self::field_or_transform)?.condition()
+            }
+            (Some("not"), ..) => Ok(format!("NOT ({})", self.condition(filter["field"].clone())?)),
+            (Some(word @ ("and" | "or")), _, Value::Array(filters)) if !filters.is_empty() => {
+                let each: Vec<_> = filters.iter().map(|it| self.condition(it.clone())).collect::<Result<_, _>>()?;
+                Ok(format!("({})", each.join(&format!(" {} ", word.to_uppercase()))))
+            }
+            _ => {
+                let (table, failure) = (RefCell::new(self), RefCell::new(None));
+                let column = |field: &str| {
+                    table.borrow_mut().field_or_transform(field, None).unwrap_or_else(|why| {
+                        failure.replace(Some(why));
+                        (field.into(), ColumnType::String)
+                    })
+                };
+                let sql = baton_api::native_filter_sql(filter, &column).map_err(|error| error.to_string())?;
+                failure.into_inner().map_or(Ok(sql), Err)
+            }
+        }
+    }
+}
+
+type Find = fn(&mut Columns, &str, Option<ColumnType>) -> Result<(String, ColumnType), String>;
