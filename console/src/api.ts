@@ -18,6 +18,7 @@ export type Column = { name: string; type: ColumnType };
 /** A long that a JavaScript number cannot hold comes as its digits. An array or a JSON value comes as its text. */
 export type Value = string | number | boolean | null;
 export const isNested = ({ type }: Column) => type === "json" || type.endsWith("[]");
+export const isNumber = ({ type }: Column) => type === "long" || type === "double";
 export type Missing = { from: string; to: string; reason: string; table: string };
 
 /** A table that may lack the events logged after `fresh_to`. If `lag_ms` is null, it may lack any. */
@@ -67,10 +68,21 @@ export type Table = {
   keep?: { local?: string; raw?: string };
   dedupe?: { by: string[]; within: string };
   tenant?: string;
+  key?: string[];
+  version?: string;
+  deleted?: string;
   sort_by?: string[];
   indexes?: string[];
   tuning?: "auto" | "off";
 };
+
+/** What a column is for in its table, in words. */
+export function rolesOf({ key, version, tenant, dedupe }: Table, column: string) {
+  const columns = { key, version: [version], tenant: [tenant], "event id": dedupe?.by };
+  return Object.entries(columns).flatMap(([role, names]) =>
+    Array.isArray(names) && names.includes(column) ? role : [],
+  );
+}
 
 export type Partition = {
   partition: number;

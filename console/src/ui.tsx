@@ -275,7 +275,13 @@ export function OnTable({ children }: { children: (table: Table, chooser: Compon
   if (!table) {
     return (
       <Empty>
-        {name ? `There is no table ${name}.` : "There are no tables yet."} <a href="#new-table">Create one.</a>
+        {name ? `There is no table ${name}.` : "There are no tables yet."} <a href="#new-table">Create one</a>
+        {tables.length > 0 && (
+          <>
+            , or <a href={link(page)}>choose another</a>
+          </>
+        )}
+        .
       </Empty>
     );
   }

@@ -678,6 +678,72 @@ test("in Query, Enter starts a line, and Tab after FROM completes a table", () =
     assert.deepEqual(await page.locator(".cm-line").allTextContents(), ["SELECT city, COUNT(*) AS cnt", "FROM cities"]);
   }));
 
+test("Query's chart takes numbers that are grouped by for keys, and a misspelt keyword is marked", async () => {
+  const chart = async (sql, firstColumn) => {
+    await run(sql);
+    await button("Table", card("Answer")).click();
+    await page.locator("th", { hasText: firstColumn }).waitFor();
+    await button("Chart").click();
+  };
+  await open("query");
+  await chart("SELECT shape, n % 4 AS rest, COUNT(*) AS events FROM t GROUP BY ALL", "shape");
+  await see("box · 3", page.locator(".ranking"));
+  await chart("SELECT FLOOR(__time TO MINUTE) AS began, n / 1500 AS half, COUNT(*) FROM t GROUP BY 1, 2", "began");
+  const lines = () => page.locator(".u-legend .u-label").allTextContents();
+  await until("a line for each key", async () => (await lines()).join() === "Time,0,1");
+  await page.getByRole("checkbox", { name: "half" }).check();
+  await see("half", page.locator(".u-legend"));
+
+  await run("SELECT colour FORM t");
+  await page.locator(".cm-lintRange-error", { hasText: /^FORM$/ }).waitFor();
+});
+
+test("Explore drags over whole buckets, fits a phone, and leads on from a table that has gone", () =>
+  withPayments("steady", async () => {
+    await open("explore?table=gone");
+    await page.getByRole("link", { name: "choose another" }).click();
+    await page.getByLabel("Table", { exact: true }).waitFor();
+
+    await open("explore?table=steady&range=All");
+    await total("720");
+    const plot = card("Events").locator(".u-over");
+    const { width } = await plot.boundingBox();
+    await plot.dragTo(plot, { sourcePosition: { x: 0.11 * width, y: 20 }, targetPosition: { x: 0.63 * width, y: 20 } });
+    const range = () => new URLSearchParams(page.url().split("?")[1]).get("range");
+    await until("the dragged range", () => range() !== "All");
+    assert.deepEqual(
+      range()
+        .split("/")
+        .map((end) => Date.parse(end) % (3 * HOUR)),
+      [0, 0],
+    );
+
+    const usual = page.viewportSize();
+    await page.setViewportSize({ width: 375, height: 700 });
+    await button("Measures").click();
+    const menu = await page.getByRole("dialog").boundingBox();
+    await page.setViewportSize(usual);
+    assert.ok(menu.x >= 0 && menu.x + menu.width <= 375, JSON.stringify(menu));
+  }));
+
+test("Explore shows the old rows that come into a table which it opened empty", async () => {
+  await cluster.call("tables", { name: "unloaded", columns: [{ name: "__time", type: "timestamp" }] });
+  await open("explore?table=unloaded");
+  await page.reload();
+  await total("0");
+  cluster.run([
+    "load",
+    "unloaded",
+    cluster.file(
+      "old.ndjson",
+      lines(7, () => ({ __time: DAY_ONE })),
+    ),
+  ]);
+  await total("7");
+  await open("cluster");
+  cluster.run(["table", "drop", "unloaded", "--yes"]);
+});
+
 test("Share's addresses stay as they are while Explore refreshes", () =>
   withPayments("live", async () => {
     await open("explore?table=live&range=1h");

@@ -45,13 +45,22 @@ async function extentOf(table: string, signal: AbortSignal) {
   };
 }
 
-/** The longest range up to a week that the table fills, or all of its time if its rows have stopped coming. */
+/**
+ * The longest range up to a week that the table fills, or all of its time if its rows have stopped coming. An empty table
+ * gets all time too, since its rows may yet come at any.
+ */
 export async function openingRange(table: string, signal: AbortSignal) {
   const { first, last, now } = await extentOf(table, signal);
   const isFilled = (length: number) => first <= now - length && last >= now - length / 10;
   const shortest = OPENING_RANGES.at(-1)!;
-  const isOld = isFinite(last) && last < now - parseDuration(shortest);
+  const isOld = last < now - parseDuration(shortest);
   return OPENING_RANGES.find((it) => isFilled(parseDuration(it))) ?? (isOld ? "All" : shortest);
+}
+
+/** Widens a range to whole buckets of its own chart, since a part of one would look like an outage. */
+export function inWholeBuckets(range: Interval): Interval {
+  const wider = widen(range, roundStep(range, BUCKETS));
+  return wider.to - wider.from > range.to - range.from ? inWholeBuckets(wider) : range;
 }
 
 /** By the cluster's clock, not the browser's. */

@@ -4,9 +4,9 @@ import { useEffect, useState } from "preact/hooks";
 import { MAX_SERIES, Margin, Ranking, Shown, TimeChart } from "../charts";
 import * as format from "../format";
 import { useSettled } from "../hooks";
-import { SECOND, intervalText, widen } from "../time";
+import { intervalText } from "../time";
 import { Card, Empty, Grid, Problem, Quality, type GridColumn } from "../ui";
-import type { Amount, Findings, Group, List } from "./ask";
+import { inWholeBuckets, type Amount, type Findings, type Group, type List } from "./ask";
 import type { Controlling } from "./controls";
 import { COMPARISONS, isSame, setLists, toggleValue, valuesOf } from "./view";
 
@@ -89,7 +89,7 @@ export function Charts({ findings, stale, view, change }: Showing) {
             series={charts[i]}
             step={adds && !split ? window.step : undefined}
             height={i === 0 ? 190 : 150}
-            onSelect={(it) => change({ range: intervalText(widen(it, SECOND)) })}
+            onSelect={(it) => change({ range: intervalText(inWholeBuckets(it)) })}
           />
         </Card>
       ))}

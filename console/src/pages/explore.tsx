@@ -18,14 +18,31 @@ import { dimensionsOf, readView, setLists, unknownParts } from "../explore/view"
 import * as format from "../format";
 import { useAddress, useExact, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
-import { Check, Estimated, OnTable, Partial, Problem, Staleness } from "../ui";
+import { Check, Empty, Estimated, OnTable, Partial, Problem, Staleness } from "../ui";
 
 const REFRESH_INTERVAL_MS = 2_000;
 
 type Props = { table: Table; chooser: ComponentChildren };
 
 export const Explore = () => (
-  <OnTable>{(table, chooser) => <Opening key={table.name} {...{ table, chooser }} />}</OnTable>
+  <OnTable>
+    {(table, chooser) =>
+      table.columns.some((it) => it.name === "__time") ? (
+        <Opening key={table.name} {...{ table, chooser }} />
+      ) : (
+        <Timeless {...{ table, chooser }} />
+      )
+    }
+  </OnTable>
+);
+
+const Timeless = ({ table, chooser }: Props) => (
+  <div class="stack">
+    <div class="toolbar">{chooser}</div>
+    <Empty>
+      The rows of {table.name} have no time to chart them by. <a href="#query">Query them.</a>
+    </Empty>
+  </div>
 );
 
 /** Finds a range for an address that names none. It shows no numbers while a part of the address cannot be applied. */

@@ -306,7 +306,7 @@ function Created({ name, file }: { name: string; file?: string }) {
       <b>The table {name} exists.</b> {file ? "Load the file, all or nothing, with:" : "It is reading its topic."}
       {file && <pre>{`baton load --url ${location.origin} ${name} ${quotedForShell(file)}`}</pre>}
       <p>
-        <a href={link("explore", { table: name })}>Explore it</a> or{" "}
+        <a href={link("explore", { table: name, range: "All" })}>Explore it</a> or{" "}
         <a href={link("timeline", { table: name })}>watch its timeline</a>.
       </p>
     </div>

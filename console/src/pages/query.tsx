@@ -1,18 +1,10 @@
 // Write SQL, and see its answer with how fresh and how complete it is.
 
 import type { EditorView } from "@codemirror/view";
-import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import {
-  longSql,
-  sql,
-  type Answer,
-  type ApiError,
-  type Bounds,
-  type Column,
-  type ColumnType,
-  type Value,
-} from "../api";
-import { MAX_SERIES, Margin, Ranking, Shown, TimeChart, type Series } from "../charts";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { get, isNumber, rolesOf, type Table, longSql, sql, type Answer, type ApiError, type ColumnType } from "../api";
+import { AnswerChart } from "../answer-chart";
+import { Margin, Shown } from "../charts";
 import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
 import * as format from "../format";
@@ -21,7 +13,9 @@ import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Staleness, Sw
 
 type Result = { text: string; answer: Answer; ms: number };
 const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
-const BARS = 30;
+
+/** A view has a `definition`, and a table its file. */
+type Described = Relation & { definition?: string; table?: Table };
 
 async function loadRelations(signal: AbortSignal) {
   const types: Record<string, ColumnType> = { BIGINT: "long", VARCHAR: "string" };
@@ -32,11 +26,16 @@ async function loadRelations(signal: AbortSignal) {
     if (!found.has(named)) found.set(named, { schema, name, sql: named, columns: [] });
     found.get(named)!.columns.push({ name: column, type: types[type] ?? type.toLowerCase() });
   }
-  return [...found.values()];
+  const views = await sql("SELECT TABLE_NAME, VIEW_DEFINITION FROM INFORMATION_SCHEMA.VIEWS", {}, signal);
+  const definitions = new Map(views.rows as [string, string][]);
+  const tables = new Map((await get<Table[]>("tables", signal)).map((it) => [it.name, it]));
+  return [...found.values()].map((it): Described =>
+    it.schema === "druid" ? { ...it, definition: definitions.get(it.name), table: tables.get(it.name) } : it,
+  );
 }
 
-function example(relations: Relation[]) {
-  const table = relations.find((it) => it.schema === "druid");
+function example(relations: Described[]) {
+  const table = relations.find((it) => it.table && it.columns.some(({ name }) => name === "__time"));
   if (!table) return "SELECT * FROM sys.nodes";
   const key = table.columns.find((it) => it.type === "string");
   return [
@@ -49,7 +48,8 @@ function example(relations: Relation[]) {
 }
 
 export function Query() {
-  const schema = useLoad(loadRelations, []);
+  const [definitions, setDefinitions] = useState(0);
+  const schema = useLoad(loadRelations, [definitions]);
   const [outcome, setOutcome] = useState<{ result?: Result; error?: ApiError }>({});
   const [running, setRunning] = useState<AbortController>();
   const [partial, setPartial] = useState(false);
@@ -76,6 +76,8 @@ export function Query() {
     if (latest.current.running !== stop) return;
     setRunning(undefined);
     setOutcome(next);
+    // This is how a statement that creates or drops something answers.
+    if (next.result?.answer.columns[0]?.name === "statement") setDefinitions((count) => count + 1);
     if (text === editor.current.state.doc.toString()) markError(editor.current, next.error?.message);
   }
 
@@ -132,34 +134,44 @@ export function Query() {
   );
 }
 
-function Schema({ relations, onPick }: { relations: Relation[]; onPick: (name: string) => void }) {
-  const group = (title: string, schema: string) => (
-    <>
-      <h2>{title}</h2>
-      {relations
-        .filter((it) => it.schema === schema)
-        .map((relation, i) => (
-          <details open={schema === "druid" && i === 0}>
+function Schema({ relations, onPick }: { relations: Described[]; onPick: (name: string) => void }) {
+  const group = (title: string, members: Described[]) =>
+    members.length > 0 && (
+      <>
+        <h2>{title}</h2>
+        {members.map((relation, i) => (
+          <details open={relation.table && i === 0}>
             <summary>{relation.sql}</summary>
+            {relation.definition && <pre tabIndex={0}>{relation.definition}</pre>}
             {relation.columns.map(({ name, type }) => (
               <button onClick={() => onPick(identifier(name))}>
                 <span>{name}</span>
-                <span class="muted">{type}</span>
+                <span class="muted">
+                  {[...(relation.table ? rolesOf(relation.table, name) : []), type].join(" · ")}
+                </span>
               </button>
             ))}
           </details>
         ))}
-    </>
-  );
+      </>
+    );
   return (
     <aside class="card schema" aria-label="Schema">
-      {group("Tables", "druid")}
-      {group("System", "sys")}
+      {group(
+        "Tables",
+        relations.filter((it) => it.schema === "druid" && it.definition === undefined),
+      )}
+      {group(
+        "Views",
+        relations.filter((it) => it.definition !== undefined),
+      )}
+      {group(
+        "System",
+        relations.filter((it) => it.schema === "sys"),
+      )}
     </aside>
   );
 }
-
-const isNumber = ({ type }: Column) => type === "long" || type === "double";
 
 /** What an estimate says of the groups that it may lack. */
 function caveats({ columns, rows, estimate }: Answer) {
@@ -230,75 +242,10 @@ function Answered({ first, stale }: { first: Result; stale: boolean }) {
       )}
       <Problem error={exact.error} />
       {view === "Table" && <Grid rows={[...rows.keys()]} columns={cells} size={100} empty="No rows." />}
-      {view === "Chart" && <Chart answer={answer} />}
+      {view === "Chart" && <AnswerChart key={text} answer={answer} text={text} />}
       {view === "Plan" && <Plan text={text} estimate={!answer.exact} />}
       {view === "Offsets" && <Offsets answer={answer} />}
     </section>
-  );
-}
-
-/** A line for each number and each combination of the other columns. The largest come first. */
-function pivot({ columns, rows, bounds }: Answer, time: number) {
-  const timed = [...rows.entries()].filter(([, row]) => row[time] !== null);
-  const times = [...new Set(timed.map(([, row]) => Date.parse(row[time] as string)))].sort((a, b) => a - b);
-  const lines = new Map<string, { points: Map<number, { value: number; bounds?: Bounds | null }>; size: number }>();
-  const several = columns.filter(isNumber).length > 1;
-  let repeats = false;
-  for (const [position, row] of timed) {
-    const [at, keys] = [Date.parse(row[time] as string), row.filter((_, i) => i !== time && !isNumber(columns[i]))];
-    columns.forEach((column, i) => {
-      if (!isNumber(column) || row[i] === null || !isFinite(Number(row[i]))) return;
-      const name = [...keys.map(String), ...(several || !keys.length ? [column.name] : [])].join(" · ");
-      const line = lines.get(name) ?? { points: new Map(), size: 0 };
-      repeats ||= line.points.has(at);
-      line.points.set(at, { value: Number(row[i]), bounds: bounds?.[position][i] });
-      line.size += Math.abs(Number(row[i]));
-      lines.set(name, line);
-    });
-  }
-  const largest = [...lines].sort(([, a], [, b]) => b.size - a.size).slice(0, MAX_SERIES);
-  const series = largest.map(([name, { points }]): Series => ({
-    name,
-    values: times.map((at) => points.get(at)?.value ?? null),
-    bounds: times.map((at) => points.get(at)?.bounds ?? null),
-  }));
-  return { times, series, lines: lines.size, repeats };
-}
-
-function Chart({ answer }: { answer: Answer }) {
-  const { columns, rows } = answer;
-  const [time, amount] = [columns.findIndex((it) => it.type === "timestamp"), columns.findLastIndex(isNumber)];
-  const lines = useMemo(() => (time < 0 ? undefined : pivot(answer, time)), [answer]);
-  if (amount < 0 || !rows.length) return <Empty>A chart needs rows with a column of numbers.</Empty>;
-  if (lines?.repeats) return <Empty>Several rows have the same time and keys. Group by time to draw them.</Empty>;
-  if (lines) {
-    return (
-      <>
-        <TimeChart times={lines.times} series={lines.series} height={340} />
-        {lines.lines > MAX_SERIES && (
-          <p class="hint">
-            The largest {MAX_SERIES} of {format.count(lines.lines, "line")}.
-          </p>
-        )}
-      </>
-    );
-  }
-  const keys = columns.some((it) => !isNumber(it)) ? (i: number) => !isNumber(columns[i]) : (i: number) => i !== amount;
-  const name = (row: Value[]) => row.flatMap((value, i) => (keys(i) ? String(value) : [])).join(" · ");
-  return (
-    <>
-      <Ranking
-        rows={rows.slice(0, BARS).map((row, i) => ({
-          name: name(row) || columns[amount].name,
-          amount: row[amount],
-          bounds: answer.bounds?.[i][amount],
-        }))}
-      />
-      <p class="hint">
-        {columns[amount].name}
-        {rows.length > BARS && `, of the first ${BARS} rows`}
-      </p>
-    </>
   );
 }
 

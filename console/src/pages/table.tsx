@@ -8,6 +8,7 @@ import { link, useAction, useLoad } from "../hooks";
 import { Rejecting } from "../rejecting";
 import { Columns, NOTHING_TYPED, unfinished, type Editing, type Typed } from "../table/columns";
 import { Rejected } from "../table/rejected";
+import { Rules } from "../table/rules";
 import { TableFile, parseTableFile, tableFileText } from "../table-file";
 import { Card, Field, OnTable, Problem, Select } from "../ui";
 
@@ -44,6 +45,7 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
       </div>
       <Rejecting table={name} />
       <Problem error={error} />
+      {value && <Rules table={value.table} />}
       {value && <Editor key={value.revision} {...value} wasSaved={reads.saved} onDone={readAgain} />}
       <Rejected table={name} />
       {value && <Drop name={name} />}

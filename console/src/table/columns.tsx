@@ -1,7 +1,7 @@
 // Adds, renames, widens, drops and indexes the columns of a draft of a table file.
 
 import { useEffect } from "preact/hooks";
-import { COLUMN_TYPES, type ColumnType, type DeclaredColumn, type Table } from "../api";
+import { COLUMN_TYPES, rolesOf, type ColumnType, type DeclaredColumn, type Table } from "../api";
 import { Badge, Card, Grid, Select } from "../ui";
 
 export type Editing = { draft: Table; edit: (changes: Partial<Table>) => void };
@@ -67,12 +67,11 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
     const list = (names?: string[]) => names?.flatMap((it) => (it === column.name ? (listedAs ?? []) : it));
     const columns = draft.columns.flatMap((it) => (it === column ? (next ?? []) : it));
     if (next?.name !== column.name) setUnfit(column);
-    const dedupe = draft.dedupe && {
-      ...draft.dedupe,
-      by: draft.dedupe.by.map((it) => (it === column.name && next ? next.name : it)),
-    };
-    const tenant = draft.tenant === column.name && next ? next.name : draft.tenant;
-    edit({ columns, dedupe, tenant, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
+    const renamed = (name: string) => (name === column.name && next ? next.name : name);
+    const dedupe = draft.dedupe && { ...draft.dedupe, by: draft.dedupe.by.map(renamed) };
+    const [tenant, version] = [draft.tenant, draft.version].map((it) => it && renamed(it));
+    const key = draft.key?.map(renamed);
+    edit({ columns, dedupe, tenant, key, version, sort_by: list(draft.sort_by), indexes: list(draft.indexes) });
   };
   const name = (column: DeclaredColumn, saved?: DeclaredColumn) => (
     <Name
@@ -131,6 +130,7 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
               row.column && !isTime(row) ? name(row.column, row.saved) : <code>{(row.column ?? row.saved)!.name}</code>,
           ],
           ["Type", ({ column, saved }) => (column ? type(column, saved) : saved!.type)],
+          ["Role", ({ column }) => column && rolesOf(draft, column.name).join(", ")],
           ["From", ({ column }) => <code class="muted">{column?.as ?? column?.from}</code>, "text"],
           ["Indexed", (row) => row.column && !isTime(row) && index(row.column.name)],
           ["", (row) => <Changes {...row} />],
