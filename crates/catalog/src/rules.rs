@@ -40,6 +40,13 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Invalid,
             "a long or a double can have a format only after `baton upgrade finish`"
         );
+        // A table of an earlier release may have such a column, and can keep it.
+        let is_known = |name| catalog.table(&spec.name).is_some_and(|it| it.spec.columns.find(name).is_some());
+        require!(
+            spec.columns.queryable().all(|it| !it.name.trim().is_empty() || is_known(&it.name)),
+            Invalid,
+            "columns: a name needs more than spaces"
+        );
     }
     match op {
         Op::FinishUpgrade(format) => {

@@ -21,7 +21,7 @@ pub struct Settings {
     /// The cores that a node plans to use [default: all that it may run on; `up` shares them out]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZero<usize>>,
-    /// Lowers the defaults of a node's memory limits so that all fit together, if need be below the shares that are given here [default: the machine's; `up` shares it out]
+    /// The memory of each node. It lowers the defaults of the node's limits so that all fit together, if need be below the shares that are given here [default: the machine's, or under `up` a share of it]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<Size>,
     /// Which lines to log, such as `debug` or `info,baton_ingest=debug`

@@ -31,6 +31,8 @@ CREATE TABLE pg_roles (
   oid oid, rolname name, rolsuper bool, rolinherit bool DEFAULT true, rolcreaterole bool, rolcreatedb bool, rolcanlogin bool,
   rolreplication bool, rolconnlimit int4 DEFAULT -1, rolpassword text, rolvaliduntil timestamptz, rolbypassrls bool,
   rolconfig text[]);
+CREATE TABLE pg_cursors (
+  name text, statement text, is_holdable bool, is_binary bool, is_scrollable bool, creation_time timestamptz);
 CREATE TABLE pg_database (
   oid oid, datname name, datdba oid DEFAULT 10, encoding int4 DEFAULT 6, datcollate text DEFAULT 'C', datctype text DEFAULT 'C',
   datistemplate bool, datallowconn bool DEFAULT true, datconnlimit int4 DEFAULT -1, datlastsysoid oid,

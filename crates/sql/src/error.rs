@@ -127,7 +127,10 @@ pub fn classify(error: DataFusionError) -> QueryError {
         other => {
             let message = other.message();
             QueryError::Invalid(
-                wrong_arguments(&message).or_else(|| unknown_function(&message)).unwrap_or_else(|| message.into()),
+                wrong_arguments(&message)
+                    .or_else(|| unknown_function(&message))
+                    .or_else(|| ungrouped(&message))
+                    .unwrap_or_else(|| message.into()),
             )
         }
     }
@@ -144,6 +147,12 @@ fn unknown_function(message: &str) -> Option<String> {
         "docs/reference/sql.md lists them".into()
     };
     Some(format!("there is no function {written}; {advice}"))
+}
+
+/// Rewords DataFusion's message about a column that is neither grouped by nor aggregated.
+fn ungrouped(message: &str) -> Option<String> {
+    let column = message.split_once("\" must appear in the GROUP BY clause")?.0.split_once("column \"")?.1;
+    Some(format!("the column {column} must be in GROUP BY, or inside an aggregate such as MAX"))
 }
 
 /// Shortens DataFusion's long message about a call that fits no signature to one line, with our names for the types.

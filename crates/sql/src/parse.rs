@@ -195,6 +195,10 @@ pub fn query(text: &str, is_shape: bool) -> Result<Parsed> {
     let query = parser.parse_query()?;
     while parser.consume_token(&Token::SemiColon) {}
     if parser.peek_token_ref().token != Token::EOF {
+        let last = parser.get_current_token();
+        if let Some(keyword) = misspelt_keyword(&last.token) {
+            parser.expected_ref::<()>(keyword, last)?;
+        }
         parser.expected_ref::<()>("the end of the query", parser.peek_token_ref())?;
     }
     bounds::check_tree(&query)?;
@@ -218,6 +222,13 @@ fn rewrite_listing(statement: &mut Vec<TokenWithSpan>) -> Result<bool> {
     };
     statement.splice(..replaced, tokens(by)?);
     Ok(true)
+}
+
+/// The keyword that a word is one slip away from. The parser takes such a word for an alias, and stumbles only over the next.
+fn misspelt_keyword(token: &Token) -> Option<&'static str> {
+    let word = token.to_string().to_uppercase();
+    let mut keywords = ["FROM", "WHERE", "GROUP", "ORDER", "HAVING", "LIMIT", "JOIN", "UNION"].into_iter();
+    keywords.find(|keyword| word.len() <= keyword.len() + 1 && strsim::osa_distance(&word, keyword) == 1)
 }
 
 /// Whether the query is one `SELECT` from one table, without `WITH`, `HAVING`, `QUALIFY` or `DISTINCT`. Everything that such a

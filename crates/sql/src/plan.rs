@@ -251,6 +251,15 @@ impl Planner {
     /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's
     /// columns. An expression that depends on the current time is refused.
     fn over_rows(&self, mut expression: ast::Expr, table: &TableSpec) -> Result<(Expr, LogicalPlanBuilder)> {
+        let find_subquery = |it: &ast::Expr| match it {
+            ast::Expr::Subquery(_) | ast::Expr::InSubquery { .. } | ast::Expr::Exists { .. } => {
+                std::ops::ControlFlow::Break(())
+            }
+            _ => std::ops::ControlFlow::Continue(()),
+        };
+        if crate::walk::visit_expressions(&expression, find_subquery).is_break() {
+            return Err(invalid("a subquery is not allowed here, since this is computed from one row alone"));
+        }
         rewrite::apply(&mut expression, &[], Now::Refused, Calendar::UTC)?;
         let names = self.names(Calendar::UTC, None);
         let schema = Arc::new(DFSchema::try_from(typing::planned_schema(&table.arrow_schema()))?);

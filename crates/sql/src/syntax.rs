@@ -504,6 +504,9 @@ fn call(function: &Function) -> Result<()> {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => {}
             FunctionArg::Unnamed(FunctionArgExpr::Wildcard)
                 if written == "count" && !is_distinct && args.len() == 1 => {}
+            FunctionArg::Unnamed(_) if aggregate.is_none() => {
+                return Err(invalid(format!("there is no aggregate function {name}; did you mean COUNT(*)?")));
+            }
             // DataFusion would take any star for the constant 1.
             FunctionArg::Unnamed(_) => return Err(unsupported("only COUNT(*) takes a star; name a column instead")),
             FunctionArg::Named { .. } | FunctionArg::ExprNamed { .. } => refuse("an argument with a name")?,

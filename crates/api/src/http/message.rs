@@ -207,8 +207,17 @@ pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8], copies: usize) -> Result<(T
     buffer::off_network_thread(body.len(), || {
         let held = Reservation::new(parsed_bytes(body) * copies)?;
         let parsed = serde_json::from_slice(if body.is_empty() { b"{}" } else { body });
-        Ok((parsed.map_err(|error| Code::BadRequest.because(format!("the body will not do: {error}")))?, held))
+        Ok((parsed.map_err(|error| unfit_body(&error))?, held))
     })
+}
+
+/// A message that quotes the bad value needs no position, which would mean nothing to somebody who filled in a form.
+fn unfit_body(error: &serde_json::Error) -> ApiError {
+    let (text, position) = (error.to_string(), format!(" at line {} column {}", error.line(), error.column()));
+    match text.strip_suffix(&position).filter(|_| error.is_data() && text.starts_with('"')) {
+        Some(about_value) => Code::BadRequest.because(about_value),
+        None => Code::BadRequest.because(format!("the body will not do: {text}")),
+    }
 }
 
 /// A JSON body, whatever its declared type.

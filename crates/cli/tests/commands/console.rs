@@ -48,3 +48,24 @@ fn the_timeline_accounts_for_every_segment_once() {
         assert_eq!([sum("files"), sum("rows"), timeline(query)["total"].as_u64().unwrap()], [files; 3], "{query}");
     }
 }
+
+#[test]
+fn refusals_speak_of_what_was_typed() {
+    let it = secured::Guarded::start(secured::certs(), &[]);
+    let (login, mut spec) = (format!("Bearer {}", it.admin), table("new"));
+    let create = |spec: &Value| {
+        it.cluster.request("POST", "/v1/tables", &[("Authorization", &login)], spec.to_string().as_bytes())
+    };
+    spec["columns"][1]["name"] = " ".into();
+    assert!(create(&spec).1.contains("a name needs more than spaces"));
+    spec["retention"] = "30 days".into();
+    let (status, said) = create(&spec);
+    assert!(
+        status == 400 && said.contains("is not a duration") && !said.contains("line") && !said.contains("body"),
+        "{said}"
+    );
+
+    it.rule(&["user", "create", "agency"]);
+    let grant = ["user", "grant", "agency", "t", "read", "--where", "n IN (SELECT n FROM u)"];
+    refused(it.by(&it.admin), &grant, &["a subquery is not allowed"]);
+}

@@ -252,6 +252,13 @@ class Grafana(unittest.TestCase):
         self.assertEqual(self.rows(panel), sorted(days.items()))
 
 
+class NamedCursor(unittest.TestCase):
+    def test_the_error_of_its_query_is_raised(self):
+        with psycopg.connect(PG) as connection, self.assertRaisesRegex(psycopg.Error, "nope"):
+            with connection.cursor(name="x") as cursor:
+                cursor.execute("SELECT nope FROM visits")
+
+
 class Psql(unittest.TestCase):
     def test_describing(self):
         for command in ("\\d visits", "\\d+ druid.vis*"):
