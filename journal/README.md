@@ -75,6 +75,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
 | [many-groups](many-groups.md) | Exact answers over very many groups, in one pass that is partitioned by hash |
+| [packed-keys](packed-keys.md) | Millions of groups on keys of fixed width, with a cache in front of the partitions |
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |

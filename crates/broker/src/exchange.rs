@@ -15,8 +15,8 @@ use arrow_array::RecordBatch;
 use baton_catalog::Role;
 use baton_scan::partitioned::{ExchangePlan, PARTITIONS};
 use baton_types::{
-    EnvExt, Intervals, NodeId, QueryError,
-    scan::{Grouping, Priority, Scan},
+    EnvExt, Format, Intervals, NodeId, QueryError,
+    scan::{ChunkForm, Grouping, Priority, Scan},
     shuffle::Split,
 };
 use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId, Span};
@@ -217,7 +217,8 @@ impl GroupBy<'_> {
     }
 
     fn partitioned(&self) -> Grouping {
-        Grouping::Partitioned { table_groups: self.reader.broker.partitioning.table_groups }
+        let form = if self.reader.catalog.format < Format::V0_4 { ChunkForm::Joined } else { ChunkForm::Columns };
+        Grouping::Partitioned { table_groups: self.reader.broker.partitioning.table_groups, form }
     }
 
     /// Runs all the steps, and returns the runs of the last exchange.

@@ -52,7 +52,7 @@ impl Writer {
             || words.clone().fold((i64::MAX, i64::MIN), bounds),
         );
         self.number(min as u64);
-        let offsets = words.map(|word| word.wrapping_sub(min) as u64);
+        let offsets = words.map(move |word| word.wrapping_sub(min) as u64);
         match max.abs_diff(min) {
             0..=0xff => self.narrowed::<1>(offsets),
             0x100..=0xffff => self.narrowed::<2>(offsets),
@@ -71,9 +71,11 @@ impl Writer {
         self.0.push(WIDTH as u8);
         let start = self.0.len();
         self.0.resize(start + offsets.len() * WIDTH, 0);
-        for (place, offset) in self.0[start..].as_chunks_mut::<WIDTH>().0.iter_mut().zip(offsets) {
-            place.copy_from_slice(&offset.to_le_bytes()[..WIDTH]);
-        }
+        let places = self.0[start..].as_chunks_mut::<WIDTH>().0;
+        vectorized(
+            #[inline(always)]
+            move || places.iter_mut().zip(offsets).for_each(|(to, it)| to.copy_from_slice(&it.to_le_bytes()[..WIDTH])),
+        );
     }
 }
 
@@ -152,10 +154,16 @@ impl Array<'_> {
     }
 
     fn widen<const WIDTH: usize, T>(&self, to: &mut [T], mut put: impl FnMut(&mut T, i64)) {
-        for (to, narrow) in to.iter_mut().zip(self.bytes.as_chunks::<WIDTH>().0) {
-            let mut wide = [0; 8];
-            wide[..WIDTH].copy_from_slice(narrow);
-            put(to, i64::from_le_bytes(wide).wrapping_add(self.min));
-        }
+        let (narrow, min) = (self.bytes.as_chunks::<WIDTH>().0, self.min);
+        vectorized(
+            #[inline(always)]
+            move || {
+                for (to, narrow) in to.iter_mut().zip(narrow) {
+                    let mut wide = [0; 8];
+                    wide[..WIDTH].copy_from_slice(narrow);
+                    put(to, i64::from_le_bytes(wide).wrapping_add(min));
+                }
+            },
+        );
     }
 }

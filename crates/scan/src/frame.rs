@@ -5,67 +5,69 @@ use crate::{
     error::Result,
     fold::Aggregator,
     partial::Groups,
-    partitioned::keys,
+    partitioned::KeyColumn,
     select::{batch::Batch, cost::StepBudget},
-    vector::{Cell, Vector},
+    vector::Vector,
 };
 use arrow_array::{ArrayRef, RecordBatch};
 use baton_segment::BLOCK;
 use baton_types::{
     Column, ColumnType, QueryError,
-    scan::{Output, Scan},
+    scan::{Aggregate, Scan},
 };
 
 /// A table of decoded columns, which a later stage of a scan reads in place of a section.
 pub(crate) struct Frame {
     rows: usize,
     columns: Vec<FrameColumn>,
-    /// Each row's group keys in one value, as [`keys::pack`] made it, if there are several keys. They are unpacked only
-    /// for the rows that are read.
-    packed_keys: Vector,
 }
 
 struct FrameColumn {
     kind: ColumnType,
-    /// `None` if the column is one of the frame's `packed_keys`.
-    values: Option<Vector>,
+    values: Vector,
+    /// If this is set, it says which of the values each row has.
+    ids: Option<Vec<u32>>,
     /// An upper bound on the length of the column's strings, in bytes.
     longest: usize,
 }
 
 impl FrameColumn {
-    fn new(kind: ColumnType, values: Vector) -> Self {
-        Self { kind, longest: values.longest(), values: Some(values) }
+    fn new(kind: ColumnType, KeyColumn { values, ids }: KeyColumn) -> Self {
+        Self { kind, longest: values.longest(), values, ids }
+    }
+}
+
+/// Replaces `to` with the item of each of the batch's rows.
+fn items_of<T: Copy>(batch: &Batch, items: &[T], to: &mut Vec<T>) {
+    to.clear();
+    for (block, rows, _) in batch.blocks() {
+        let items = &items[block * BLOCK..];
+        match rows.len() {
+            BLOCK => to.extend_from_slice(&items[..BLOCK]),
+            _ => to.extend(rows.iter().map(|&row| items[usize::from(row)])),
+        }
     }
 }
 
 impl Frame {
     pub fn of_arrays<'a>(columns: impl Iterator<Item = (ColumnType, &'a ArrayRef)>, rows: usize) -> Self {
-        let column = |(kind, array)| FrameColumn::new(kind, Vector::from_arrow(array, kind));
-        Self { rows, columns: columns.map(column).collect(), packed_keys: Vector::default() }
+        let column = |(kind, array)| FrameColumn::new(kind, KeyColumn::plain(Vector::from_arrow(array, kind)));
+        Self { rows, columns: columns.map(column).collect() }
     }
 
-    /// Makes a frame of the finished `groups`, which must come from the [`keys::packed_scan`] of `scan`.
-    pub fn of_packed_groups(scan: &Scan, groups: Groups) -> Result<Self> {
-        let Output::Groups { keys, aggregates } = &scan.output else { unreachable!("they are its groups") };
-        let (rows, mut columns) = (groups.keys.len(), Vec::new());
-        let finish = |(position, aggregate)| {
-            let values = groups.state(position).finish(aggregate, &groups.rows, 0..rows as u32);
+    /// Makes a frame of so many whole groups, and finishes their aggregates.
+    pub fn of_groups(
+        rows: usize,
+        keys: impl Iterator<Item = (ColumnType, KeyColumn)>,
+        (aggregates, totals): (&[Aggregate], Groups),
+    ) -> Result<Self> {
+        let mut columns: Vec<_> = keys.map(|(kind, key)| FrameColumn::new(kind, key)).collect();
+        for (position, aggregate) in aggregates.iter().enumerate() {
+            let values = totals.state(position).finish(aggregate, &totals.rows, 0..rows as u32);
             let values = values.map_err(|error| ScanError::Invalid(error.to_string()))?;
-            Ok(FrameColumn::new(aggregate.function.kind(), values))
-        };
-        let finished: Vec<_> = aggregates.iter().enumerate().map(finish).collect::<Result<_>>()?;
-        let mut packed_keys = groups.keys.into_first_column().unwrap_or_default();
-        if let [only] = &keys[..] {
-            columns.push(FrameColumn::new(only.kind(), std::mem::take(&mut packed_keys)));
-        } else {
-            let longest = packed_keys.longest();
-            let longest = |kind| if kind == ColumnType::String { longest } else { 0 };
-            let packed = |kind| FrameColumn { kind, values: None, longest: longest(kind) };
-            columns.extend(keys.iter().map(|key| packed(key.kind())));
+            columns.push(FrameColumn::new(aggregate.function.kind(), KeyColumn::plain(values)));
         }
-        columns.extend(finished);
-        Ok(Self { rows, columns, packed_keys })
+        Ok(Self { rows, columns })
     }
 
     pub fn rows(&self) -> usize {
@@ -73,8 +75,8 @@ impl Frame {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        let plain = self.columns.iter().filter_map(|column| column.values.as_ref());
-        plain.chain([&self.packed_keys]).map(Vector::heap_bytes).sum()
+        let bytes = |it: &FrameColumn| it.values.heap_bytes() + it.ids.as_deref().map_or(0, size_of_val);
+        self.columns.iter().map(bytes).sum()
     }
 
     /// The position of one of [`Scan::result_columns`].
@@ -88,31 +90,35 @@ impl Frame {
         self.columns[position].longest
     }
 
-    /// Replaces `to` with a column's value in each of the batch's rows.
-    pub fn values(&self, position: usize, batch: &Batch, to: &mut Vector) -> Result<()> {
-        let column = &self.columns[position];
-        to.reset(column.kind);
-        for (block, rows, _) in batch.blocks() {
-            let rows = rows.iter().map(|&row| block * BLOCK + usize::from(row));
-            match &column.values {
-                Some(values) if !values.is_text && values.nulls.is_empty() => {
-                    to.words.extend(rows.map(|row| values.words[row]));
-                }
-                Some(values) => rows.for_each(|row| to.push(values.get(row))),
-                None => {
-                    for row in rows {
-                        to.push(self.unpack(row, position, to.is_text)?);
-                    }
-                }
-            }
-        }
-        Ok(())
+    pub fn has_nulls(&self, position: usize) -> bool {
+        self.columns[position].values.nulls.contains(&true)
     }
 
-    #[inline]
-    fn unpack(&self, row: usize, position: usize, is_text: bool) -> Result<Cell<'_>> {
-        let key = keys::unpack(self.packed_keys.text(row), position, is_text);
-        key.map_err(|error| ScanError::Internal(error.to_string()))
+    /// A column's distinct values, if its rows have [ids](Self::ids) among them.
+    pub fn listed_values(&self, position: usize) -> Option<&Vector> {
+        self.columns[position].ids.as_ref().map(|_| &self.columns[position].values)
+    }
+
+    /// Replaces `to` with the id of a column's value in each of the batch's rows.
+    pub fn ids(&self, position: usize, batch: &Batch, to: &mut Vec<u32>) {
+        items_of(batch, self.columns[position].ids.as_ref().expect("it has listed values"), to);
+    }
+
+    /// Replaces `to` with a column's value in each of the batch's rows.
+    pub fn values(&self, position: usize, batch: &Batch, to: &mut Vector) {
+        let FrameColumn { kind, values, ids, .. } = &self.columns[position];
+        if !values.is_text && values.nulls.is_empty() && ids.is_none() {
+            to.reset(*kind);
+            return items_of(batch, &values.words, &mut to.words);
+        }
+        let mut places = Vec::with_capacity(batch.len());
+        match ids {
+            Some(ids) => items_of(batch, ids, &mut places),
+            None => batch.blocks().for_each(|(block, rows, _)| {
+                places.extend(rows.iter().map(|&row| (block * BLOCK) as u32 + u32::from(row)));
+            }),
+        }
+        values.gather(&places, to);
     }
 }
 

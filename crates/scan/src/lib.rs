@@ -16,6 +16,7 @@ mod evaluate;
 mod family;
 mod fold;
 mod frame;
+mod key_hash;
 mod lookup;
 mod partial;
 pub mod partitioned;

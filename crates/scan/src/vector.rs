@@ -7,9 +7,9 @@ use arrow_array::{
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
 use arrow_buffer::{NullBuffer, OffsetBuffer};
-use baton_segment::{Mask, prefetch, vectorized};
+use baton_segment::{Mask, vectorized};
 use baton_types::{ColumnType, QueryError, Value};
-use std::{cmp::Ordering, sync::Arc};
+use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 /// Maps a double to its *word*. Every value but a string is held as a word: an `i64` that sorts as the value does. As
 /// in segments, there is only one zero, and only one NaN, which sorts above all numbers.
@@ -168,8 +168,13 @@ impl Vector {
 
     #[inline]
     pub fn text(&self, row: usize) -> &[u8] {
-        let start = if row == 0 { 0 } else { self.words[row - 1] };
-        &self.bytes[start as usize..self.words[row] as usize]
+        &self.bytes[self.start_of(row)..self.words[row] as usize]
+    }
+
+    /// Where a row's string starts in `bytes`. The row may be the one after the last.
+    #[inline]
+    pub fn start_of(&self, row: usize) -> usize {
+        if row == 0 { 0 } else { self.words[row - 1] as usize }
     }
 
     #[inline]
@@ -285,29 +290,28 @@ impl Vector {
     }
 
     pub fn write(&self, to: &mut Writer) {
-        if self.is_text {
-            to.words((0..self.len()).map(|row| self.text(row).len() as i64));
-            to.bytes(&self.bytes);
-        } else {
-            to.words(self.words.iter().copied());
-        }
+        self.write_values(0..self.len(), to);
         to.words(self.nulls.iter().map(|&null| null.into()));
     }
 
     /// What [`Self::write`] gives for a vector of only these rows.
-    pub fn write_rows(&self, rows: &[u32], to: &mut Writer) {
-        if self.is_text {
-            rows.iter().for_each(|&row| prefetch(&self.words, row as usize));
-            let texts: Vec<_> = rows.iter().map(|&row| self.text(row as usize)).collect();
-            texts.iter().for_each(|text| prefetch(text, 0));
-            to.words(texts.iter().map(|text| text.len() as i64));
-            to.number(texts.iter().map(|text| text.len() as u64).sum());
-            texts.iter().for_each(|text| to.0.extend_from_slice(text));
-        } else {
-            to.words_at(rows, |row| self.words[row as usize]);
+    pub fn write_range(&self, rows: Range<usize>, to: &mut Writer) {
+        self.write_values(rows.clone(), to);
+        let nulls = self.nulls.get(rows.start..rows.end.min(self.nulls.len())).filter(|it| it.contains(&true));
+        to.words(nulls.unwrap_or_default().iter().map(|&null| null.into()));
+    }
+
+    fn write_values(&self, rows: Range<usize>, to: &mut Writer) {
+        let words = &self.words[rows.clone()];
+        if !self.is_text {
+            return to.words(words.iter().copied());
         }
-        let has_nulls = !self.nulls.is_empty() && rows.iter().any(|&row| self.is_null(row as usize));
-        to.words_at(if has_nulls { rows } else { &[] }, |row| self.is_null(row as usize).into());
+        let start = self.start_of(rows.start);
+        let mut lengths = Vec::with_capacity(words.len());
+        lengths.extend(words.first().map(|end| end - start as i64));
+        lengths.extend(words.windows(2).map(|ends| ends[1] - ends[0]));
+        to.words(lengths.iter().copied());
+        to.bytes(&self.bytes[start..self.start_of(rows.end)]);
     }
 
     pub fn read(kind: ColumnType, from: &mut Reader) -> Result<Self, Malformed> {

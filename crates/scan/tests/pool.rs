@@ -9,7 +9,7 @@ use baton_scan::{
 use baton_segment::{Rows, Segment, Split};
 use baton_types::{
     ColumnType, QueryId, TableSpec, Value,
-    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Priority, Scan, Top},
+    scan::{Aggregate, ChunkForm, Expr, Filter, Function, Grouping, Order, Output, Priority, Scan, Top},
 };
 use futures::future::join_all;
 use std::{
@@ -292,7 +292,8 @@ async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_i
     let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
     let totals = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::clone(&scan) };
     let plan = ExchangePlan::new(&scan, &[Arc::new(totals)]).unwrap();
-    let limits = Limits { grouping: Grouping::Partitioned { table_groups: 1 << 18 }, ..Limits::default() };
+    let grouping = Grouping::Partitioned { table_groups: 1 << 18, form: ChunkForm::Columns };
+    let limits = Limits { grouping, ..Limits::default() };
     let (all, inputs) = (std::slice::from_ref(&(0..PARTITIONS)), [&INPUTS[..3], &INPUTS[..1]].concat());
 
     let pool = |bytes| Pool::with_spill(16, 24 * MIB, Some(Spill { folder: std::env::temp_dir(), bytes }));

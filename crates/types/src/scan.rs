@@ -72,11 +72,24 @@ pub enum Grouping {
     /// The node keeps the groups in one partial, which it sends. A thread that finds over `most_groups` groups and
     /// distinct values early on gives the scan up as too large, since partitioning it is then faster.
     Whole { most_groups: u64 },
-    /// The node keeps the groups in partitions for the next stage. A thread's hash table holds up to `table_groups` at
-    /// a time.
-    Partitioned { table_groups: u64 },
+    /// The node keeps the groups in partitions for the next stage. A thread writes out about `table_groups` at a time.
+    Partitioned {
+        table_groups: u64,
+        #[serde(with = "crate::format::Since0_4")]
+        form: ChunkForm,
+    },
     /// The scan gives rows, which the node keeps in partitions for the next stage.
     Split(crate::shuffle::Split),
+}
+
+/// How partitioned groups are encoded. It also decides their partitions, so all nodes of a group-by must use the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChunkForm {
+    /// A group's keys are joined into one string. This is slower, and only for a cluster that has nodes of release 0.3.
+    #[default]
+    Joined,
+    /// Each key has a column of its own.
+    Columns,
 }
 
 /// Decides, together with their cost, which scans are served first when there is more work than cores. It never changes

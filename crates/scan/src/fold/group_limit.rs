@@ -11,6 +11,10 @@ const LATE_TRIAL_FACTOR: u64 = 16;
 const LATE_FACTOR: u64 = 2;
 /// A scan that is expected to have too many groups gives up once it has its limit divided by this.
 const CONFIRMING_SHARE: u64 = 32;
+/// A lane first notes its rate of new groups when it has this many. It can forecast from twice as many on.
+const FIRST_LOOK_GROUPS: f64 = 1_500.0;
+/// A forecast allows for this many standard deviations of chance in that rate.
+const NOISE_MARGIN: f64 = 2.0;
 
 #[derive(Clone, Copy)]
 pub(crate) struct GroupLimit {
@@ -27,6 +31,40 @@ struct Limit {
     late: u64,
     /// The rows up to which `early` applies.
     early_rows: u64,
+    /// The limit on what `growth` forecasts.
+    most_forecast: u64,
+    growth: Option<Growth>,
+}
+
+/// How fast a lane has been finding groups, from which it forecasts those of the whole scan.
+#[derive(Clone, Copy, Default)]
+struct Growth {
+    /// The rows that all lanes together are expected to add.
+    all_rows: f64,
+    /// The groups and the rows at the last look.
+    groups: f64,
+    rows: f64,
+    /// Between the last two looks: the mean number of groups, and the new groups for each row.
+    earlier: Option<(f64, f64)>,
+}
+
+impl Growth {
+    /// Each time that the groups have doubled, returns a low estimate of how many the scan will have.
+    ///
+    /// If all keys are equally frequent, the rate of new ones falls in a straight line as they are found, and reaches 0
+    /// with the last. With uneven keys it falls ever more slowly, so that the line ends too soon.
+    fn forecast(&mut self, groups: f64, rows: f64) -> Option<f64> {
+        if groups < FIRST_LOOK_GROUPS.max(2.0 * self.groups) {
+            return None;
+        }
+        let (found, middle) = (groups - self.groups, groups.midpoint(self.groups));
+        let rate = found / (rows - self.rows).max(1.0);
+        (self.groups, self.rows) = (groups, rows);
+        let (earlier_middle, earlier_rate) = self.earlier.replace((middle, rate))?;
+        let noise = NOISE_MARGIN * rate * ((1.0 - rate).max(0.0) / found).sqrt();
+        let slope = ((earlier_rate - rate).max(0.0) + noise) / (middle - earlier_middle);
+        Some((middle + rate / slope).min(groups + rate * (self.all_rows - rows)))
+    }
 }
 
 impl Limit {
@@ -35,11 +73,15 @@ impl Limit {
             early,
             late: early.saturating_mul(late_factor),
             early_rows: early.saturating_mul(4).max(expected_rows / 4),
+            most_forecast: early,
+            growth: None,
         }
     }
 
-    fn is_passed(self, count: usize, rows: u64) -> bool {
+    fn is_passed(&mut self, count: usize, rows: u64) -> bool {
+        let forecast = self.growth.as_mut().and_then(|growth| growth.forecast(count as f64, rows as f64));
         count as u64 > if rows <= self.early_rows { self.early } else { self.late }
+            || forecast.is_some_and(|groups| groups > self.most_forecast as f64)
     }
 }
 
@@ -53,20 +95,28 @@ impl GroupLimit {
         let whole = if likely_groups > most_groups {
             // The dictionaries predict too many groups, so a few are enough to show that the filter does not rule them
             // out.
-            Limit::new(most_groups / CONFIRMING_SHARE, CONFIRMING_SHARE, rows)
+            Limit { most_forecast: most_groups, ..Limit::new(most_groups / CONFIRMING_SHARE, CONFIRMING_SHARE, rows) }
         } else {
             Limit::new(most_groups, LATE_FACTOR, rows)
         };
         Self { trial: trial.map(|trial| Limit::new(trial.most_groups, LATE_TRIAL_FACTOR, rows)), whole: Some(whole) }
     }
 
+    /// Makes a lane give up as soon as its first groups show that the scan's `all_rows` will have too many.
+    pub fn with_forecast(mut self, all_rows: u64) -> Self {
+        for limit in self.trial.iter_mut().chain(&mut self.whole) {
+            limit.growth = Some(Growth { all_rows: all_rows as f64, ..Growth::default() });
+        }
+        self
+    }
+
     /// Fails if there are too many groups, given that `rows` rows have gone into them.
-    pub fn check(&self, groups: &Groups, rows: u64) -> Result<()> {
-        if self.trial.is_some_and(|limit| limit.is_passed(groups.keys.len(), rows)) {
+    pub fn check(&mut self, groups: &Groups, rows: u64) -> Result<()> {
+        if self.trial.as_mut().is_some_and(|limit| limit.is_passed(groups.keys.len(), rows)) {
             return Err(ScanError::TooLarge("the scan has too many groups for its trial".into()));
         }
         let count = groups.set_members() + if self.trial.is_some() { 0 } else { groups.keys.len() };
-        if self.whole.is_some_and(|limit| limit.is_passed(count, rows)) {
+        if self.whole.as_mut().is_some_and(|limit| limit.is_passed(count, rows)) {
             return Err(ScanError::NeedsPartitions);
         }
         Ok(())

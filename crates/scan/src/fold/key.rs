@@ -11,9 +11,8 @@ use crate::{
         cost::RowCost,
         slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
     },
-    vector::{Cell, Vector},
+    vector::Vector,
 };
-use baton_segment::Column;
 use baton_types::scan::Expr;
 
 /// The worst-case time and memory of one key in one row, apart from its text. That is a row that starts a new group, in
@@ -38,8 +37,6 @@ pub(super) struct StoredKey<'a> {
     /// Each slot's id. The table stays empty until enough rows have come to make it worthwhile.
     ids: Vec<u32>,
     has_room_for_ids: bool,
-    /// Whether the partial's dictionary gets the codes of its strings, and not the strings.
-    gives_codes: bool,
     rows_seen: usize,
 }
 
@@ -58,17 +55,9 @@ impl<'a> Key<'a> {
         }
     }
 
-    /// The key's column, if the key is a plain column of strings.
-    pub fn coded_column(&self) -> Option<&'a Column> {
-        if let Self::Stored(key) = self { key.coded_column() } else { None }
-    }
-
-    /// If the key is a plain column of strings, makes it group by their codes, and returns the column.
-    pub fn group_by_codes(&mut self) -> Option<&'a Column> {
-        if let Self::Stored(key) = self {
-            key.gives_codes = key.coded_column().is_some();
-        }
-        self.coded_column()
+    /// The key's expression, if it is a column or a time bucket.
+    pub fn stored(&self) -> Option<&BoundExpr<'a>> {
+        if let Self::Stored(key) = self { Some(&key.bound_expr) } else { None }
     }
 
     pub fn longest(&self) -> usize {
@@ -125,22 +114,7 @@ impl<'a> Key<'a> {
 impl<'a> StoredKey<'a> {
     fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
         let bound_expr = BoundExpr::bind(expr, columns)?;
-        Ok(Self {
-            slots: Slots::of(&bound_expr),
-            bound_expr,
-            ids: Vec::new(),
-            has_room_for_ids: true,
-            gives_codes: false,
-            rows_seen: 0,
-        })
-    }
-
-    fn coded_column(&self) -> Option<&'a Column> {
-        if let BoundExpr::Column(column) = self.bound_expr {
-            Some(column).filter(|it| it.kind().is_coded())
-        } else {
-            None
-        }
+        Ok(Self { slots: Slots::of(&bound_expr), bound_expr, ids: Vec::new(), has_room_for_ids: true, rows_seen: 0 })
     }
 
     fn ids(
@@ -163,22 +137,7 @@ impl<'a> StoredKey<'a> {
         slots.read(batch, values, wanted);
         let rows_needed = if numbering.is_some() { count * NUMBERED_ROWS_PER_SLOT } else { count / SLOTS_PER_ROW };
         let has_table = self.rows_seen >= rows_needed && self.has_room_for_ids;
-        if self.gives_codes && has_table && self.ids.is_empty() {
-            // From now on the table alone says which codes are new, so it must know those that are not.
-            self.ids.resize(*count, UNKNOWN);
-            let least = self.coded_column().map_or(0, Column::min);
-            (0..).zip(&dictionary.values().words).for_each(|(id, code)| self.ids[(code - least) as usize] = id);
-        }
         let mut find = |wanted: &[u32], ids: &mut Vec<u32>| match (&mut numbering, slots) {
-            (_, Slots::Keys(column)) if self.gives_codes => {
-                let code = |row: usize| column.min() + i64::from(wanted[row]);
-                if has_table {
-                    ids.clear();
-                    ids.extend((0..wanted.len()).map(|row| dictionary.add_new(code(row))));
-                } else {
-                    dictionary.intern_cells(wanted.len(), |row| Cell::Word(code(row)), ids);
-                }
-            }
             (Some(numbering), Slots::Keys(column)) => numbering.ids_of_slots(column, wanted, dictionary, ids),
             _ => {
                 slots.values(wanted, values);

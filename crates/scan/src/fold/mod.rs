@@ -13,6 +13,7 @@ mod key;
 mod lengths;
 mod lookup_key;
 mod own_rows;
+mod packed;
 mod partition;
 mod rows;
 mod sift;
@@ -50,6 +51,7 @@ use feeds::{Feeds, FeedsScratch};
 use group_limit::GroupLimit;
 use key::{Key, KeyScratch};
 use own_rows::OwnRows;
+use packed::PackedTable;
 use partition::Partitioner;
 use rows::RowScratch;
 use serde::{Deserialize, Serialize};
@@ -215,6 +217,8 @@ pub(crate) struct Aggregator<'a> {
     /// this, so rows with a higher rank can be skipped.
     pub threshold: i64,
     pub group_limit: GroupLimit,
+    /// How many rows of the current input are left for this aggregator, if that is known to be less than all.
+    pub claimed_rows: usize,
     /// The most that the rows so far can have cost, in nanoseconds.
     pub worst_nanos: usize,
     budget: StepBudget,
@@ -230,7 +234,7 @@ pub(crate) struct Aggregator<'a> {
     scratch: Scratch,
 }
 
-/// What is done once outputs have been bound to an input of so many rows. See [`Aggregator::prepare_table`].
+/// What is done once outputs have been bound to an input that will give so many rows. See [`Aggregator::prepare_table`].
 type PrepareTable<'a, 'b> = fn(&mut Aggregator<'a>, &mut Outputs<'b>, usize) -> Result<()>;
 
 /// Buffers that are reused from batch to batch.
@@ -254,6 +258,7 @@ impl<'a> Aggregator<'a> {
             stats: Stats::default(),
             threshold: i64::MAX,
             group_limit: GroupLimit::UNLIMITED,
+            claimed_rows: usize::MAX,
             worst_nanos: 0,
             budget,
             memory_bytes,
@@ -326,7 +331,9 @@ impl<'a> Aggregator<'a> {
 
     /// The aggregator's memory, not counting what it has added to shared vocabularies.
     pub fn partial_bytes(&self) -> usize {
-        self.partial.heap_bytes() + self.sifter.as_ref().map_or(0, Sifter::heap_bytes)
+        self.partial.heap_bytes()
+            + self.sifter.as_ref().map_or(0, Sifter::heap_bytes)
+            + self.partitioner.as_ref().map_or(0, Partitioner::heap_bytes)
     }
 
     pub fn end(mut self) -> Result<(Partial, Stats)> {
@@ -442,7 +449,7 @@ impl<'a> Aggregator<'a> {
         let is_new = selected > 0 && bound_scan.outputs.is_none();
         if is_new {
             let outputs = bound_scan.outputs.insert(Outputs::bind(bound_scan.scan, Columns::Section(section))?);
-            prepare_table(self, outputs, section.rows())?;
+            prepare_table(self, outputs, section.rows().min(self.claimed_rows) * selected / asked)?;
             self.expect_keys(outputs);
             outputs.add_cost(bound_scan.scan, Columns::Section(section), &mut bound_scan.output_cost)?;
             bound_scan.output_cost.check(self.memory_bytes)?;
@@ -494,7 +501,9 @@ impl<'a> Aggregator<'a> {
         let Self { scan, batch, scratch, hashes, .. } = self;
         match (outputs, &mut self.partial.0) {
             (Outputs::Groups { keys, feeds, weights }, Body::Groups(groups)) => {
-                add_to_groups(groups, batch, (keys, &mut self.numberings), feeds, *weights, hashes, scratch)?;
+                let packed = self.partitioner.as_mut().and_then(|it| it.packed.as_mut());
+                let count = find_groups(groups, batch, (keys, &mut self.numberings), packed, hashes, scratch)?;
+                add_to_groups(groups, count, batch, feeds, *weights, hashes, scratch)?;
                 self.group_limit.check(groups, self.stats.selected)?;
             }
             (Outputs::Rows(bound_exprs), Body::Rows(rows)) => {
@@ -530,33 +539,51 @@ fn replace_dictionaries(
     }
 }
 
-/// Finds or creates the group of each row in the batch, and updates every aggregate.
-fn add_to_groups(
+/// Finds or creates the group of each row in the batch, and leaves those in the scratch. Returns the number of groups.
+fn find_groups(
     partial: &mut Groups,
     batch: &Batch,
     (keys, numberings): (&mut [Key], &mut [Option<Numbering>]),
-    feeds: &mut Feeds,
-    weights: Option<&Column>,
+    packed: Option<&mut PackedTable>,
     hashes: &CodeHashes,
     scratch: &mut Scratch,
-) -> Result<()> {
-    for (column, key) in keys.iter_mut().enumerate() {
-        let ids = if column == 0 { &mut scratch.groups } else { &mut scratch.ids };
-        let numbering = numberings.get_mut(column).and_then(Option::as_mut);
+) -> Result<usize> {
+    for key in &mut *keys {
         if let Key::Lookup(key) = key {
             key.expect_rows(batch.len(), hashes);
         }
+    }
+    if let Some(packed) = packed {
+        return packed.find_groups(batch, (keys, &mut partial.keys.columns), &mut scratch.key, &mut scratch.groups);
+    }
+    for (column, key) in keys.iter_mut().enumerate() {
+        let ids = if column == 0 { &mut scratch.groups } else { &mut scratch.ids };
+        let numbering = numberings.get_mut(column).and_then(Option::as_mut);
         key.ids(batch, (&mut partial.keys.columns[column], numbering), &mut scratch.key, ids)?;
         if column > 0 {
             partial.keys.combine(column, &mut scratch.groups, &scratch.ids);
         }
     }
-    let targets =
-        if keys.is_empty() { Targets::Same { group: 0, rows: batch.len() } } else { Targets::of(&scratch.groups) };
+    Ok(partial.keys.len())
+}
+
+/// Updates every aggregate, for the rows whose groups have just been found. There are `groups` in all.
+fn add_to_groups(
+    partial: &mut Groups,
+    groups: usize,
+    batch: &Batch,
+    feeds: &mut Feeds,
+    weights: Option<&Column>,
+    hashes: &CodeHashes,
+    scratch: &mut Scratch,
+) -> Result<()> {
+    let has_keys = !partial.keys.columns.is_empty();
+    let targets = if has_keys { Targets::of(&scratch.groups) } else { Targets::Same { group: 0, rows: batch.len() } };
+    partial.states.iter_mut().for_each(|state| state.grow(groups));
     let weights = weights.map(|column| {
         batch.keys(column, &mut scratch.weights);
         scratch.weights.as_slice()
     });
-    let rows = Grouped { batch, targets, weights, groups: partial.grow(), hashes, ignores_negatives: false };
+    let rows = Grouped { batch, targets, weights, groups, hashes, ignores_negatives: false };
     feeds.add(partial, rows, &mut scratch.feeds)
 }

@@ -1,63 +1,68 @@
-//! An aggregator whose groups are [partitioned](crate::partitioned): its table is small, and is written out as a run
-//! whenever it is full.
+//! An aggregator whose groups are [partitioned](crate::partitioned): its table is written out as runs whenever it is full.
 //!
-//! In a large input, the table holds the codes of strings in place of the strings. So a string is read from its
-//! dictionary once for each run that has it, and is not hashed before then.
+//! A large input gets a [packed table](super::packed) of its own. Small inputs, later stages, and scans under a row filter
+//! share an ordinary table of values.
 
-use super::{Aggregator, Outputs};
+use super::{Aggregator, Outputs, packed::PackedTable};
 use crate::{
     Partial,
     error::Result,
-    partial::{Body, Groups, dictionary::Dictionary},
-    partitioned::{RunWriter, keys},
-    select::batch::values_of_keys,
-    vector::Vector,
+    partial::Body,
+    partitioned::{RunKey, RunWriter},
 };
-use baton_segment::Column;
-use baton_types::ColumnType;
+use baton_types::scan::{ChunkForm, Output};
 
-/// A table holds codes only for an input with at least this many rows. Codes mean nothing in the next input, so the
-/// table must be written out in between, which is not worthwhile for a small input.
-const CODED_ROWS: usize = 1 << 16;
+/// An input gets a packed table if about this many of its rows are selected. Codes mean nothing in the next input, so the
+/// table must be written out in between, which is not worthwhile for a few rows.
+const PACKED_ROWS: usize = 1 << 13;
 
 pub(super) struct Partitioner<'a> {
     writer: RunWriter,
-    /// The table is full when it has this many groups, or this many bytes.
+    form: ChunkForm,
+    /// A run has about this many groups at most, and the table this many bytes.
     most_groups: usize,
     most_bytes: usize,
-    /// For each key, the column whose codes the table holds, if it does. Empty if it holds no codes.
-    coded: Vec<Option<&'a Column>>,
+    /// If this is set, it has the groups' keys, and the partial has only their totals and the values of computed keys.
+    pub packed: Option<PackedTable<'a>>,
     /// An upper bound on the bytes of all the strings of one group.
     longest_keys: usize,
 }
 
+impl Partitioner<'_> {
+    pub fn heap_bytes(&self) -> usize {
+        self.packed.as_ref().map_or(0, PackedTable::heap_bytes)
+    }
+}
+
 impl<'a> Aggregator<'a> {
     /// Makes the aggregator write its groups out as runs. The scan must be a group-by.
-    pub fn partitioned(self, writer: RunWriter, most_groups: usize, most_bytes: usize) -> Self {
-        let partitioner = Partitioner { writer, most_groups, most_bytes, coded: Vec::new(), longest_keys: 0 };
+    pub fn partitioned(self, writer: RunWriter, form: ChunkForm, most_groups: usize, most_bytes: usize) -> Self {
+        let partitioner = Partitioner { writer, form, most_groups, most_bytes, packed: None, longest_keys: 0 };
         Self { partitioner: Some(partitioner), ..self }
     }
 
-    /// Readies the table for an input of `rows` to which these outputs have just been bound.
+    /// Readies the table for an input to which these outputs have just been bound, and that will give about so many `rows`.
     pub(super) fn prepare_table(&mut self, outputs: &mut Outputs<'a>, rows: usize) -> Result<()> {
-        let (Some(partitioner), Outputs::Groups { keys, .. }) = (&self.partitioner, outputs) else { return Ok(()) };
-        let mut coded = Vec::new();
-        if rows >= CODED_ROWS.min(partitioner.most_groups) && keys.iter().any(|key| key.coded_column().is_some()) {
-            coded.extend(keys.iter_mut().map(|key| key.group_by_codes()));
-        }
-        let serials = |all: &[Option<&Column>]| all.iter().map(|it| it.map(Column::serial)).collect::<Vec<_>>();
-        if serials(&coded) != serials(&partitioner.coded) {
+        let (Some(partitioner), Outputs::Groups { keys, .. }, Output::Groups { aggregates, .. }) =
+            (&self.partitioner, outputs, &self.scan.output)
+        else {
+            return Ok(());
+        };
+        if rows >= PACKED_ROWS.min(partitioner.most_groups) && !keys.is_empty() {
+            let table = PackedTable::new(keys, aggregates, rows, partitioner.most_bytes / 2);
             self.write_run()?;
-            self.partitioner.as_mut().expect("it was there").coded = coded;
-            self.empty_table();
+            self.partitioner.as_mut().expect("it was there").packed = Some(table);
         }
         Ok(())
     }
 
-    /// Writes the table out, if it holds codes. Their strings must be read before the input's bytes are checked.
+    /// Writes the table out, if it is packed. Its strings must be read before the input's bytes are checked.
     pub(super) fn leave_input(&mut self) -> Result<()> {
-        let has_codes = self.partitioner.as_ref().is_some_and(|it| it.coded.iter().any(Option::is_some));
-        if has_codes { self.write_run() } else { Ok(()) }
+        if self.partitioner.as_ref().is_some_and(|it| it.packed.is_some()) {
+            self.write_run()?;
+            self.partitioner.as_mut().expect("it was there").packed = None;
+        }
+        Ok(())
     }
 
     /// Notes how long the keys of the rows to come can be. A run repeats a string for each group that has it.
@@ -78,35 +83,38 @@ impl<'a> Aggregator<'a> {
 
     pub(super) fn is_table_full(&self) -> bool {
         self.partitioner.as_ref().is_some_and(|partitioner| {
-            let groups = self.partial.len();
-            let bytes = self.partial.heap_bytes() + groups * partitioner.longest_keys;
-            groups >= partitioner.most_groups || bytes >= partitioner.most_bytes
+            let (groups, runs) = match &partitioner.packed {
+                Some(packed) => (packed.len(), packed.most_runs()),
+                None => (self.partial.len(), 1),
+            };
+            let bytes = self.partial_bytes() + groups * partitioner.longest_keys;
+            groups / runs >= partitioner.most_groups || bytes >= partitioner.most_bytes
         })
     }
 
-    fn empty_table(&mut self) {
-        self.partial = Partial::empty(self.scan);
-        let (Body::Groups(groups), Some(partitioner)) = (&mut self.partial.0, &self.partitioner) else { return };
-        for (dictionary, coded) in groups.keys.columns.iter_mut().zip(&partitioner.coded) {
-            if coded.is_some() {
-                *dictionary = Dictionary::new(ColumnType::Long);
+    /// Writes the table out, and empties it. Bound outputs must then forget the ids that they have cached.
+    pub(super) fn write_run(&mut self) -> Result<()> {
+        let (Body::Groups(groups), Some(partitioner)) = (&self.partial.0, &mut self.partitioner) else { return Ok(()) };
+        let Partitioner { writer, form, packed, most_groups, most_bytes, .. } = partitioner;
+        if packed.as_ref().map_or(self.partial.is_empty(), |packed| packed.len() == 0) {
+            return Ok(());
+        }
+        // The next table will be much like this one, so it starts at the same size, unless that would leave too little room.
+        let has_room = self.partial.heap_bytes() < *most_bytes / 2;
+        let columns = &groups.keys.columns;
+        let mut write = |keys: &[RunKey], numbers: &[u32]| writer.write(keys, (groups, numbers), *form);
+        match packed {
+            Some(packed) => {
+                packed.expected_groups = if has_room { packed.len() + packed.len() / 16 } else { 0 };
+                packed.drain((columns, self.hashes), *most_groups, write)?;
+            }
+            None => {
+                let keys = columns.iter().zip(groups.keys.ids()).map(|(all, ids)| RunKey::listed(all.values(), ids));
+                write(&keys.collect::<Vec<_>>(), &Vec::from_iter(0..groups.keys.len() as u32))?;
             }
         }
-    }
-
-    /// Writes the table out as a run, and empties it. Bound outputs must then forget the ids that they have cached.
-    pub(super) fn write_run(&mut self) -> Result<()> {
-        let is_empty = self.partial.is_empty();
-        let (Body::Groups(groups), Some(partitioner), false) = (&self.partial.0, &mut self.partitioner, is_empty)
-        else {
-            return Ok(());
-        };
-        partitioner.writer.write(packed_keys(groups, &partitioner.coded).as_ref(), groups)?;
-        // The next table will be much like this one, so its hash indexes start at the same size, unless that would
-        // leave too little room.
-        let has_room = self.partial.heap_bytes() < partitioner.most_bytes / 2;
-        let sizes: Vec<_> = groups.keys.columns.iter().map(|it| if has_room { it.indexed() } else { 0 }).collect();
-        self.empty_table();
+        let sizes: Vec<_> = columns.iter().map(|it| if has_room { it.indexed() } else { 0 }).collect();
+        self.partial = Partial::empty(self.scan);
         if let Body::Groups(groups) = &mut self.partial.0 {
             groups.keys.columns.iter_mut().zip(sizes).for_each(|(dictionary, size)| dictionary.reserve(size));
         }
@@ -120,24 +128,5 @@ impl<'a> Aggregator<'a> {
             self.partial = Partial(Body::Runs(partitioner.writer.finish()));
         }
         Ok(())
-    }
-}
-
-/// Each group's keys as one value, or `None` if there are no keys.
-fn packed_keys(groups: &Groups, coded: &[Option<&Column>]) -> Option<Vector> {
-    let values = |position: usize| {
-        let held = groups.keys.columns[position].values();
-        let Some(column) = coded.get(position).copied().flatten() else { return held.clone() };
-        let mut strings = Vector::default();
-        values_of_keys(column, held.words.iter().copied(), &mut strings);
-        strings
-    };
-    match groups.keys.columns.len() {
-        0 => None,
-        1 => Some(values(0)),
-        count => {
-            let keys: Vec<_> = (0..count).map(values).zip(groups.keys.ids()).collect();
-            Some(keys::pack(&keys, groups.keys.len()))
-        }
     }
 }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     error::Result,
+    key_hash::{combine, hash_each, hash_of_each_code},
     partial::{
         ceilings::Ceilings,
         dictionary::look_up,
@@ -22,9 +23,8 @@ use crate::{
         memo::{Inputs, Memo},
     },
     sieve::Ranking,
-    sketch::{hash_text, hash_word},
     summary,
-    vector::{Cell, Vector},
+    vector::Vector,
 };
 use baton_segment::{Column, Mask, vectorized};
 use baton_types::scan::{Expr, Function, Scan, Sieve};
@@ -70,31 +70,6 @@ struct Hashed<'a> {
     rows_seen: usize,
 }
 
-/// Hashes one key. All nodes must compute this and [`combine`] alike, since a group that is open on one node must be
-/// open on all.
-fn hash(cell: Cell) -> u32 {
-    match cell {
-        Cell::Null => 1,
-        Cell::Word(word) => (hash_word(word) >> 32) as u32,
-        Cell::Text(text) => hash_text(text) as u32,
-    }
-}
-
-/// The hash of each of the column's strings, starting at its least code.
-fn hash_of_each_code(column: &Column) -> Arc<[u32]> {
-    let mut hashes = Vec::with_capacity((column.max() - column.min()) as usize + 1);
-    column.dictionary().for_each(column.min() as u32..column.max() as u32 + 1, |code, text| {
-        hashes.push(hash(if code == 0 { Cell::Null } else { Cell::Text(text) }));
-    });
-    hashes.into()
-}
-
-/// Adds a key to the hash of the keys before it. The bucket is the top bits.
-#[inline(always)]
-fn combine(before: u32, key: u32) -> u32 {
-    (before.rotate_left(15) ^ key).wrapping_mul(0x9e37_79b1)
-}
-
 impl<'a> Hashed<'a> {
     fn bind(key: &'a Expr, columns: Columns<'a>, cost: &mut RowCost) -> Result<Self> {
         let mut bound_expr = BoundExpr::bind(key, columns)?;
@@ -115,9 +90,9 @@ impl<'a> Hashed<'a> {
                 let is_worthwhile = column.dictionary().len() <= self.rows_seen * STRINGS_PER_ROW;
                 let make = || hash_of_each_code(column);
                 self.by_code = if is_worthwhile {
-                    Some(tables.for_sieves.get_or_make(column, make))
+                    Some(tables.of_keys.get_or_make(column, make))
                 } else {
-                    tables.for_sieves.get(column)
+                    tables.of_keys.get(column)
                 };
             }
             if let Some(by_code) = &self.by_code {
@@ -129,7 +104,7 @@ impl<'a> Hashed<'a> {
         }
         Memo::look_up_or_compute(&mut self.memo, batch, &mut scratch.hashes, |rows, hashes| {
             self.bound_expr.eval(rows, &mut scratch.values)?;
-            hashes.extend((0..rows.len()).map(|row| hash(scratch.values.get(row))));
+            *hashes = hash_each(&scratch.values);
             Ok(())
         })
     }
@@ -222,16 +197,5 @@ impl<'a> Sifter<'a> {
             _ => (state.counted.get(bucket) + base.map_or(0, |rows| rows.get(bucket))) as f64,
         };
         (!open_bits.is_empty()).then(|| Ceilings::new(sieve, (0..1 << sieve.bits).map(total)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Nodes of two releases share a sieve.
-    #[test]
-    fn every_release_puts_a_group_in_the_same_bucket() {
-        assert_eq!([Cell::Null, Cell::Word(7), Cell::Text(b"de")].map(hash).into_iter().fold(0, combine), 0x9e28_3847);
     }
 }

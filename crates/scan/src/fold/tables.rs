@@ -1,6 +1,7 @@
 //! Caches of lookup tables that have an entry for each code of a column. A table is kept from scan to scan, for as long
 //! as its column is open.
 
+use crate::key_hash::hash_of_each_code;
 use baton_segment::Column;
 use baton_types::scan::LookupId;
 use parking_lot::Mutex;
@@ -70,8 +71,8 @@ impl<T> CodeTables<T> {
 /// The hashes of the strings that codes stand for.
 #[derive(Default)]
 pub(crate) struct CodeHashes {
-    /// The hashes that sieves use. Each table starts at its column's least code.
-    pub for_sieves: CodeTables<u32>,
+    /// The hashes that sieves and partitions use. Each table starts at its column's least code.
+    pub of_keys: CodeTables<u32>,
     /// The entries that sketches of distinct values use, and classes plus 1. They are 0 until a scan meets their code.
     pub entries: CodeTables<AtomicU32>,
     lengths: CodeTables<AtomicU16>,
@@ -85,7 +86,17 @@ impl CodeHashes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.for_sieves.bytes() + self.entries.bytes() + self.lengths.bytes()
+        self.of_keys.bytes() + self.entries.bytes() + self.lengths.bytes()
+    }
+
+    /// The hashes of a column's strings, if they are known or so many `groups` make them worth keeping.
+    pub fn for_partitions(&self, column: &Column, groups: usize) -> Option<Arc<[u32]>> {
+        /// Without the table, each group's string is spelled twice. Later scans gain too.
+        const STRINGS_PER_GROUP: usize = 16;
+        match column.dictionary().len() <= groups * STRINGS_PER_GROUP && self.bytes() < self.budget {
+            true => Some(self.of_keys.get_or_make(column, || hash_of_each_code(column))),
+            false => self.of_keys.get(column),
+        }
     }
 
     /// The table of the codes' classes that scans share. If there is none, it is made if that `is_worthwhile` and there is room.

@@ -10,11 +10,15 @@ use crate::{
 use baton_segment::{BLOCK, gather_entries, prefetch, translate, vectorized};
 use baton_types::ColumnType;
 use foldhash::fast::RandomState;
-use std::hash::{BuildHasher, Hasher};
+use std::{
+    hash::{BuildHasher, Hasher},
+    hint::select_unpredictable,
+    ops::Range,
+};
 
 /// How many lookups are prefetched together, so that their cache misses overlap.
 const AHEAD: usize = 32;
-/// The same for values that are not strings.
+/// The same for the values of a vector without nulls.
 const WORDS_AHEAD: usize = 128;
 
 /// A table with no more entries than this is likely to be in the processor's cache, and is not prefetched.
@@ -115,7 +119,7 @@ impl Slots {
 
     /// Hashes the next few of `rows`, makes room for them and starts loading their slots.
     #[inline]
-    fn prepare(&mut self, rows: std::ops::Range<usize>, hash: impl Fn(usize) -> u32) -> [u32; AHEAD] {
+    fn prepare(&mut self, rows: Range<usize>, hash: impl Fn(usize) -> u32) -> [u32; AHEAD] {
         self.reserve(rows.len().min(AHEAD));
         let mut hashes = [0; AHEAD];
         for (place, row) in hashes.iter_mut().zip(rows) {
@@ -235,11 +239,16 @@ impl Dictionary {
 
     /// Replaces `ids` with the id of each of `incoming`, and adds the values that are new.
     pub fn intern(&mut self, incoming: &Vector, ids: &mut Vec<u32>) {
-        if incoming.is_text || !incoming.nulls.is_empty() {
-            return self.intern_cells(incoming.len(), |row| incoming.get(row), ids);
-        }
         self.prepare_for(incoming.len(), ids);
-        incoming.words.chunks(WORDS_AHEAD).for_each(|words| self.intern_words(words, ids));
+        for start in (0..incoming.len()).step_by(WORDS_AHEAD) {
+            let rows = start..incoming.len().min(start + WORDS_AHEAD);
+            let has_nulls = incoming.nulls.iter().take(rows.end).skip(start).any(|&is_null| is_null);
+            if !has_nulls && !incoming.is_text {
+                self.intern_words(&incoming.words[rows], ids);
+            } else if has_nulls || rows.len() < AHEAD || !self.intern_by_hashes(incoming, rows.clone(), ids) {
+                self.append_ids(rows, |row| incoming.get(row), ids);
+            }
+        }
     }
 
     /// Readies the index and `ids` for so many values.
@@ -281,6 +290,55 @@ impl Dictionary {
         ids.extend(places[..words.len()].iter().map(|&place| found[usize::from(place) % WORDS_AHEAD]));
     }
 
+    /// Appends the ids of up to [`WORDS_AHEAD`] strings, none of them null, and returns true.
+    ///
+    /// It takes strings with one hash for equal, and compares them afterwards, so that no branch depends on whether a string
+    /// is new. If two then differ, it undoes everything and returns false.
+    fn intern_by_hashes(&mut self, incoming: &Vector, rows: Range<usize>, ids: &mut Vec<u32>) -> bool {
+        let Self { values, index, seed } = self;
+        let (count, known) = (rows.len().min(WORDS_AHEAD), index.len);
+        index.reserve(count);
+        let (mut texts, mut hashes) = ([&[][..]; WORDS_AHEAD], [0; WORDS_AHEAD]);
+        let mut start = incoming.start_of(rows.start);
+        for ((text, hash), &end) in texts.iter_mut().zip(&mut hashes).zip(&incoming.words[rows]) {
+            *text = &incoming.bytes[std::mem::replace(&mut start, end as usize)..end as usize];
+            *hash = hash_cell(seed, Cell::Text(text));
+            prefetch(&index.slots, index.home(*hash));
+        }
+
+        let (mut found, mut places, mut next) = ([0; WORDS_AHEAD], [0; WORDS_AHEAD], known);
+        // The rows with new strings are listed from the front, and the others from the back.
+        let mut sorted = [0_u8; WORDS_AHEAD];
+        for row in 0..count {
+            let (hash, mut place) = (u64::from(hashes[row]), index.home(hashes[row]));
+            while index.slots[place].min(index.slots[place] >> 32 ^ hash) != 0 {
+                place = (place + 1) & (index.slots.len() - 1);
+            }
+            let (slot, new_ones) = (&mut index.slots[place], (next - known) as usize);
+            sorted[select_unpredictable(*slot == 0, new_ones, count - 1 - (row - new_ones)) % WORDS_AHEAD] = row as u8;
+            next += u32::from(*slot == 0);
+            *slot = select_unpredictable(*slot == 0, hash << 32 | u64::from(next), *slot);
+            (found[row], places[row]) = (*slot as u32 - 1, place);
+            prefetch(&values.words, found[row] as usize);
+        }
+
+        let (new, repeated) = sorted[..count].split_at((next - known) as usize);
+        let [new, mut repeated] = [new, repeated].map(|rows| rows.iter().map(|&row| usize::from(row) % WORDS_AHEAD));
+        new.clone().for_each(|row| values.push(Cell::Text(texts[row])));
+        if values.len() > CACHED {
+            repeated.clone().for_each(|row| prefetch(&values.bytes, values.start_of(found[row] as usize)));
+        }
+        if !repeated.all(|row| values.text(found[row] as usize) == texts[row] && !values.is_null(found[row] as usize)) {
+            new.for_each(|row| index.slots[places[row]] = 0);
+            values.bytes.truncate(values.start_of(known as usize));
+            values.words.truncate(known as usize);
+            return false;
+        }
+        index.len = next;
+        ids.extend_from_slice(&found[..count]);
+        true
+    }
+
     /// Like [`Self::intern`], for `count` cells of any kind.
     ///
     /// Finding a string's id takes five dependent loads: two to read it, one for its slot, and two to compare it. So
@@ -288,9 +346,14 @@ impl Dictionary {
     #[inline]
     pub fn intern_cells<'a>(&mut self, count: usize, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
         self.prepare_for(count, ids);
+        self.append_ids(0..count, incoming, ids);
+    }
+
+    #[inline]
+    fn append_ids<'a>(&mut self, rows: Range<usize>, incoming: impl Fn(usize) -> Cell<'a>, ids: &mut Vec<u32>) {
         let Self { values, index, seed } = self;
-        for start in (0..count).step_by(AHEAD) {
-            let cells = &mut [Cell::Null; AHEAD][..AHEAD.min(count - start)];
+        for start in rows.clone().step_by(AHEAD) {
+            let cells = &mut [Cell::Null; AHEAD][..AHEAD.min(rows.end - start)];
             for (cell, row) in cells.iter_mut().zip(start..) {
                 *cell = incoming(row);
                 if let Cell::Text(text) = cell {
@@ -536,5 +599,30 @@ impl Pairs {
         }
         Malformed::unless(sound)?;
         Ok(Self { pairs, ..Self::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::HashMap;
+
+    #[test]
+    fn strings_with_one_hash_stay_apart() {
+        let mut dictionary = Dictionary::new(ColumnType::String);
+        let mut by_hash = HashMap::new();
+        let with_twin = |text: String| {
+            let twin = by_hash.insert(hash_cell(&dictionary.seed, Cell::Text(text.as_bytes())), text.clone());
+            Some([twin?, text])
+        };
+        let twins = (0_u64..).map(|number| format!("twin {number}")).find_map(with_twin).unwrap();
+        let (mut incoming, mut ids) = (Vector::new(ColumnType::String), Vec::new());
+        let others = (0..2 * WORDS_AHEAD - 2).map(|number| number.to_string());
+        others.chain(twins).for_each(|text| incoming.push(Cell::Text(text.as_bytes())));
+        for _ in 0..2 {
+            dictionary.intern(&incoming, &mut ids);
+            assert!(ids.iter().copied().eq(0..incoming.len() as u32));
+            assert_eq!((&dictionary.values.words, &dictionary.values.bytes), (&incoming.words, &incoming.bytes));
+        }
     }
 }

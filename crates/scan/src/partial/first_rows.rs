@@ -124,7 +124,7 @@ impl FirstRows {
         let empty: Vec<u32> = (0..rows.len() as u32).filter(|&place| rows[place as usize] == NO_ROW).collect();
         to.words_at(&empty, i64::from);
         rows.retain(|&row| row != NO_ROW);
-        self.columns.iter().for_each(|column| column.write_rows(&rows, to));
+        self.columns.iter().for_each(|column| column.take(rows.iter().copied()).write(to));
     }
 
     /// Fills an empty state.

@@ -79,17 +79,6 @@ impl Keys {
         ids
     }
 
-    /// Makes room for about so many values in the first column.
-    pub fn reserve(&mut self, values: usize) {
-        if let Some(first) = self.columns.first_mut() {
-            first.reserve(values);
-        }
-    }
-
-    pub fn into_first_column(self) -> Option<Vector> {
-        self.columns.into_iter().next().map(Dictionary::into_values)
-    }
-
     /// The bytes of the strings that some groups have in a column of the result, if that is a key.
     pub fn text_bytes(&self, column: usize, groups: impl Iterator<Item = u32>) -> usize {
         let Some(values) = self.columns.get(column).map(Dictionary::values).filter(|it| it.is_text) else { return 0 };

@@ -22,7 +22,7 @@ use crate::{
 use arrow_array::{RecordBatch, RecordBatchOptions};
 use baton_types::{
     QueryError,
-    scan::{Aggregate, Output, Scan},
+    scan::{Aggregate, Expr, Output, Scan},
 };
 use bytes::Bytes;
 use ceilings::Ceilings;
@@ -75,12 +75,7 @@ impl Partial {
     /// The partial of no rows.
     pub fn empty(scan: &Scan) -> Self {
         Self(match &scan.output {
-            Output::Groups { keys, aggregates } => {
-                let states = AggregateState::for_all(aggregates);
-                let mut groups = Groups { keys: Keys::new(keys), rows: Counts::default(), states, ceilings: None };
-                groups.grow();
-                Body::Groups(groups)
-            }
+            Output::Groups { keys, aggregates } => Body::Groups(Groups::new(keys, aggregates)),
             Output::Rows(values) => {
                 Body::Rows(Rows { columns: values.iter().map(|it| Vector::new(it.kind())).collect(), len: 0 })
             }
@@ -108,13 +103,7 @@ impl Partial {
     /// The partial's memory. Computing it takes constant time for each column.
     pub fn heap_bytes(&self) -> usize {
         match &self.0 {
-            Body::Groups(Groups { keys, rows, states, ceilings }) => {
-                let ceilings = ceilings.as_ref().map_or(0, |it| size_of_val(&it.totals[..]));
-                keys.heap_bytes()
-                    + rows.heap_bytes()
-                    + ceilings
-                    + states.iter().map(AggregateState::heap_bytes).sum::<usize>()
-            }
+            Body::Groups(groups) => groups.heap_bytes(),
             Body::Rows(rows) => rows.columns.iter().map(Vector::heap_bytes).sum(),
             // Runs count in their own storage.
             Body::Runs(_) => 0,
@@ -197,11 +186,8 @@ impl Partial {
         let body = match &scan.output {
             Output::Groups { keys, aggregates } => {
                 let keys = Keys::read(keys, &mut from)?;
-                let rows = Counts::read(keys.len(), &mut from)?;
-                let states = AggregateState::for_all(aggregates).into_iter().zip(aggregates);
-                let states = states.map(|(empty, it)| empty.read(&it.function, keys.len(), &mut from));
-                let states = states.collect::<Result<_, _>>()?;
-                Body::Groups(Groups { keys, rows, states, ceilings: Ceilings::read(&mut from)? })
+                let groups = keys.len();
+                Body::Groups(Groups::read_totals(keys, groups, aggregates, &mut from)?)
             }
             Output::Rows(values) => {
                 let len = from.number()? as usize;
@@ -267,6 +253,19 @@ impl Partial {
 }
 
 impl Groups {
+    pub fn new(keys: &[Expr], aggregates: &[Aggregate]) -> Self {
+        let states = AggregateState::for_all(aggregates);
+        let mut groups = Self { keys: Keys::new(keys), rows: Counts::default(), states, ceilings: None };
+        groups.grow();
+        groups
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let ceilings = self.ceilings.as_ref().map_or(0, |it| size_of_val(&it.totals[..]));
+        let states: usize = self.states.iter().map(AggregateState::heap_bytes).sum();
+        self.keys.heap_bytes() + self.rows.heap_bytes() + ceilings + states
+    }
+
     /// Restores the invariant after keys were added. Returns the number of groups.
     pub fn grow(&mut self) -> usize {
         let groups = self.keys.len();
@@ -291,6 +290,19 @@ impl Groups {
         Ceilings::write(&None, to);
     }
 
+    /// Reads what [`Self::write_totals`] wrote for so many `groups`.
+    pub fn read_totals(
+        keys: Keys,
+        groups: usize,
+        aggregates: &[Aggregate],
+        from: &mut Reader,
+    ) -> Result<Self, Malformed> {
+        let rows = Counts::read(groups, from)?;
+        let states = AggregateState::for_all(aggregates).into_iter().zip(aggregates);
+        let states = states.map(|(empty, it)| empty.read(&it.function, groups, from)).collect::<Result<_, _>>()?;
+        Ok(Self { keys, rows, states, ceilings: Ceilings::read(from)? })
+    }
+
     fn is_empty(&self) -> bool {
         self.rows.get(0) == 0 && self.ceilings.is_none()
     }
@@ -301,9 +313,16 @@ impl Groups {
             false => Ceilings::merge(&mut self.ceilings, &other.ceilings),
         }
         let targets = self.keys.merge(&other.keys);
-        let groups = self.grow();
-        self.rows.merge(groups, &other.rows, &targets);
-        self.states.iter_mut().zip(&other.states).for_each(|(mine, theirs)| mine.merge(groups, theirs, &targets));
+        self.merge_totals(self.keys.len(), other, &targets);
+    }
+
+    /// Merges each group of `other` into the one that `targets` gives for it. There are then `groups` in all.
+    pub fn merge_totals(&mut self, groups: usize, other: &Self, targets: &[u32]) {
+        self.rows.merge(groups, &other.rows, targets);
+        for (mine, theirs) in self.states.iter_mut().zip(&other.states) {
+            mine.grow(groups);
+            mine.merge(groups, theirs, targets);
+        }
     }
 
     fn subtract(mut self, other: &Self) -> Option<Self> {

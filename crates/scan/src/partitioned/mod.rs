@@ -9,12 +9,15 @@
 //! run there, and a broker gets only what can reach the answer. The hash only places a group. Keys are always compared
 //! in full, so two keys with one hash stay apart.
 
-pub(crate) mod keys;
+mod chunk;
+mod joined;
 mod plan;
 pub(crate) mod reduce;
 mod runs;
 mod storage;
+mod table;
 
+pub(crate) use chunk::{KeyColumn, RunKey, Strings};
 pub use plan::{ExchangePlan, Step};
 pub(crate) use runs::RunWriter;
 pub use runs::{Runs, Slice};

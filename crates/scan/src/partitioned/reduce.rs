@@ -1,27 +1,23 @@
 //! Merges one partition's chunks into whole groups, and feeds those to the next stage.
 
-use super::{RunWriter, Runs, Storage, keys};
-use crate::{
-    Partial,
-    error::Result,
-    fold::Aggregator,
-    frame::Frame,
-    partial::{Body, Groups},
-    pool::LaneMonitor,
+use super::{
+    KeyColumn, RunWriter, Runs, Storage,
+    chunk::{self, Chunks},
+    table::KeyTable,
 };
-use baton_types::scan::Scan;
+use crate::{error::Result, fold::Aggregator, frame::Frame, partial::Groups, pool::LaneMonitor};
+use baton_types::scan::{Aggregate, ChunkForm, Expr, Output, Scan};
 use std::sync::Arc;
 
 /// One thread's work on partitions.
 pub(crate) struct Reducer<'a> {
-    /// The scan that defines the groups' keys and aggregates.
-    groups: &'a Scan,
-    packed: Scan,
+    keys: &'a [Expr],
+    aggregates: &'a [Aggregate],
     storage: &'a Arc<Storage>,
     /// A partition whose table outgrows this is partitioned further.
     table_bytes: usize,
-    /// The number of groups in the last partition. The next will have about as many.
-    expected_groups: usize,
+    /// The [sizes](KeyTable::sizes) of the last partition. The next will be much like it.
+    last_sizes: Vec<usize>,
     pub next: Aggregator<'a>,
 }
 
@@ -32,14 +28,40 @@ struct Pending {
     depth: u32,
 }
 
-fn groups_of(partial: &mut Partial) -> &mut Groups {
-    let Body::Groups(groups) = &mut partial.0 else { unreachable!("only group-bys are partitioned") };
-    groups
+/// The groups of one partition so far.
+struct Table {
+    keys: KeyTable,
+    /// These have no keys of their own.
+    totals: Groups,
+    is_empty: bool,
+}
+
+impl Table {
+    fn heap_bytes(&self) -> usize {
+        self.keys.heap_bytes() + self.totals.heap_bytes()
+    }
+
+    fn write(self, to: &mut RunWriter) -> Result<()> {
+        if self.is_empty {
+            return Ok(());
+        }
+        let (all, columns) = (Vec::from_iter(0..self.keys.len() as u32), self.keys.into_columns());
+        let keys: Vec<_> = columns.iter().map(KeyColumn::as_run_key).collect();
+        to.write(&keys, (&self.totals, &all), ChunkForm::Columns)
+    }
 }
 
 impl<'a> Reducer<'a> {
     pub fn new(groups: &'a Scan, next: Aggregator<'a>, storage: &'a Arc<Storage>, table_bytes: usize) -> Self {
-        Self { groups, packed: keys::packed_scan(groups), storage, table_bytes, expected_groups: 0, next }
+        let Output::Groups { keys, aggregates } = &groups.output else {
+            unreachable!("only group-bys are partitioned")
+        };
+        Self { keys, aggregates, storage, table_bytes, last_sizes: Vec::new(), next }
+    }
+
+    fn empty_table(&mut self) -> Table {
+        let keys = KeyTable::new(self.keys, &std::mem::take(&mut self.last_sizes));
+        Table { keys, totals: Groups::new(&[], self.aggregates), is_empty: true }
     }
 
     pub async fn reduce(&mut self, runs: &Runs, partition: usize, monitor: &mut LaneMonitor<'_>) -> Result<()> {
@@ -47,8 +69,8 @@ impl<'a> Reducer<'a> {
         while let Some(partition) = pending.pop() {
             match self.merge(&partition, monitor).await? {
                 // Without keys there is one group even if there were no rows, and it belongs to the first partition.
-                Merged::Whole(whole) if whole.is_empty() && partition.partition > 0 => {}
-                Merged::Whole(whole) => self.feed(whole, monitor).await?,
+                Merged::Whole(whole) if whole.is_empty && partition.partition > 0 => {}
+                Merged::Whole(whole) => self.feed(*whole, monitor).await?,
                 Merged::Split(runs) => {
                     let depth = partition.depth + 1;
                     let parts = 0..super::PARTITIONS;
@@ -64,33 +86,38 @@ impl<'a> Reducer<'a> {
         Pending { runs, partition, depth }: &Pending,
         monitor: &mut LaneMonitor<'_>,
     ) -> Result<Merged> {
-        let (mut table, mut finer) = (Partial::empty(&self.packed), None::<RunWriter>);
-        groups_of(&mut table).keys.reserve(std::mem::take(&mut self.expected_groups));
+        let (mut table, mut finer, mut targets) = (self.empty_table(), None::<RunWriter>, Vec::new());
         let reserved = table.heap_bytes();
         for run in 0..runs.len() {
             let chunk = runs.chunk(run, *partition)?;
             if chunk.is_empty() {
                 continue;
             }
-            table.merge(&self.packed, &Partial::decode(&self.packed, chunk).map_err(|_| runs.damaged(run))?);
+            let (keys, totals) = chunk::read(self.keys, self.aggregates, &chunk).map_err(|_| runs.damaged(run))?;
+            table.is_empty = false;
+            table.keys.find_or_add(&keys, &mut targets);
+            if let Some(totals) = totals {
+                table.totals.merge_totals(table.keys.len(), &totals, &targets);
+            }
             let bytes = table.heap_bytes();
-            if bytes > self.table_bytes.max(reserved) && table.len() > 1 && *depth < RunWriter::MAX_DEPTH {
+            if bytes > self.table_bytes.max(reserved) && table.keys.len() > 1 && *depth < Chunks::MAX_DEPTH {
                 let finer = finer.get_or_insert_with(|| RunWriter::new(self.storage.clone(), depth + 1));
-                write(finer, std::mem::replace(&mut table, Partial::empty(&self.packed)))?;
+                std::mem::replace(&mut table, self.empty_table()).write(finer)?;
             }
             monitor.step(bytes + self.next.heap_bytes()).await?;
         }
         let Some(mut finer) = finer else {
-            self.expected_groups = table.len();
-            return Ok(Merged::Whole(table));
+            self.last_sizes = table.keys.sizes();
+            return Ok(Merged::Whole(Box::new(table)));
         };
-        write(&mut finer, table)?;
+        table.write(&mut finer)?;
         Ok(Merged::Split(finer.finish()))
     }
 
-    async fn feed(&mut self, whole: Partial, monitor: &mut LaneMonitor<'_>) -> Result<()> {
-        let Body::Groups(groups) = whole.0 else { unreachable!("only group-bys are partitioned") };
-        let frame = Frame::of_packed_groups(self.groups, groups)?;
+    async fn feed(&mut self, Table { keys, totals, .. }: Table, monitor: &mut LaneMonitor<'_>) -> Result<()> {
+        let groups = keys.len();
+        let keys = self.keys.iter().map(Expr::kind).zip(keys.into_columns());
+        let frame = Frame::of_groups(groups, keys, (self.aggregates, totals))?;
         let mut bound_stage = self.next.open_frame(&frame)?;
         let frame_bytes = frame.heap_bytes();
         while !bound_stage.is_done() {
@@ -102,12 +129,7 @@ impl<'a> Reducer<'a> {
 }
 
 enum Merged {
-    Whole(Partial),
+    Whole(Box<Table>),
     /// It was too large, and its groups are now in the partitions of these runs.
     Split(Runs),
-}
-
-fn write(to: &mut RunWriter, mut table: Partial) -> Result<()> {
-    let groups = &*groups_of(&mut table);
-    to.write(Some(groups.keys.columns[0].values()), groups)
 }

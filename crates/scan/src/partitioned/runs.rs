@@ -1,10 +1,10 @@
 //! Runs: what a thread's table held when it was full, in order of partition.
 //!
-//! A run has a chunk for each partition. A chunk is an encoded partial with [packed keys](super::keys) and a checksum,
-//! so it is the same in memory, on disk and on the wire.
+//! A run has a [chunk](super::chunk) for each partition.
 
 use super::{
-    PARTITION_BITS, PARTITIONS, keys,
+    PARTITIONS,
+    chunk::{Chunks, RunKey},
     storage::{SpillFile, Storage, Stored},
 };
 use crate::{
@@ -12,8 +12,8 @@ use crate::{
     codec::{Reader, Writer},
     error::Result,
     partial::Groups,
-    vector::Vector,
 };
+use baton_types::scan::ChunkForm;
 use bytes::Bytes;
 use std::{fmt, ops::Range, sync::Arc};
 
@@ -102,9 +102,6 @@ pub(crate) struct RunWriter {
 }
 
 impl RunWriter {
-    /// Beyond this depth, a hash has no unused bits left.
-    pub const MAX_DEPTH: u32 = u64::BITS / PARTITION_BITS - 1;
-
     pub fn new(storage: Arc<Storage>, depth: u32) -> Self {
         Self { storage, file: SpillFile::default(), depth, runs: Runs::default() }
     }
@@ -113,33 +110,14 @@ impl RunWriter {
         self.runs
     }
 
-    /// Adds a run of the groups, with these packed keys in place of their own. Groups without keys go to partition 0.
-    pub fn write(&mut self, packed_keys: Option<&Vector>, groups: &Groups) -> Result<()> {
-        let count = groups.keys.len();
-        let shift = u64::BITS - (self.depth + 1) * PARTITION_BITS;
-        let partition_of: Vec<u8> = match packed_keys {
-            Some(packed) => (0..count).map(|group| (keys::hash(packed.get(group)) >> shift) as u8).collect(),
-            None => vec![0],
-        };
-        let (order, ends) = sort_by_partition(&partition_of);
-
-        /// A guess at a group's bytes beside its key's text, to spare the buffer most of its growing.
-        const USUAL_BYTES: usize = 16;
-        let mut to = Writer(Vec::with_capacity(count * USUAL_BYTES + packed_keys.map_or(0, |it| it.bytes.len())));
-        let (mut starts, mut first) = (vec![0], 0);
-        for end in ends {
-            let members = &order[first..end];
-            if !members.is_empty() {
-                let start = to.0.len();
-                if let Some(packed) = packed_keys {
-                    packed.write_rows(members, &mut to);
-                }
-                groups.write_totals(members, &mut to);
-                to.checksum_from(start);
-            }
+    /// Adds a run of one or more groups, which have these `numbers` among the `totals`. Without keys it goes to partition 0.
+    pub fn write(&mut self, keys: &[RunKey], (totals, numbers): (&Groups, &[u32]), form: ChunkForm) -> Result<()> {
+        let chunks = Chunks::of(keys, numbers, form, self.depth);
+        let (mut to, mut starts) = (Writer(Vec::with_capacity(chunks.likely_bytes(totals))), vec![0]);
+        for partition in 0..PARTITIONS {
+            chunks.write(partition, totals, &mut to);
             let too_large = |_| ScanError::TooLarge("a few of the query's groups take gigabytes".into());
             starts.push(u32::try_from(to.0.len()).map_err(too_large)?);
-            first = end;
         }
         to.0.shrink_to_fit();
         self.push(starts, to.0.into())
@@ -167,21 +145,4 @@ impl RunWriter {
         }
         Ok(())
     }
-}
-
-/// The groups in order of partition, and where each partition ends among them.
-fn sort_by_partition(partition_of: &[u8]) -> (Vec<u32>, [usize; PARTITIONS]) {
-    let mut next = [0; PARTITIONS];
-    partition_of.iter().for_each(|&partition| next[usize::from(partition)] += 1);
-    let mut before = 0;
-    for place in &mut next {
-        before += std::mem::replace(place, before);
-    }
-    let mut order = vec![0; partition_of.len()];
-    for (group, &partition) in (0..).zip(partition_of) {
-        let place = &mut next[usize::from(partition)];
-        order[*place] = group;
-        *place += 1;
-    }
-    (order, next)
 }

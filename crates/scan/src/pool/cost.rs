@@ -1,7 +1,7 @@
 //! The cost model: estimates what a scan will cost, from its inputs' bounds and a small sample of their rows. Estimates
 //! steer admission, scheduling and the choice of strategy, so a wrong one never makes an answer wrong.
 
-use super::class::WorkKind;
+use super::{Limits, class::WorkKind};
 use crate::{
     Input, LookupTable, Stats,
     error::Result,
@@ -11,7 +11,7 @@ use crate::{
 use baton_segment::{BLOCK, Column, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
-    scan::{Expr, Filter, Function, Output, Priority, Scan, SetForm},
+    scan::{Expr, Filter, Function, Grouping, Output, Priority, Scan, SetForm},
     work_budget,
 };
 use std::time::Duration;
@@ -33,6 +33,8 @@ const PER_GROUP: f64 = 50.0;
 /// To clear one bit of a distinct count's bitmaps, and to merge it likewise.
 const PER_BIT: f64 = 0.1;
 const PER_BUCKET: f64 = 4.0;
+/// Numbers with a larger range than this are unlikely to fill bitmaps.
+const MAX_BITMAP_RANGE: u64 = 1 << 30;
 /// Where the keys could make more groups than there are rows, this many rows are assumed to share a group.
 const ROWS_PER_GROUP: f64 = 8.0;
 /// What a run costs however few its groups are, to write and to merge.
@@ -60,6 +62,8 @@ pub(super) struct CostModel<'a> {
     per_row: f64,
     /// Set if a function must run where it can be stopped, which is in a lane.
     may_overrun: bool,
+    /// The scan is given up at about this many groups, so no lane makes more.
+    group_limit: f64,
 }
 
 /// What the cost model expects of a scan.
@@ -71,6 +75,8 @@ pub(super) struct Estimate {
     pub selected: usize,
     /// The groups and distinct values that one input alone is likely to have, if the filter does not pick by them.
     pub likely_groups: u64,
+    /// Whether it counts distinct numbers that may lie close enough together for bitmaps.
+    pub may_have_bitmaps: bool,
 }
 
 impl Estimate {
@@ -135,7 +141,12 @@ impl<'a> CostModel<'a> {
         // A function in the filter is computed for rows that are not selected too.
         let mut per_block = PER_BLOCK;
         scan.filter.walk(&mut |part| per_block += f64::from(matches!(part, Expr::Call(_))) * PER_CALL * BLOCK as f64);
-        Self { scan, per_input, per_block, per_row, may_overrun }
+        Self { scan, per_input, per_block, per_row, may_overrun, group_limit: f64::INFINITY }
+    }
+
+    pub fn within(self, limits: Limits) -> Self {
+        let Grouping::Whole { most_groups } = limits.grouping else { return self };
+        Self { group_limit: most_groups as f64, ..self }
     }
 
     fn price(&self, inputs: usize, blocks: f64, selected: f64) -> f64 {
@@ -187,7 +198,7 @@ impl<'a> CostModel<'a> {
         // Each sample stands for an equal share of all the blocks, so large inputs are the likely ones.
         let share = inputs.iter().map(blocks_of).sum::<f64>() / SAMPLED_INPUTS as f64;
         let (mut blocks, mut selected, mut groups, mut passed) = (0.0, 0.0, 1.0f64, share / 2.0);
-        let mut likely_groups = 0.0f64;
+        let (mut likely_groups, mut may_have_bitmaps) = (0.0f64, false);
         for input in inputs {
             let weight = (((passed + blocks_of(input)) / share).floor() - (passed / share).floor()) * share;
             passed += blocks_of(input);
@@ -206,6 +217,7 @@ impl<'a> CostModel<'a> {
                 continue;
             }
             groups = groups.max(self.most_groups(input.section()?));
+            may_have_bitmaps |= self.may_have_bitmaps(input.section()?);
             let selected_share = left * rows / BLOCK as f64;
             likely_groups = likely_groups.max(self.most_strings(input.section()?) as f64 * selected_share);
         }
@@ -217,6 +229,7 @@ impl<'a> CostModel<'a> {
             per_lane: nanos(per_lane),
             selected: selected as usize,
             likely_groups: (likely_groups * made) as u64,
+            may_have_bitmaps,
         })
     }
 
@@ -244,7 +257,18 @@ impl<'a> CostModel<'a> {
         let Output::Groups { aggregates, .. } = &self.scan.output else { return 1.0 };
         let sets = aggregates.iter().filter(|it| matches!(it.function, Function::CountDistinct(_, SetForm::Bitmaps)));
         let bits: f64 = sets.flat_map(|it| it.function.arguments()).map(values).sum();
-        self.grouped_by().map(values).product::<f64>() * (1.0 + bits * PER_BIT / PER_GROUP)
+        self.grouped_by().map(values).product::<f64>().min(self.group_limit) * (1.0 + bits * PER_BIT / PER_GROUP)
+    }
+
+    fn may_have_bitmaps(&self, section: &Section) -> bool {
+        let Output::Groups { aggregates, .. } = &self.scan.output else { return false };
+        let is_wide = |column: &Column| column.max().abs_diff(column.min()) > MAX_BITMAP_RANGE;
+        aggregates.iter().any(|it| match &it.function {
+            Function::CountDistinct(value, SetForm::Bitmaps) => {
+                !open_column(value, section).flatten().is_some_and(is_wide)
+            }
+            _ => false,
+        })
     }
 
     /// The size of the largest dictionary among the open columns that the scan groups by.

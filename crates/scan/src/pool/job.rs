@@ -35,6 +35,8 @@ const UNREPORTED_BYTES: usize = 1 << 20;
 /// The last lane does not stop to merge until it holds the scan's memory limit divided by this, however little of the
 /// limit the other lanes have left.
 const LEAST_SHARE: usize = 8;
+/// A partitioned scan is cut into at most about this many pieces for each lane.
+const PIECES_PER_LANE: usize = 3;
 
 pub(super) type JobResult = Result<(Partial, Stats)>;
 
@@ -73,6 +75,7 @@ impl Claim {
         backwards: bool,
     ) -> Result<()> {
         let Self { input, rows } = self.clone().cut(bound_scan.step, bound_scan.step, backwards);
+        aggregator.claimed_rows = self.rows.len();
         let done = aggregator.fold(bound_scan, rows, backwards).map_err(|error| error.at(input))?;
         self.cut(done, 1, backwards);
         Ok(())
@@ -107,6 +110,8 @@ pub(super) struct JobPlan {
 /// One scan under way, shared by its lanes.
 pub(super) struct Job {
     plan: JobPlan,
+    /// An input is not cut into pieces of fewer rows than this.
+    least_claim_rows: usize,
     disk: Arc<DiskThrottle>,
     shared: Mutex<Shared>,
     /// It is the last field, so that it is dropped after the memory that it counts.
@@ -186,7 +191,10 @@ impl Job {
             permit,
             reply: Some(reply),
         };
-        (Arc::new(Self { plan, disk, shared: Mutex::new(shared), account }), outcome)
+        // Each piece of a partitioned scan has a table of its own, whose groups are all written out.
+        let pieces = if plan.limits.is_partitioned() { PIECES_PER_LANE * plan.lanes } else { usize::MAX };
+        let least_claim_rows = (shared.unclaimed_rows / pieces).max(1);
+        (Arc::new(Self { plan, least_claim_rows, disk, shared: Mutex::new(shared), account }), outcome)
     }
 
     /// Runs one lane. An error in any lane ends the whole job.
@@ -231,6 +239,8 @@ impl Job {
             shared.claiming -= 1;
             return None;
         };
+        let pieces = (next.rows.len() / self.least_claim_rows).max(1);
+        let most = most.max(next.rows.len().div_ceil(pieces).next_multiple_of(STEP_ROWS));
         let claim = next.cut(most, STEP_ROWS, backwards);
         if next.rows.is_empty() {
             shared.claims.pop_front();

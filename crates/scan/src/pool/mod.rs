@@ -131,8 +131,8 @@ impl Limits {
         if let Grouping::Split(split) = self.grouping {
             return aggregator.splitting(RunWriter::new(storage.clone(), 0), split, table_bytes);
         }
-        let Grouping::Partitioned { table_groups } = self.grouping else { return aggregator };
-        aggregator.partitioned(RunWriter::new(storage.clone(), 0), table_groups as usize, table_bytes)
+        let Grouping::Partitioned { table_groups, form } = self.grouping else { return aggregator };
+        aggregator.partitioned(RunWriter::new(storage.clone(), 0), form, table_groups as usize, table_bytes)
     }
 
     fn check(&self, bytes: usize) -> Result<()> {
@@ -375,7 +375,7 @@ impl Pool {
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
-                let cost_model = CostModel::new(&scan);
+                let cost_model = CostModel::new(&scan).within(limits);
                 let cpu_before = ThreadUsage::cpu_time();
                 let start_on = |inputs| start(&scan, inputs, &hashes, cost_model, step, limits);
                 // Nothing can stop this thread, so work that turns out to be long is dropped and left to the lanes.
@@ -409,6 +409,12 @@ impl Pool {
         let is_restricted = scan.filter.as_restricted().is_some();
         let many_rows = estimate.selected >= NUMBERED_ROWS && !limits.is_partitioned() && !is_restricted;
         let vocabularies = if many_rows { threads.vocabularies_for(&scan, &inputs[first..]) } else { Vec::new() };
+        let rows_per_lane = (estimate.selected / lanes) as u64;
+        let mut group_limit = GroupLimit::new(limits.trial, limits.grouping, rows_per_lane, estimate.likely_groups);
+        // A dashboard gains more from a partial that can be cached, and bitmaps stop growing all at once.
+        if !is_restricted && !limits.priority.is_protected() && !estimate.may_have_bitmaps {
+            group_limit = group_limit.with_forecast(estimate.selected as u64);
+        }
         let plan = JobPlan {
             scan,
             inputs,
@@ -416,12 +422,7 @@ impl Pool {
             done,
             vocabularies,
             hashes,
-            group_limit: GroupLimit::new(
-                limits.trial,
-                limits.grouping,
-                (estimate.selected / lanes) as u64,
-                estimate.likely_groups,
-            ),
+            group_limit,
             limits,
             step,
             table_bytes: threads.table_bytes(),

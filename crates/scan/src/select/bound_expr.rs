@@ -286,7 +286,7 @@ impl<'a> BoundExpr<'a> {
             Self::Sample(call) => call.eval(batch, to)?,
             Self::Memoized(memoized) => memoized.eval(batch, to)?,
             Self::Column(column) => batch.values(column, to),
-            Self::Earlier(frame, position) => frame.values(*position, batch, to)?,
+            Self::Earlier(frame, position) => frame.values(*position, batch, to),
             Self::TimeFloor(time, grain) => {
                 batch.values(time, to);
                 let (mut known, mut floor) = (Interval::new(0, 0), 0);

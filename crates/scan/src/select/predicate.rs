@@ -121,6 +121,7 @@ impl<'a> Predicate<'a> {
         };
         Ok(match (BoundExpr::bind(value, columns)?, check) {
             (BoundExpr::Constant(Cell::Null, _), check) => Self::Always(matches!(check, Check::IsNull)),
+            (BoundExpr::Earlier(frame, position), Check::IsNull) if !frame.has_nulls(position) => Self::Always(false),
             (BoundExpr::Column(column), Check::IsNull) if may_search => {
                 Self::between(column, column.keys_between(Bound::Unbounded, Bound::Unbounded)).not()
             }

@@ -7,6 +7,7 @@ use super::{
 };
 use crate::{
     error::Result,
+    frame::Frame,
     partial::dictionary::{UNKNOWN, look_up},
     vector::Vector,
 };
@@ -31,6 +32,8 @@ pub(crate) enum Slots<'a> {
     NullableKeys(&'a Column),
     /// Each slot is a period of `unit` milliseconds, counted from `origin`, that lies within one time bucket.
     Times { time: &'a Column, grain: &'a Grain, origin: Millis, unit: Millis },
+    /// The slot is the id of a string, among the values of the frame's column at this position.
+    Earlier(&'a Frame, usize, &'a Vector),
 }
 
 impl<'a> Slots<'a> {
@@ -60,18 +63,22 @@ impl<'a> Slots<'a> {
                 };
                 (Self::Times { time, grain, origin, unit }, ((time.max() - origin) / unit) as u64)
             }
+            BoundExpr::Earlier(frame, position) => {
+                return frame.listed_values(position).map(|all| (Self::Earlier(frame, position, all), all.len()));
+            }
             _ => return None,
         };
         (last < MAX_SLOTS).then(|| (slots, last as usize + 1))
     }
 
     pub fn are_strings(&self) -> bool {
-        matches!(self, Self::Keys(column) if column.kind().is_coded())
+        matches!(self, Self::Keys(column) if column.kind().is_coded()) || matches!(self, Self::Earlier(..))
     }
 
     /// Replaces `to` with each row's slot. `values` is scratch.
     pub fn read(&self, batch: &Batch, values: &mut Vector, to: &mut Vec<u32>) {
         match *self {
+            Self::Earlier(frame, position, _) => frame.ids(position, batch, to),
             Self::Keys(column) => batch.codes(column, column.min(), to),
             Self::NullableKeys(column) => {
                 batch.codes(column, column.min(), to);
@@ -108,10 +115,11 @@ impl<'a> Slots<'a> {
     }
 
     /// Replaces `to` with what some slots stand for.
-    pub fn values(&self, slots: &[u32], to: &mut Vector) {
-        let slots = slots.iter().map(|&slot| i64::from(slot));
+    pub fn values(&self, wanted: &[u32], to: &mut Vector) {
+        let slots = wanted.iter().map(|&slot| i64::from(slot));
         to.reset(ColumnType::Long);
         match *self {
+            Self::Earlier(.., values) => values.gather(wanted, to),
             Self::Keys(column) => values_of_keys(column, slots.map(|slot| column.min() + slot), to),
             Self::NullableKeys(column) => {
                 values_of_keys(

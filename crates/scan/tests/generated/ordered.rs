@@ -7,7 +7,9 @@ use baton_scan::{
 };
 use baton_types::{
     ColumnType, Value,
-    scan::{Aggregate, Direction, Expr, Filter, Function, Funnel, Grouping, Operator, Output, RowOrder, Scan},
+    scan::{
+        Aggregate, ChunkForm, Direction, Expr, Filter, Function, Funnel, Grouping, Operator, Output, RowOrder, Scan,
+    },
 };
 use std::sync::Arc;
 
@@ -99,7 +101,8 @@ fn scans_agree_with_the_reference() {
             let Some(expected) = check(seed, &scan, &rows, run_apart(&mut draw, &scan, &inputs)) else { continue };
 
             let plan = ExchangePlan::new(&scan, &[]).unwrap();
-            let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]) };
+            let grouping =
+                Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]), form: ChunkForm::Columns };
             let (limits, all) = (Limits { grouping, ..Limits::default() }, 0..PARTITIONS);
             let partials = runtime.block_on(plan.run_on(&pool, &inputs, limits, &[all])).unwrap();
             let mut got = lines(&partials[0].finish(&plan.last).unwrap());

@@ -14,7 +14,7 @@ use baton_scan::{
 };
 use baton_types::{
     Value,
-    scan::{Aggregate, Expr, Filter, Function, Grouping, Order, Output, Scan, Top},
+    scan::{Aggregate, ChunkForm, Expr, Filter, Function, Grouping, Order, Output, Scan, Top},
 };
 use std::sync::{
     Arc,
@@ -44,6 +44,10 @@ fn stage(draw: &mut Draw, scan: &Scan) -> Scan {
         functions.into_iter().take(1 + draw.below(3)).map(|function| Aggregate { function, filter: Filter::TRUE });
     let output = Output::Groups { aggregates: aggregates.collect(), keys: vec![second; draw.below(2)] };
     Scan { filter, output, top: None, sieve: None }
+}
+
+fn form_for(seed: u64) -> ChunkForm {
+    if seed % 4 == 3 { ChunkForm::Joined } else { ChunkForm::Columns }
 }
 
 fn is_near(a: &Value, b: &Value) -> bool {
@@ -85,7 +89,7 @@ fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
             let Ok(whole) = whole else { continue };
 
             let (plan, pool) = (ExchangePlan::new(&scan, &stages).unwrap(), &pools[draw.below(pools.len())]);
-            let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]) };
+            let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]), form: form_for(seed) };
             let (limits, middle) = (Limits { grouping, ..Limits::default() }, 1 + draw.below(PARTITIONS - 1));
             let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
             let context = format!("seed {seed}: {scan:?} then {stages:?}");
@@ -126,7 +130,8 @@ fn partitioned_top_ns_have_the_same_winners_and_sums() {
             let whole =
                 run_here(&scan, &inputs, Limits::default()).map_err(Into::into).and_then(|it| it.0.finish(&scan));
             let (Some(plan), Ok(whole)) = (ExchangePlan::new(&scan, &[]), whole) else { continue };
-            let limits = Limits { grouping: Grouping::Partitioned { table_groups: 100 }, ..Limits::default() };
+            let grouping = Grouping::Partitioned { table_groups: 100, form: form_for(seed) };
+            let limits = Limits { grouping, ..Limits::default() };
             let halves = [0..PARTITIONS / 2, PARTITIONS / 2..PARTITIONS];
             let mut merged = Partial::empty(&plan.last);
             for partial in runtime.block_on(plan.run_on(&Pool::inline(), &inputs, limits, &halves)).unwrap() {

@@ -4,11 +4,10 @@
 //! A digit takes four bits. The first 16 digits of each value are its *leading number*. Those ascend, so each group of
 //! them is stored as a straight line and their distances from it. Later digits are stored as they are.
 
-use super::LOOKAHEAD;
+use super::{LOOKAHEAD, append_start, clamped_value, clamped_word};
 use crate::{
-    format::word,
-    pack::{Packed, SLACK, pack, width_for},
-    prefetch, vectorized,
+    pack::{SLACK, pack, width_for},
+    vectorized,
 };
 use bytes::Bytes;
 use std::ops::Range;
@@ -150,24 +149,22 @@ impl Ids {
     }
 
     pub fn gather(&self, codes: &mut [i64], to: &mut Vec<u8>) {
-        let mut end = to.len();
-        to.resize(end + codes.len() * self.value_bytes + self.value_bytes + WORD_DIGITS, 0);
+        let stride = self.value_bytes + WORD_DIGITS;
+        to.reserve(codes.len() * self.value_bytes + SLACK);
+        // The values are spelled a piece at a time, each with room for the end of its last piece.
+        let mut spelled = vec![0; codes.len().min(LOOKAHEAD) * stride + SLACK];
         vectorized(
             #[inline(always)]
-            || {
+            move || {
                 for codes in codes.chunks_mut(LOOKAHEAD) {
-                    codes.iter().for_each(|&code| self.prefetch((code as usize).saturating_sub(1)));
-                    for code in codes {
-                        if *code != 0 {
-                            self.decode_id(*code as usize - 1, &mut to[end..]);
-                            end += self.value_bytes;
-                        }
-                        *code = end as i64;
+                    self.spell(codes, stride, &mut spelled);
+                    for (i, code) in codes.iter_mut().enumerate() {
+                        append_start(&spelled[i * stride..], if *code == 0 { 0 } else { self.value_bytes }, to);
+                        *code = to.len() as i64;
                     }
                 }
             },
         );
-        to.truncate(end);
     }
 
     /// Gives `note` the places of all bytes on which value `index` depends.
@@ -181,52 +178,58 @@ impl Ids {
     /// The base, the step and the place of the line that value `index` is on.
     #[inline(always)]
     fn line(&self, index: usize) -> [u64; 3] {
-        let entry = &self.bytes[self.directory + index / GROUP * GROUP_BYTES..][..GROUP_BYTES];
-        [word(entry, 0), word(entry, 8), word(entry, 16)]
+        let entry = (self.directory + index / GROUP * GROUP_BYTES) as u64;
+        [clamped_word(&self.bytes, entry), clamped_word(&self.bytes, entry + 8), clamped_word(&self.bytes, entry + 16)]
     }
 
+    /// Writes the values of up to [`LOOKAHEAD`] codes, `stride` bytes apart. Null gets some value too.
     #[inline(always)]
-    fn prefetch(&self, index: usize) {
-        let [.., place] = self.line(index);
-        let distance = (place >> 8) as usize + index % GROUP * usize::from(place as u8) / 8;
-        prefetch(&self.bytes, distance);
-        prefetch(&self.bytes, distance + 7);
-        prefetch(&self.bytes, self.tails + index * self.tail_bytes);
-    }
-
-    #[inline(always)]
-    fn decode_id(&self, index: usize, to: &mut [u8]) {
-        let ([base, step, place], i) = (self.line(index), index % GROUP);
-        let distances = self.bytes.get((place >> 8) as usize..).and_then(|it| Packed::new(it, i + 1, place as u8));
-        let leading = base.wrapping_add(step.wrapping_mul(i as u64)).wrapping_add(distances.map_or(0, |it| it.get(i)));
-        let tail = self.tails + index * self.tail_bytes;
-        for piece in &self.pieces {
-            let number = if piece.word == 0 { leading } else { word(&self.bytes, tail + 8 * (piece.word - 1)) };
-            let spelled = spell_digits(number << piece.shift, self.letter_offset);
-            to[piece.at..][..WORD_DIGITS].copy_from_slice(&(spelled & piece.digits | piece.constant).to_le_bytes());
+    fn spell(&self, codes: &[i64], stride: usize, to: &mut [u8]) {
+        let (numbers, mut word_held) = (&mut [0; LOOKAHEAD][..codes.len()], None);
+        let (bytes, letter_offset) = (&self.bytes[..], self.letter_offset);
+        for &Piece { at, word, shift, digits, constant } in &self.pieces {
+            let is_held = digits == 0 || word_held.replace(word) == Some(word);
+            let index = |i: usize| (codes[i] as usize).saturating_sub(1);
+            if !is_held && word == 0 {
+                for (i, number) in numbers.iter_mut().enumerate() {
+                    let ([base, step, place], nth) = (self.line(index(i)), (index(i) % GROUP) as u64);
+                    let distance = clamped_value(bytes, place >> 8, place % 256, nth);
+                    *number = base.wrapping_add(step.wrapping_mul(nth)).wrapping_add(distance);
+                }
+            } else if !is_held {
+                for (i, number) in numbers.iter_mut().enumerate() {
+                    *number = clamped_word(bytes, (self.tails + index(i) * self.tail_bytes + 8 * (word - 1)) as u64);
+                }
+            }
+            for (value, number) in to[at..].chunks_mut(stride).zip(&*numbers) {
+                value[..WORD_DIGITS].copy_from_slice(&spell_piece(number << shift, letter_offset, digits, constant));
+            }
         }
     }
 }
 
-/// The 16 digits of `number`, with the most significant in the lowest byte.
+/// The 16 digits of `number`, the most significant first, where `mask` has ones. The other bytes are `constant`'s.
 #[cfg(target_arch = "x86_64")]
 #[inline(always)]
-fn spell_digits(number: u64, letter_offset: u8) -> u128 {
-    use std::arch::x86_64::*;
-    // SAFETY: SSE2 is part of x86-64, and both types are 16 plain bytes.
+fn spell_piece(number: u64, letter_offset: u8, mask: u128, constant: u128) -> [u8; WORD_DIGITS] {
+    use std::{arch::x86_64::*, mem::transmute};
+    // SAFETY: SSE2 is part of x86-64, and all three types are 16 plain bytes.
     unsafe {
         let pairs = _mm_cvtsi64_si128(number.swap_bytes() as i64);
         let digits = _mm_and_si128(_mm_unpacklo_epi8(_mm_srli_epi64::<4>(pairs), pairs), _mm_set1_epi8(15));
         let offsets = _mm_and_si128(_mm_cmpgt_epi8(digits, _mm_set1_epi8(9)), _mm_set1_epi8(letter_offset as i8));
-        std::mem::transmute::<__m128i, u128>(_mm_add_epi8(_mm_add_epi8(digits, _mm_set1_epi8(b'0' as i8)), offsets))
+        let spelled = _mm_add_epi8(_mm_add_epi8(digits, _mm_set1_epi8(b'0' as i8)), offsets);
+        let (mask, constant) = (transmute::<u128, __m128i>(mask), transmute::<u128, __m128i>(constant));
+        transmute::<__m128i, [u8; WORD_DIGITS]>(_mm_or_si128(_mm_and_si128(spelled, mask), constant))
     }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
 #[inline(always)]
-fn spell_digits(number: u64, letter_offset: u8) -> u128 {
+fn spell_piece(number: u64, letter_offset: u8, mask: u128, constant: u128) -> [u8; WORD_DIGITS] {
     let digits: [u8; WORD_DIGITS] = std::array::from_fn(|i| (number >> (60 - 4 * i)) as u8 & 15);
-    u128::from_le_bytes(digits.map(|digit| digit + b'0' + if digit > 9 { letter_offset } else { 0 }))
+    let spelled = digits.map(|digit| digit + b'0' + if digit > 9 { letter_offset } else { 0 });
+    (u128::from_le_bytes(spelled) & mask | constant).to_le_bytes()
 }
 
 /// Cuts a template that has so many digits into pieces.

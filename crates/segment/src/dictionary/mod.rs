@@ -34,7 +34,7 @@ const LEAST_PAGED_VALUE_BYTES: usize = 256;
 /// Pages are also not worth their decoding time unless symbols would take at least this many bytes for each row.
 const LEAST_PAGED_ROW_BYTES: usize = 8;
 /// How many values are located, and their loads started, before the first of them is decoded.
-const LOOKAHEAD: usize = 32;
+const LOOKAHEAD: usize = 64;
 /// Iteration decodes about this many bytes at a time, which stay in the processor's cache.
 const CHUNK_BYTES: usize = 256 << 10;
 const MOST_CHUNK_VALUES: usize = 1_024;
@@ -347,6 +347,21 @@ fn compress(values: &[&[u8]], value_bytes: usize, longest: usize, rows: usize, t
 #[inline]
 fn half_word(bytes: &[u8], at: usize) -> u32 {
     u32::from_le_bytes(*bytes[at..].first_chunk().expect("four bytes"))
+}
+
+/// The little-endian `u64` that starts at byte `at`, or the last one if that is beyond it. It does not branch, so a loop of
+/// these becomes vector gathers.
+#[inline(always)]
+fn clamped_word(bytes: &[u8], at: u64) -> u64 {
+    let last = bytes.len().checked_sub(size_of::<u64>()).expect("slack follows every dictionary");
+    // SAFETY: the eight bytes from `last` on are within the slice.
+    u64::from_le(unsafe { bytes.as_ptr().add(at.min(last as u64) as usize).cast::<u64>().read_unaligned() })
+}
+
+/// As [`clamped_word`], for value `i` of those that are packed at a width from byte `start` on.
+#[inline(always)]
+fn clamped_value(bytes: &[u8], start: u64, width: u64, i: u64) -> u64 {
+    clamped_word(bytes, start + i * width / 8) >> (i * width % 8) & !u64::MAX.unbounded_shl(width as u32)
 }
 
 /// Appends the first `len` bytes of `source`. Short values are copied at a fixed size, which needs no call and no

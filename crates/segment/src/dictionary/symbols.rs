@@ -3,10 +3,10 @@
 //! Values come in groups. The first of a group, its *head*, is stored as it is. Each of the others is the length of the
 //! prefix that it shares with the head, and then the rest as symbols: bytes that each stand for up to eight bytes.
 
-use super::{LOOKAHEAD, append_start};
+use super::{LOOKAHEAD, append_start, clamped_value, clamped_word};
 use crate::{
     format::word,
-    pack::{Packed, SLACK, bytes_for, pack, width_for},
+    pack::{SLACK, pack, width_for},
     prefetch, vectorized,
 };
 use bytes::Bytes;
@@ -107,30 +107,46 @@ impl Symbols {
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
         let bytes = &self.bytes[..];
         let table = bytes.first_chunk().expect("checked when opened");
-        let mut located = [Located::default(); LOOKAHEAD];
+        let lengths = &*self.lengths;
         vectorized(
             #[inline(always)]
-            || {
+            move || {
+                if let [code] = codes {
+                    // A search reads one value after another.
+                    return *code =
+                        append_value((table, lengths), bytes, self.locate_or_empty(*code as u64), longest, to);
+                }
+                let [mut heads, mut prefixes, mut starts, mut counts] = [[0; LOOKAHEAD]; 4];
+                // A buffer of its own stays in registers.
+                let mut text = std::mem::take(to);
                 for codes in codes.chunks_mut(LOOKAHEAD) {
-                    for &code in &*codes {
-                        let index = (code as usize).saturating_sub(1);
+                    let len = codes.len().min(LOOKAHEAD);
+                    for i in 0..len {
+                        let index = (codes[i] as usize).saturating_sub(1);
                         let place = self.place_of_group(index);
-                        prefetch(bytes, (place >> 16) as usize + index % GROUP * usize::from(place as u8) / 8);
+                        starts[i] = (place >> 16) as usize + index % GROUP * usize::from(place as u8) / 8;
                     }
-                    for (&code, value) in codes.iter().zip(&mut located) {
-                        *value = self.locate(code as usize).unwrap_or_default();
-                        prefetch(bytes, value.head);
-                        prefetch(bytes, value.head + SLACK - 1);
-                        prefetch(bytes, value.symbols + 7);
+                    starts[..len].iter().for_each(|&entry| prefetch(bytes, entry));
+                    for i in 0..len {
+                        Located { head: heads[i], prefix: prefixes[i], symbols: starts[i], symbol_count: counts[i] } =
+                            self.locate_or_empty(codes[i] as u64);
                     }
-                    for (code, value) in codes.iter_mut().zip(&located) {
-                        let start = to.len();
-                        append_start(&bytes[value.head..], value.prefix, to);
-                        decode(table, &self.lengths, &bytes[value.symbols..], value.symbol_count, to);
-                        to.truncate(start + longest);
-                        *code = to.len() as i64;
+                    for i in 0..len {
+                        prefetch(bytes, heads[i]);
+                        prefetch(bytes, heads[i] + SLACK - 1);
+                        prefetch(bytes, starts[i] + 7);
+                    }
+                    for i in 0..len {
+                        let value = Located {
+                            head: heads[i],
+                            prefix: prefixes[i],
+                            symbols: starts[i],
+                            symbol_count: counts[i],
+                        };
+                        codes[i] = append_value((table, lengths), bytes, value, longest, &mut text);
                     }
                 }
+                *to = text;
             },
         );
     }
@@ -155,23 +171,47 @@ impl Symbols {
 
     #[inline(always)]
     fn place_of_group(&self, index: usize) -> u64 {
-        word(&self.bytes, TABLE_BYTES + index / GROUP * DIRECTORY_ENTRY_BYTES)
+        clamped_word(&self.bytes, (TABLE_BYTES + index / GROUP * DIRECTORY_ENTRY_BYTES) as u64)
     }
 
     /// `None` for null, and where the bytes make no sense.
     #[inline(always)]
     fn locate(&self, code: usize) -> Option<Located> {
-        let index = code.checked_sub(1)?;
-        let (place, i) = (self.place_of_group(index), index % GROUP);
-        let (start, prefix_bits, width) = ((place >> 16) as usize, (place >> 8) % 32, place as u8);
-        let entries = Packed::new(self.bytes.get(start..)?, (self.count - (index - i)).min(GROUP), width)?;
-        let head = start + bytes_for(entries.len(), width);
-        let (entry, previous) = (entries.get(i), entries.get(i.saturating_sub(1)));
-        let prefix = (entry & ((1 << prefix_bits) - 1)) as usize;
-        let (from, to) = ((previous >> prefix_bits) as usize, (entry >> prefix_bits) as usize);
-        let fits = prefix <= from && from <= to && to <= self.bytes.len() - SLACK - head;
-        fits.then(|| Located { head, prefix, symbols: head + from, symbol_count: to - from })
+        Some(self.locate_or_empty(code as u64)).filter(|value| value.head != 0)
     }
+
+    /// It does not branch.
+    #[inline(always)]
+    fn locate_or_empty(&self, code: u64) -> Located {
+        let index = code.saturating_sub(1);
+        let (place, i) = (self.place_of_group(index as usize), index % GROUP as u64);
+        let (start, prefix_bits, width) = (place >> 16, (place >> 8) % 32, place % 256);
+        let head = start + ((self.count as u64 - (index - i)).min(GROUP as u64) * width).div_ceil(8);
+        let entry = clamped_value(&self.bytes, start, width, i);
+        let from = clamped_value(&self.bytes, start, width, i.saturating_sub(1)) >> prefix_bits;
+        let (prefix, to) = (entry & ((1 << prefix_bits) - 1), entry >> prefix_bits);
+        let room = (self.bytes.len() - SLACK) as u64;
+        let fits = (code != 0) & (prefix <= from) & (from <= to) & (head <= room) & (to <= room.wrapping_sub(head));
+        let kept = |number: u64| if fits { number as usize } else { 0 };
+        let (symbols, symbol_count) = (kept(head.wrapping_add(from)), kept(to.wrapping_sub(from)));
+        Located { head: kept(head), prefix: kept(prefix), symbols, symbol_count }
+    }
+}
+
+/// Appends at most the `longest` first bytes of a value, and returns the buffer's length.
+#[inline(always)]
+fn append_value(
+    (texts, lengths): (&[u8; 256 * SYMBOL_BYTES], &[u8; 256]),
+    bytes: &[u8],
+    value: Located,
+    longest: usize,
+    to: &mut Vec<u8>,
+) -> i64 {
+    let start = to.len();
+    append_start(&bytes[value.head..], value.prefix, to);
+    decode(texts, lengths, &bytes[value.symbols..], value.symbol_count, to);
+    to.truncate(start + longest);
+    to.len() as i64
 }
 
 /// Appends what the first `count` of `symbols` stand for. `symbols` must go on for eight bytes after them.

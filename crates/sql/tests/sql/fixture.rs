@@ -153,7 +153,8 @@ impl Fixture {
         shares: &[Range<usize>],
     ) -> Result<Vec<RecordBatch>, QueryError> {
         self.shares.lock().partitioned += 1;
-        let limits = baton_scan::Limits { grouping: Grouping::Partitioned { table_groups: 3 }, ..Default::default() };
+        let grouping = Grouping::Partitioned { table_groups: 3, form: baton_types::scan::ChunkForm::Columns };
+        let limits = baton_scan::Limits { grouping, ..Default::default() };
         let partials = plan.run_on(&Pool::inline(), &self.inputs(&scan.intervals), limits, shares).await?;
         partials.iter().map(|partial| partial.finish(&plan.last)).collect()
     }
