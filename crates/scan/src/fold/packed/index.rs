@@ -66,7 +66,6 @@ impl Index {
         vectorized(
             #[inline(always)]
             move || match self {
-                Self::Cache(cache) if cache.max_entries == 1 => cache.add_all(packed, found),
                 Self::Cache(cache) => match cache.width {
                     1 => cache.find_or_add(1, packed, found),
                     2 => cache.find_or_add(2, packed, found),
@@ -106,13 +105,6 @@ impl Index {
 }
 
 impl Cache {
-    /// Partitions at once: every row becomes a group.
-    fn add_all(&mut self, packed: &[u64], found: &mut [u32]) {
-        let first = (self.keys.len() / self.width) as u32;
-        found.iter_mut().enumerate().for_each(|(row, found)| *found = first + row as u32);
-        self.keys.extend_from_slice(packed);
-    }
-
     /// `width` is the cache's own. The loops are compiled for it where the caller gives a constant.
     #[inline(always)]
     fn find_or_add(&mut self, width: usize, packed: &[u64], found: &mut [u32]) {
