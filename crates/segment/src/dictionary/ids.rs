@@ -7,7 +7,7 @@
 use super::{LOOKAHEAD, append_start, clamped_value, clamped_word};
 use crate::{
     pack::{SLACK, pack, width_for},
-    vectorized,
+    prefetch, vectorized,
 };
 use bytes::Bytes;
 use std::ops::Range;
@@ -156,7 +156,11 @@ impl Ids {
         vectorized(
             #[inline(always)]
             move || {
-                for codes in codes.chunks_mut(LOOKAHEAD) {
+                let mut chunks = codes.chunks_mut(LOOKAHEAD).peekable();
+                while let Some(codes) = chunks.next() {
+                    if let Some(next) = chunks.peek() {
+                        self.prefetch(next);
+                    }
                     self.spell(codes, stride, &mut spelled);
                     for (i, code) in codes.iter_mut().enumerate() {
                         append_start(&spelled[i * stride..], if *code == 0 { 0 } else { self.value_bytes }, to);
@@ -180,6 +184,23 @@ impl Ids {
     fn line(&self, index: usize) -> [u64; 3] {
         let entry = (self.directory + index / GROUP * GROUP_BYTES) as u64;
         [clamped_word(&self.bytes, entry), clamped_word(&self.bytes, entry + 8), clamped_word(&self.bytes, entry + 16)]
+    }
+
+    /// Starts to load the digits of up to [`LOOKAHEAD`] codes.
+    #[inline(always)]
+    fn prefetch(&self, codes: &[i64]) {
+        let (mut distances, mut tails) = ([0; LOOKAHEAD], [0; LOOKAHEAD]);
+        for i in 0..codes.len().min(LOOKAHEAD) {
+            let index = (codes[i] as usize).saturating_sub(1);
+            let [.., place] = self.line(index);
+            distances[i] = (place >> 8) as usize + index % GROUP * usize::from(place as u8) / 8;
+            tails[i] = self.tails + index * self.tail_bytes;
+        }
+        for i in 0..codes.len().min(LOOKAHEAD) {
+            prefetch(&self.bytes, distances[i]);
+            prefetch(&self.bytes, distances[i] + 7);
+            prefetch(&self.bytes, tails[i]);
+        }
     }
 
     /// Writes the values of up to [`LOOKAHEAD`] codes, `stride` bytes apart. Null gets some value too.
