@@ -7,6 +7,7 @@
 use crate::{
     Broker,
     gather::{Reader, Replies},
+    key_spread,
     peers::Peer,
     route::stable_hash,
     strategy::Strategy,
@@ -216,8 +217,8 @@ impl GroupBy<'_> {
         }
     }
 
-    fn partitioned(&self) -> Grouping {
-        let form = if self.reader.catalog.format < Format::V0_4 { ChunkForm::Joined } else { ChunkForm::Columns };
+    fn partitioned(&self, form: ChunkForm) -> Grouping {
+        let form = if self.reader.catalog.format < Format::V0_4 { ChunkForm::Joined } else { form };
         Grouping::Partitioned { table_groups: self.reader.broker.partitioning.table_groups, form }
     }
 
@@ -229,13 +230,21 @@ impl GroupBy<'_> {
             let reader = self.reader.for_step(&step.scan);
             let replies = match step.input {
                 None => {
-                    reader
-                        .read(reader.plan(self.intervals), &Strategy::partitioned(&step.scan, self.partitioned()))
-                        .await?
+                    let form = match self.plan.pilot(step) {
+                        Some(pilot)
+                            if Box::pin(key_spread::is_even(&reader.for_step(&pilot), self.intervals)).await =>
+                        {
+                            ChunkForm::ColumnsButLast
+                        }
+                        _ => ChunkForm::Columns,
+                    };
+                    let strategy = Strategy::partitioned(&step.scan, self.partitioned(form));
+                    reader.read(reader.plan(self.intervals), &strategy).await?
                 }
                 Some(input) => {
                     let groups = &self.plan.exchanges[input];
-                    self.reduce(&reader, groups, &exchanges[input], 0..PARTITIONS, self.partitioned()).await?
+                    self.reduce(&reader, groups, &exchanges[input], 0..PARTITIONS, self.partitioned(ChunkForm::Columns))
+                        .await?
                 }
             };
             self.reader.trace.lock().add_step(&reader.trace.lock());

@@ -13,6 +13,7 @@ mod exchange;
 mod former_rows;
 mod freshness;
 mod gather;
+mod key_spread;
 mod lease;
 mod lookups;
 mod memory;

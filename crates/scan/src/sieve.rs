@@ -137,6 +137,11 @@ pub fn conclude(partial: &Partial, scan: &Scan, reserve: Reserve) -> Result<Verd
     })
 }
 
+/// Each bucket's ceiling, or nothing if no row went through a sieve.
+pub fn ceilings(partial: &Partial) -> &[f32] {
+    partial.ceilings().map_or(&[], |ceilings| &ceilings.totals)
+}
+
 /// Chooses a sieve that opens the buckets that may hold a winner, or `None` if those are too many. `totals` has each
 /// bucket's ceiling, and the last winner's value is known to be at least `known`.
 fn choose(totals: &[f32], limit: usize, known: f32, least_margin: f32) -> Option<Sieve> {

@@ -90,6 +90,8 @@ pub enum ChunkForm {
     Joined,
     /// Each key has a column of its own.
     Columns,
+    /// The same, but the last of several keys has no say in the partition.
+    ColumnsButLast,
 }
 
 /// Decides, together with their cost, which scans are served first when there is more work than cores. It never changes

@@ -122,3 +122,28 @@ impl GroupLimit {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::sketch::hash_word;
+    use std::collections::HashSet;
+
+    /// The groups at which a lane gives up a scan of `all_rows` that may have 100,000, if it does. Each key stays for three rows.
+    fn given_up_at(keys: u64, all_rows: u64) -> Option<usize> {
+        let limit = GroupLimit::new(None, Grouping::Whole { most_groups: 100_000 }, all_rows, 0);
+        let (mut limit, mut groups) = (limit.with_forecast(all_rows).whole?, HashSet::new());
+        let passed = (1..=all_rows).find(|&row| {
+            groups.insert(hash_word(row as i64 / 3) % keys);
+            limit.is_passed(groups.len(), row)
+        });
+        passed.map(|_| groups.len())
+    }
+
+    #[test]
+    fn a_lane_gives_up_early_only_if_the_scan_has_too_many_groups() {
+        assert!(given_up_at(5_000_000, 1_000_000).is_some_and(|groups| groups < 25_000));
+        assert_eq!(given_up_at(50_000, 1_000_000), None);
+        assert_eq!(given_up_at(5_000_000, 200_000), None);
+    }
+}

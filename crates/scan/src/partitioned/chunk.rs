@@ -1,7 +1,7 @@
 //! Chunks: the groups that one run has in one partition. A chunk is the same in memory, on disk and on the wire.
 //!
-//! In [`ChunkForm::Columns`] it has a zero, then each key's [`KeyColumn`], the groups' totals if there are aggregates, and a
-//! checksum. In the other form, and without keys, it is an encoded partial with [joined keys](super::joined), which never
+//! It has a zero, then each key's [`KeyColumn`], the groups' totals if there are aggregates, and a
+//! checksum. In [`ChunkForm::Joined`], and without keys, it is an encoded partial with [joined keys](super::joined), which never
 //! starts with a zero. Several of a chunk's groups may have the same keys.
 
 use super::{PARTITION_BITS, PARTITIONS, joined};
@@ -178,8 +178,9 @@ impl Chunks {
                 let sorted = joined.take(order.groups.iter().copied());
                 (form, order, vec![KeyColumn::plain(sorted)])
             }
-            ChunkForm::Columns => {
-                let order = Order::by(&partitions(keys, numbers.len(), depth));
+            ChunkForm::Columns | ChunkForm::ColumnsButLast => {
+                let deciding = if form == ChunkForm::Columns { keys.len() } else { (keys.len() - 1).max(1) };
+                let order = Order::by(&partitions(&keys[..deciding], numbers.len(), depth));
                 let sorted = keys.iter().map(|key| key.sorted(&order, keys.len() > 1)).collect();
                 (form, order, sorted)
             }
@@ -200,7 +201,7 @@ impl Chunks {
         if groups.is_empty() {
             return;
         }
-        let has_columns = self.form == ChunkForm::Columns;
+        let has_columns = self.form != ChunkForm::Joined;
         if has_columns {
             to.number(0);
         }

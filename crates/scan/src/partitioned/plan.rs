@@ -6,14 +6,14 @@
 //! No step keeps sets of values. `COUNT(DISTINCT x)` becomes a group-by of the keys and `x`, whose groups are then
 //! counted by the keys. So one key with very many values is spread over all partitions like any others.
 
-use super::{PARTITIONS, Runs};
+use super::{PARTITION_BITS, PARTITIONS, Runs};
 use crate::{
     Input, Limits, Partial, Pool, Reduction, ScanError,
     partial::state::{operand, share_a_sketch},
 };
 use baton_types::{
     Value,
-    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
+    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Sieve, Top},
 };
 use std::{ops::Range, sync::Arc};
 
@@ -173,6 +173,25 @@ impl ExchangePlan {
             partials.push(pool.reduce(reduction, Limits::of(limits.memory_bytes)).await?);
         }
         Ok(partials)
+    }
+
+    /// If the step pairs a table's keys with values that are then counted, a scan whose [ceilings](crate::sieve::ceilings) are
+    /// the rows of each partition, should those keys alone decide it.
+    pub fn pilot(&self, step: &Step) -> Option<Arc<Scan>> {
+        let keys_of = |scan: &Scan| if let Output::Groups { keys, .. } = &scan.output { keys.len() } else { 0 };
+        let Output::Groups { keys, aggregates } = &step.scan.output else { return None };
+        let counted_by = keys_of(&self.steps.iter().find(|it| it.input == Some(step.output))?.scan);
+        if step.input.is_some() || !aggregates.is_empty() || counted_by == 0 || counted_by + 1 != keys.len() {
+            return None;
+        }
+        let aggregates = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+        let order = vec![Order { column: counted_by, descending: true, nulls_first: false }];
+        Some(Arc::new(Scan {
+            filter: step.scan.filter.clone(),
+            output: Output::Groups { keys: keys[..counted_by].to_vec(), aggregates },
+            top: Some(Top { order, limit: Some(1) }),
+            sieve: Some(Sieve { bits: PARTITION_BITS as u8, open: Vec::new() }),
+        }))
     }
 
     /// Whether a step from `first_step` on reads the exchange, or else the result does.

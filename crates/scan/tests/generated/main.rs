@@ -4,6 +4,7 @@
 mod draw;
 mod families;
 mod ordered;
+mod packed;
 mod partitioned;
 mod reference;
 mod rot;

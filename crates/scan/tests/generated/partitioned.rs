@@ -47,7 +47,7 @@ fn stage(draw: &mut Draw, scan: &Scan) -> Scan {
 }
 
 fn form_for(seed: u64) -> ChunkForm {
-    if seed % 4 == 3 { ChunkForm::Joined } else { ChunkForm::Columns }
+    [ChunkForm::Columns, ChunkForm::ColumnsButLast, ChunkForm::Columns, ChunkForm::Joined][seed as usize % 4]
 }
 
 fn is_near(a: &Value, b: &Value) -> bool {
