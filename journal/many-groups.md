@@ -1,5 +1,7 @@
 # Very many groups: several passes, or one that is partitioned (trade-off 1)
 
+*The tables and the chunks described here have since been replaced by [packed keys](packed-keys.md).*
+
 ## The problem
 
 On `traces` and `shop`, 1.5% of the queries took most of the machine. They are reports: a top-N of 11 million traces, a group-by of a group-by,

@@ -1,4 +1,4 @@
-//! Exact group-bys with more groups than one table should hold. See journal/many-groups.md.
+//! Exact group-bys with more groups than one table should hold. See journal/many-groups.md and journal/packed-keys.md.
 //!
 //! ```text
 //! rows ─► a small table on each thread ─► runs, split by the keys' hash ─► each partition merged and finished ─► next stage
