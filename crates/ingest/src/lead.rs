@@ -18,7 +18,7 @@ use crate::{
     stop::Stopper,
     write::UnstoredRecords,
 };
-use baton_catalog::{Checkpoint, CheckpointIds, RejectFile, Stop, TableOp};
+use baton_catalog::{Checkpoint, CheckpointIds, LogPartition, RejectFile, Stop, TableOp};
 use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Millis, Offset};
 use baton_wire::{Ingestion, ReleaseLogLater};
@@ -87,8 +87,11 @@ impl PartitionLeader {
     async fn ingest(&self, state: &PartitionState, epoch: Epoch, stopper: &Stopper<'_>) {
         loop {
             let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
-            if !tail.log_partition(&spec, state.partition).is_read_by(&spec) {
-                // The partition's topic has been taken out of the table's source, so nothing is waiting to be read.
+            let log = tail.log_partition(&spec, state.partition);
+            // A partition's log is identified before its first append, so this table has only had loads.
+            let has_no_log = log == LogPartition::Builtin && tail.is_unidentified() && !self.source.log.has_builtin();
+            if has_no_log || !log.is_read_by(&spec) {
+                // Or its topic has been taken out of the table's source. Either way, nothing is waiting to be read.
                 state.status.lock().log_end = Some((tail.saved, Instant::now()));
                 sleep(RETRY_PAUSE).await;
                 continue;

@@ -203,6 +203,11 @@ pub trait Log: Send + Sync + 'static {
     /// A Kafka topic's identity, and how many partitions it has now.
     async fn describe(&self, stream: &Stream) -> Result<(LogIdentity, u32), LogError>;
 
+    /// Whether this node has been told where the built-in log is.
+    fn has_builtin(&self) -> bool {
+        true
+    }
+
     /// The identity of the built-in log.
     async fn builtin_identity(&self) -> Result<LogIdentity, LogError> {
         Err(LogError::Invalid("there is no built-in log".into()))

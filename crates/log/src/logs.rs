@@ -45,6 +45,10 @@ impl Log for Logs {
         }
     }
 
+    fn has_builtin(&self) -> bool {
+        self.builtin.address.is_some()
+    }
+
     async fn builtin_identity(&self) -> Result<LogIdentity, LogError> {
         self.builtin.identity().await
     }
