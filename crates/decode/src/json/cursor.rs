@@ -2,6 +2,7 @@
 
 use crate::value::Text;
 use baton_types::shaping::Decoding;
+use std::ops::Range;
 
 /// A word with 1 in each byte. Multiplying it by a byte repeats that byte, to test eight bytes at once.
 const ONES: u64 = u64::from_le_bytes([1; 8]);
@@ -180,6 +181,15 @@ impl Cursor<'_> {
         while !matches!(self.byte(), b'"' | b'\\' | ..b' ') {
             self.at += 1;
         }
+    }
+
+    /// Reads the string that starts here, unless it has an escape or is malformed.
+    #[inline(always)]
+    pub fn plain_string(&mut self) -> Option<Range<usize>> {
+        self.at += 1;
+        let start = self.at;
+        self.skip_plain();
+        self.take_here(b'"').then(|| start..self.at - 1)
     }
 
     #[inline(always)]

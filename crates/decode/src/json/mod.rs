@@ -2,6 +2,7 @@
 
 mod cursor;
 mod excerpt;
+mod leads;
 
 pub use excerpt::Excerpter;
 
@@ -19,36 +20,17 @@ use baton_types::{
     shaping::{Decoding, MAX_NESTING},
 };
 use cursor::{Cursor, Fault, Step};
+use leads::{Lead, PaddedRecord};
 
 #[derive(Default)]
 pub struct JsonDecoder {
     /// A cache of the members of earlier records, by an object's node and then by a member's position in the object.
     /// Producers rarely change the order of members, so names are rarely parsed or looked up.
     leads: Vec<Vec<Lead>>,
+    padded: PaddedRecord,
     folded_name: Vec<u8>,
     /// Whether a record may start with a schema's id, and hold several events.
     takes_batches: bool,
-}
-
-/// The bytes that led up to a member's value in an earlier record, such as `,"name":`, and the place that they name.
-struct Lead {
-    /// The bytes to compare. They match nothing if `len` is 0, as it is for a name that is too long to cache.
-    bytes: Head,
-    /// The same for the end of a record, where a head could only be read backwards without a copy.
-    ending: Head,
-    len: usize,
-    place: Place,
-}
-
-impl Lead {
-    /// Whether the record, which is long enough, has these bytes from `at` on.
-    #[inline(always)]
-    fn is_at(&self, record: &[u8], at: usize) -> bool {
-        match record[..at + self.len].last_chunk::<{ Head::BYTES }>().filter(|_| record.len() < at + Head::BYTES) {
-            Some(ending) => self.ending.equals(Head::ending(ending, self.len)),
-            None => self.bytes.equals(Head::of(&record[at..], self.len)),
-        }
-    }
 }
 
 impl Decoder for JsonDecoder {
@@ -60,6 +42,7 @@ impl Decoder for JsonDecoder {
         {
             return Err(Rejection::new(format_args!("invalid UTF-8 at byte {}", cursor.at + error.valid_up_to())));
         }
+        self.padded.set(to.record);
         let (root, mut is_batch) = (to.selection.root(), false);
         loop {
             let event = to.here();
@@ -197,10 +180,16 @@ impl JsonDecoder {
         // An object that is wanted whole needs its names, so it has no use for leads.
         let mut leads = if place.keeps_all { Vec::new() } else { std::mem::take(&mut self.leads[place.node.index()]) };
         let (object_start, mut has_stand_ins) = (cursor.at, false);
-        for position in 0.. {
+        let mut position = 0;
+        loop {
+            if let Some(ahead @ [next, ..]) = leads.get(position..)
+                && (next.place.only_input.is_some() || !next.place.is_wanted())
+            {
+                let (count, end) = self.padded.read_plain(ahead, cursor.at, &mut to.stage.cells);
+                (position, cursor.at) = (position + count, end);
+            }
             let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);
-            let known = leads.get(position).filter(|it| (1..=rest.len()).contains(&it.len));
-            let member = match known.filter(|it| it.is_at(cursor.record, start)) {
+            let member = match leads.get(position).filter(|it| it.starts(rest)) {
                 Some(known) => {
                     cursor.at += known.len;
                     known.place
@@ -220,6 +209,7 @@ impl JsonDecoder {
             if let Err(rejection) = self.value(cursor, to, member, depth) {
                 return Err(with_name(rejection, Cursor { at: start, ..*cursor }, position, to));
             }
+            position += 1;
         }
         if !place.keeps_all {
             self.leads[place.node.index()] = leads;
@@ -273,9 +263,7 @@ fn learn(
     *has_stand_ins |= found.is_none();
     // A member that may stand in is not cached, so that the cached ones need no check for it.
     let len = Some(cursor.at - start).filter(|&len| len <= Head::BYTES && found.is_some()).unwrap_or(0);
-    let mut ending = [0; Head::BYTES];
-    ending[Head::BYTES - len..].copy_from_slice(&cursor.record[start..start + len]);
-    let lead = Lead { bytes: Head::of(&cursor.record[start..], len), ending: Head::ending(&ending, len), len, place };
+    let lead = Lead { bytes: Head::of(&cursor.record[start..], len), len, place };
     match leads.get_mut(position) {
         Some(old) => *old = lead,
         None => leads.extend((!object.keeps_all && position < TableSpec::MAX_COLUMNS).then_some(lead)),

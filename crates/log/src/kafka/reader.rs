@@ -102,6 +102,7 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         own_client_until: Instant::now(),
         poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
+        last_bytes: 0,
         loss: None,
     };
     tokio::spawn(task.run(demanded, hand_on));
@@ -131,6 +132,8 @@ struct ReaderTask {
     /// The poll interval of the next fetch. It is zero while more records are waiting.
     poll_interval: Duration,
     prefetch: Prefetch,
+    /// The bytes of the last fetch. The next is likely to have as many, and is not copied as it grows to that.
+    last_bytes: usize,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
 }
@@ -327,7 +330,11 @@ impl ReaderTask {
                 self.open(topic).await?
             }
         };
-        let empty = Arrived { next: self.at.next, envelopes: self.with_envelopes.then(Vec::new), ..Arrived::default() };
+        let (payloads, envelopes) = (
+            Vec::with_capacity((self.last_bytes * 5 / 4).min(FETCH_BYTES * 5 / 4)),
+            self.with_envelopes.then(Vec::new),
+        );
+        let empty = Arrived { next: self.at.next, payloads, envelopes, ..Arrived::default() };
         let (session, mut arrived, more) = collect(session, empty, self.leader_epoch).await;
         let has_reconnected = session.has_reconnected();
         if has_reconnected {
@@ -393,6 +400,7 @@ impl ReaderTask {
 
     /// Moves the reader's position past what has arrived, and returns that as a fetch.
     fn hand_on(&mut self, topic: &Description, arrived: Arrived, held: Offsets, evidence: Evidence) -> Fetched {
+        self.last_bytes = arrived.payloads.len();
         let mut payloads = Bytes::from(arrived.payloads);
         let mut records = Vec::with_capacity(arrived.ends.len());
         let mut payload_start = 0;

@@ -241,6 +241,14 @@ impl Dictionary {
         Ok(())
     }
 
+    /// What [`Self::gather`] would give for all codes, if the dictionary is stored in that way, and is not mapped.
+    pub(crate) fn as_gathered(&self) -> Option<(&[u8], Vec<i64>)> {
+        match &self.encoding {
+            Encoding::Plain(plain) if self.lookups.is_none() => plain.whole(),
+            _ => None,
+        }
+    }
+
     /// How many values to gather at a time, so that the buffer stays small however long they are.
     pub fn values_per_chunk(&self) -> usize {
         (CHUNK_BYTES / self.longest().max(1)).clamp(1, MOST_CHUNK_VALUES)

@@ -74,6 +74,15 @@ impl Plain {
         note(after(1 + self.starts.len() - self.values.len(), self.locate(self.starts(), code, longest)));
     }
 
+    /// All values end to end, and where each ends. `None` if those ends make no sense.
+    pub fn whole(&self) -> Option<(&[u8], Vec<i64>)> {
+        let starts = self.starts();
+        let ends: Vec<_> = (2..self.count + 2).map(|code| starts.get(code) as i64).collect();
+        let are_sound =
+            ends.first() >= Some(&0) && ends.is_sorted() && ends.last() == Some(&(self.value_bytes() as i64));
+        are_sound.then(|| (&self.values[..self.value_bytes()], ends))
+    }
+
     pub fn gather(&self, codes: &mut [i64], longest: usize, to: &mut Vec<u8>) {
         let starts = self.starts();
         for codes in codes.chunks_mut(LOOKAHEAD) {

@@ -41,6 +41,7 @@ pub fn bytes_for(count: usize, width: u8) -> usize {
 }
 
 /// Appends `values`, with `width` bits for each.
+#[inline(always)]
 pub fn pack(values: impl ExactSizeIterator<Item = u64>, width: u8, to: &mut Vec<u8>) {
     let (mut at, end) = (to.len(), to.len() + bytes_for(values.len(), width));
     to.resize(end + 8, 0);

@@ -176,6 +176,11 @@ impl Rows {
         });
         let renumbered = source.selection.as_ref().and_then(|_| renumbering(&codes[start..], dictionary.len()));
         let mut used: Vec<i64> = match renumbered {
+            None if let Some((bytes, ends)) = dictionary.as_gathered() => {
+                self.check_output(runs.value_bytes() + bytes.len())?;
+                runs.extend(bytes, &ends);
+                Vec::new()
+            }
             None => dictionary.codes().map(i64::from).collect(),
             Some(Renumbering { used, numbers }) => {
                 codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);

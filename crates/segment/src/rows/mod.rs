@@ -210,6 +210,14 @@ impl Rows {
         self.compression = compression;
     }
 
+    /// A guess at the bytes of the files, which saves copying them as they grow.
+    pub(crate) fn likely_output_bytes(&self) -> usize {
+        /// Larger buffers are mappings, which grow without a copy.
+        const MOST_BYTES: usize = 3 << 20;
+        let of_sources: usize = self.source_sections.iter().map(|it| it.segment.bytes().len()).sum();
+        (of_sources + self.memory() / 3).min(MOST_BYTES).min(self.output_limit)
+    }
+
     pub(crate) fn check_output(&self, bytes: usize) -> Result<()> {
         if bytes > self.output_limit { Err(Error::TooLarge) } else { Ok(()) }
     }

@@ -30,19 +30,8 @@ impl Head {
                 &padded
             }
         };
-        Self::masked(bytes, 2 * Self::BYTES - len)
-    }
-
-    /// The last `len` of these bytes, after zeros.
-    #[inline(always)]
-    pub fn ending(bytes: &[u8; Self::BYTES], len: usize) -> Self {
-        Self::masked(bytes, len.min(Self::BYTES))
-    }
-
-    #[inline(always)]
-    fn masked(bytes: &[u8; Self::BYTES], mask_at: usize) -> Self {
-        static MASKS: [[u8; Head::BYTES]; 3] = [[0; Head::BYTES], [0xff; Head::BYTES], [0; Head::BYTES]];
-        let mask = &MASKS.as_flattened()[mask_at..][..Self::BYTES];
+        static MASKS: [[u8; Head::BYTES]; 2] = [[0xff; Head::BYTES], [0; Head::BYTES]];
+        let mask = &MASKS.as_flattened()[Self::BYTES - len..][..Self::BYTES];
         let part = |at| word(bytes, at) & word(mask, at);
         Self([part(0), part(8), part(16), part(24)])
     }
@@ -67,6 +56,11 @@ impl Head {
         let Self([a, b, c, d]) = self;
         [a.swap_bytes(), b.swap_bytes(), c.swap_bytes(), d.swap_bytes()]
     }
+}
+
+#[inline(always)]
+fn with_head(buffer: &[u8], range: Range<usize>) -> (Head, &[u8]) {
+    (Head::of(&buffer[range.start..], range.len()), &buffer[range])
 }
 
 /// How many bytes all the values start with.
@@ -169,11 +163,10 @@ impl Words {
     }
 
     #[inline(always)]
-    fn hash(&self, buffer: &[u8], range: Range<usize>) -> u32 {
-        if range.len() > Head::BYTES {
-            return self.hasher.hash_one(&buffer[range]) as u32;
+    fn hash(&self, Head([a, b, c, d]): Head, value: &[u8]) -> u32 {
+        if value.len() > Head::BYTES {
+            return self.hasher.hash_one(value) as u32;
         }
-        let Head([a, b, c, d]) = Head::of(&buffer[range.start..], range.len());
         let mut hasher = self.hasher.build_hasher();
         hasher.write_u128(u128::from(b) << u64::BITS | u128::from(a));
         hasher.write_u128(u128::from(d) << u64::BITS | u128::from(c));
@@ -183,7 +176,8 @@ impl Words {
     /// The code of `buffer[range]`. It is faster if the buffer goes on after the value.
     #[inline(always)]
     pub fn intern(&mut self, buffer: &[u8], range: Range<usize>) -> u32 {
-        self.find_or_add(self.hash(buffer, range.clone()), buffer, range)
+        let (head, value) = with_head(buffer, range);
+        self.find_or_add(self.hash(head, value), head, value)
     }
 
     /// Appends the code of `buffer[range(i)]` for each `i` below `count`, or 0 where there is no range.
@@ -196,25 +190,32 @@ impl Words {
         to: &mut Vec<u32>,
     ) {
         const GROUP: usize = 64;
-        /// Fewer look-ups than this gain nothing from being made together.
-        const FEW: usize = 8;
-        if count < FEW {
-            return to.extend((0..count).map(|i| range(i).map_or(0, |range| self.intern(buffer, range))));
+        /// A smaller table stays in the processor's cache, so its look-ups gain nothing from being made together.
+        const CACHED_VALUES: usize = 8_192;
+        if self.len() <= CACHED_VALUES && count <= CACHED_VALUES {
+            return to.extend((0..count).map(
+                #[inline(always)]
+                |i| match range(i) {
+                    Some(range) => self.intern(buffer, range),
+                    None => 0,
+                },
+            ));
         }
         for first in (0..count).step_by(GROUP) {
             let (group, mut hashes) = (first..count.min(first + GROUP), [0; GROUP]);
+            let value = |i| range(i).map(|range| with_head(buffer, range));
             for i in group.clone() {
-                hashes[i % GROUP] = range(i).map_or(0, |range| self.hash(buffer, range));
+                hashes[i % GROUP] = value(i).map_or(0, |(head, value)| self.hash(head, value));
             }
-            if self.len() > 1_024 {
+            if self.len() > CACHED_VALUES {
                 // Touch what the look-ups will need. These loads do not wait for each other, as the look-ups' would.
-                for hash in hashes {
-                    let code = self.slots[hash as usize & (self.slots.len() - 1)].code;
+                for hash in &hashes[..group.len()] {
+                    let code = self.slots[*hash as usize & (self.slots.len() - 1)].code;
                     crate::prefetch(&self.bytes, self.ends[code as usize].saturating_sub(8));
                 }
             }
             for i in group {
-                to.push(range(i).map_or(0, |range| self.find_or_add(hashes[i % GROUP], buffer, range)));
+                to.push(value(i).map_or(0, |(head, value)| self.find_or_add(hashes[i % GROUP], head, value)));
             }
         }
     }
@@ -236,8 +237,7 @@ impl Words {
     }
 
     #[inline(always)]
-    fn find_or_add(&mut self, hash: u32, buffer: &[u8], range: Range<usize>) -> u32 {
-        let (head, value) = (Head::of(&buffer[range.start..], range.len()), &buffer[range]);
+    fn find_or_add(&mut self, hash: u32, head: Head, value: &[u8]) -> u32 {
         let mut at = hash as usize;
         loop {
             let slot = self.slots[at & (self.slots.len() - 1)];
@@ -264,7 +264,9 @@ impl Words {
         self.bytes.truncate(start);
         // A copy of a fixed size needs no call.
         if value.len() <= Head::BYTES {
-            head.0.iter().for_each(|part| self.bytes.extend_from_slice(&part.to_le_bytes()));
+            let Head([a, b, c, d]) = head;
+            self.bytes
+                .extend_from_slice([a.to_le_bytes(), b.to_le_bytes(), c.to_le_bytes(), d.to_le_bytes()].as_flattened());
         } else {
             self.bytes.extend_from_slice(value);
         }

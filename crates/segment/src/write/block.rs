@@ -165,9 +165,9 @@ fn pack_above(keys: &[i64], min: i64, mut width: u8, [joined, spare]: &mut [Vec<
                 std::mem::swap(&mut joined, &mut spare);
                 width *= 2;
             }
+            pack(joined[..count].iter().copied(), width, to);
         },
     );
-    pack(joined[..count].iter().copied(), width, to);
     to.truncate(end);
 }
 

@@ -56,7 +56,8 @@ impl Rows {
             sorter.by_numbers(&times, None);
         }
         drop(times);
-        let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::default()).collect();
+        let likely_bytes = self.likely_output_bytes() / cuts.len();
+        let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::with_capacity(likely_bytes)).collect();
         self.encode(&sorter.finish(), &cuts, None, &mut files)?;
         let layout = Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() };
         files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone()))).collect()

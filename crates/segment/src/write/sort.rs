@@ -8,6 +8,7 @@ use crate::{rows::Keys, vectorized};
 use std::ops::Range;
 
 const DIGIT_BITS: u32 = 11;
+const CACHED_WORDS: usize = 1 << 20;
 
 /// Computes the sorted order of some rows, given one sort column after another.
 pub struct Sorter {
@@ -134,8 +135,9 @@ fn sort_packed(words: &mut Vec<u64>, bits: u32) -> Vec<u32> {
             1 + words.iter().zip(words.iter().skip(1)).filter(|(word, next)| word > next).count()
         },
     );
-    // The standard sort merges the runs that it finds. A round of that costs about as much as a digit does.
-    if runs.next_power_of_two().ilog2() <= bits.div_ceil(DIGIT_BITS) {
+    // The standard sort merges the runs that it finds. A round of that costs as much as a digit, or half beyond the cache.
+    let rounds_for_a_digit = if words.len() > CACHED_WORDS { 2 } else { 1 };
+    if runs.next_power_of_two().ilog2() <= rounds_for_a_digit * bits.div_ceil(DIGIT_BITS) {
         words.sort();
     } else {
         radix_sort(words, row_bits..row_bits + bits);
