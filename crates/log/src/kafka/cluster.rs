@@ -8,15 +8,10 @@ use super::{
     client::{self, Client, Connector},
     describer::Describer,
     native::PartitionConsumer,
+    watermarks::{self, WatermarkQuestions},
 };
 use baton_types::{Offset, Offsets, Partition, Start};
 use parking_lot::Mutex;
-use rdkafka::{
-    TopicPartitionList,
-    bindings::rd_kafka_offsets_for_times,
-    topic_partition_list::TopicPartitionListElem,
-    types::{RDKafkaErrorCode, RDKafkaRespErr},
-};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::{Deref, DerefMut},
@@ -72,6 +67,8 @@ pub struct Cluster {
     probing: SharedClients,
     /// Each broker's share of the waiting threads, by its id.
     threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
+    /// Likewise, so that a dead broker holds up no question to another.
+    watermarks: Mutex<BTreeMap<i32, Arc<WatermarkQuestions>>>,
 }
 
 /// A client that is made when it is first needed, and when that was.
@@ -155,6 +152,7 @@ impl Cluster {
             shared: Mutex::default(),
             probing: Mutex::default(),
             threads: Mutex::default(),
+            watermarks: Mutex::default(),
         }
     }
 
@@ -229,8 +227,11 @@ impl Cluster {
     }
 
     /// The committed offsets that a partition holds.
-    pub fn held(&self, topic: &str, partition: Partition) -> Result<Offsets, String> {
-        self.ask(&self.offsets_client, &[], |client| held(client, topic, partition))
+    pub fn held(&self, topic: &str, partition: Partition, leader: i32) -> Result<Offsets, String> {
+        let questions = self.watermarks.lock().entry(leader).or_default().clone();
+        questions.ask((topic.into(), partition), |all| {
+            self.ask(&self.offsets_client, &[], |client| watermarks::held(client, all))
+        })
     }
 
     /// Asks a question through the `kept` client, which is made with these `settings` if there is none.
@@ -254,22 +255,7 @@ impl Cluster {
 
 fn offsets_at(client: &Client, topic: &str, partitions: u32, start: Start) -> Result<Vec<Offset>, String> {
     client::poll(client);
-    let ask = |time: rdkafka::Offset| {
-        let mut list = TopicPartitionList::new();
-        list.add_partition_range(topic, 0, partitions as i32 - 1);
-        list.set_all_offsets(time).map_err(|error| error.to_string())?;
-        let time_limit = TIMEOUT.as_millis() as i32;
-        // SAFETY: the client and the list are alive. The answers replace the times in the list.
-        match unsafe { rd_kafka_offsets_for_times(client.native_ptr(), list.ptr(), time_limit) } {
-            RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR => {}
-            code => return Err(client::explain(client, RDKafkaErrorCode::from(code))),
-        }
-        let offset = |found: &TopicPartitionListElem| {
-            found.error().map_err(|error| error.to_string())?;
-            Ok(found.offset().to_raw().and_then(|offset| offset.try_into().ok()).map(Offset))
-        };
-        list.elements().iter().map(offset).collect::<Result<Vec<_>, String>>()
-    };
+    let ask = |time| watermarks::offsets_for_time(client, (0..partitions).map(|it| (topic, Partition(it))), time);
     // The ends are asked for first, so that a record which arrives between the two questions is not passed over.
     let ends = ask(rdkafka::Offset::End)?;
     let found = match start {
@@ -283,11 +269,7 @@ fn offsets_at(client: &Client, topic: &str, partitions: u32, start: Start) -> Re
 
 /// The offsets that a partition holds, as far as `client` may read them.
 pub fn held(client: &Client, topic: &str, partition: Partition) -> Result<Offsets, String> {
-    client::poll(client);
-    match client.fetch_watermarks(topic, partition.0 as i32, TIMEOUT).map_err(|error| client::explain(client, error))? {
-        (low @ 0.., high @ 0..) => Ok(Offset(low as u64)..Offset(high as u64)),
-        _ => Err("the partition's offsets are not known yet".into()),
-    }
+    Ok(watermarks::held(client, &[(topic.into(), partition)])?.remove(0))
 }
 
 /// Runs `work` on a thread that may block, and passes on its panic.

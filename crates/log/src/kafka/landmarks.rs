@@ -18,7 +18,7 @@ pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) 
     let its = topic.clone();
     let read = move || {
         let Topic { cluster, name, .. } = &*its;
-        let held = cluster.held(name, partition).map_err(|why| its.unavailable(why))?;
+        let held = its.held(partition)?;
         let with = |consumer: Result<Consumer, String>| {
             let consumer = &mut consumer.map_err(|why| its.unavailable(why))?;
             first_records(&mut Probe { topic: &its, consumer }, &places, &held)

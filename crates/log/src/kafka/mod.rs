@@ -2,7 +2,7 @@
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
 //! `recheck` compares what lies too far back for them, and `landmarks` what no digest covers.
-//! `cluster`, `describer` and `quota` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
+//! `cluster`, `describer`, `watermarks` and `quota` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
 //! `client`, `native` and `inflation` hold the unsafe calls.
 
 mod client;
@@ -23,6 +23,7 @@ mod recheck;
 mod sample;
 mod session;
 mod topic;
+mod watermarks;
 
 use crate::{FoundLandmarks, KafkaTopic, LogError, Place, Reader};
 use baton_catalog::{Digest, LogIdentity};

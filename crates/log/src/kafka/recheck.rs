@@ -32,7 +32,7 @@ pub async fn run(
     let (wanted, _until_dropped) = oneshot::channel::<()>();
     run_blocking(move || {
         let _turn = turn;
-        let held = topic.cluster.held(&topic.name, partition).map_err(|why| topic.unavailable(why))?;
+        let held = topic.held(partition)?;
         let offsets = offsets.start.max(held.start)..offsets.end.min(held.end);
         if offsets.end.0.saturating_sub(offsets.start.0) < read.records {
             // The retention has taken some of the records, so the others cannot be compared.

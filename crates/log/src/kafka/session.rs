@@ -109,7 +109,7 @@ impl Position {
 
     /// The partition's offsets, up to its first open transaction.
     pub fn committed(&self) -> Result<Offsets, LogError> {
-        self.topic.cluster.held(&self.topic.name, self.partition).map_err(|why| self.topic.unavailable(why))
+        self.topic.held(self.partition)
     }
 
     /// Like [`Self::committed`], but through the consumer's own connection if it has one.

@@ -1,8 +1,11 @@
 //! One topic of a Kafka cluster.
 
-use super::{cluster::Cluster, native::Description};
+use super::{
+    cluster::Cluster,
+    native::{Description, NO_LEADER},
+};
 use crate::LogError;
-use baton_types::Partition;
+use baton_types::{Offsets, Partition};
 use parking_lot::Mutex;
 use std::{
     fmt::Display,
@@ -34,10 +37,20 @@ impl Topic {
         answer.map_err(|why| self.unavailable(why))
     }
 
+    /// The committed offsets that a partition holds. It blocks while it waits for Kafka.
+    pub fn held(&self, partition: Partition) -> Result<Offsets, LogError> {
+        let leader = self.leader_of(partition).unwrap_or(NO_LEADER);
+        self.cluster.held(&self.name, partition, leader).map_err(|why| self.unavailable(why))
+    }
+
+    /// The broker that led the partition when the topic was last described.
+    fn leader_of(&self, partition: Partition) -> Option<i32> {
+        self.last.lock().as_ref().and_then(|(_, topic)| topic.leaders.get(partition.0 as usize).copied())
+    }
+
     /// Whether the partition's leader is keeping this process waiting for its quota.
     pub fn is_throttled(&self, partition: Partition) -> bool {
-        let leader = self.last.lock().as_ref().and_then(|(_, topic)| topic.leaders.get(partition.0 as usize).copied());
-        leader.is_some_and(|leader| self.cluster.connector.quota.is_throttling(leader))
+        self.leader_of(partition).is_some_and(|leader| self.cluster.connector.quota.is_throttling(leader))
     }
 
     /// An error that may pass, which names the topic and its cluster.
