@@ -67,9 +67,12 @@ impl WantedFile {
     }
 
     async fn verify(self, env: &dyn Env, bytes: Bytes) -> Result<Segment, FetchError> {
-        let verified = env.compute(move || match self {
-            Self::Exactly(file) => Segment::open(bytes, &file).and_then(|it| it.verify_checksums().map(|()| it)),
-            Self::Named(_) => Segment::from_bytes(bytes).and_then(|it| it.verify().map(|()| it)),
+        let verified = env.compute(move || {
+            let segment = match self {
+                Self::Exactly(file) => Segment::open(bytes, &file),
+                Self::Named(_) => Segment::from_bytes(bytes),
+            }?;
+            segment.verify_checksums().map(|()| segment)
         });
         verified.await.map_err(|error| FetchError::Damaged(format!("{}: {error}", self.id().path())))
     }

@@ -130,6 +130,10 @@ pub(crate) fn sections(
                 inputs = vec![finer.clone()];
             }
         }
+        if inputs.iter().map(|input| input.segment.decoded_bytes()).sum::<u64>() <= grant.round_bytes {
+            // The estimate's scans and the level's own then copy each column only once.
+            inputs = inputs.iter().map(with_private_copy).collect();
+        }
         let room = GroupMemory { grant, worthwhile_bytes: worthwhile_bytes(definition, most) };
         if finer.is_none()
             && let Some(groups) = estimate_groups(&scan, level, &inputs, room)?

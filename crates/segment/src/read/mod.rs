@@ -110,8 +110,12 @@ impl Segment {
     }
 
     /// The same file, for a reader that must not be misled by bytes that change under it. Each column is copied into
-    /// memory when it is first asked for, and the copy is checked. The copies are freed with the view.
+    /// memory when it is first asked for, and the copy is checked. The copies are freed with the view, and shared
+    /// with any view of it.
     pub fn private_view(&self) -> Self {
+        if self.sections().iter().all(|section| section.body.access == Access::Copied) {
+            return self.clone();
+        }
         let Opened { bytes, holds, sections, .. } = &*self.0;
         let view = |section: &Section| Section::unchecked(section.entry.clone(), section.body.copying());
         let sections = sections.iter().map(view).collect();
