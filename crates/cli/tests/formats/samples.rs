@@ -194,6 +194,13 @@ fn scans() -> [Scan; 2] {
     })
 }
 
+/// The last digits of such a column follow from the order of the additions, which no format fixes.
+fn adds_doubles(scan: &Scan, column: usize) -> bool {
+    let Output::Groups { keys, aggregates } = &scan.output else { return false };
+    let function = column.checked_sub(keys.len()).map(|nth| &aggregates[nth].function);
+    matches!(function, Some(Function::Sum(value) | Function::Avg(value)) if value.kind() == ColumnType::Double)
+}
+
 /// `BATON_WRITE_SAMPLE=1` writes those of the last release.
 #[test]
 fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
@@ -212,7 +219,22 @@ fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
             partial.finish(scan).unwrap()
         };
         for release in RELEASES {
-            assert_eq!(merged_with(fs::read(sample(release, name)).unwrap().into()), merged_with(ours.clone()));
+            let (theirs, ours) =
+                (merged_with(fs::read(sample(release, name)).unwrap().into()), merged_with(ours.clone()));
+            assert_eq!((theirs.schema(), theirs.num_rows()), (ours.schema(), ours.num_rows()));
+            for (position, (theirs, ours)) in theirs.columns().iter().zip(ours.columns()).enumerate() {
+                if !adds_doubles(scan, position) {
+                    assert_eq!(theirs, ours);
+                    continue;
+                }
+                let [theirs, ours] = [theirs, ours].map(|it| baton_scan::values_of(it, ColumnType::Double));
+                for pair in theirs.into_iter().zip(ours) {
+                    use baton_types::Value::Double;
+                    let is_near =
+                        matches!(pair, (Double(a), Double(b)) if (a - b).abs() <= 1e-14 * a.abs().min(b.abs()));
+                    assert!(pair.0 == pair.1 || is_near, "{pair:?}");
+                }
+            }
         }
     }
 }
