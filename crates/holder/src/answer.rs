@@ -47,6 +47,10 @@ impl ScanAnswer {
         })
     }
 
+    pub fn asked(&self) -> (&Scan, Limits) {
+        (&self.scan, self.limits)
+    }
+
     /// Tells the broker that the piece at this position of the request is not in the answer, and why.
     pub fn decline(&mut self, position: usize, why: String) {
         tracing::debug!(query = %self.query, why, "declined a piece");

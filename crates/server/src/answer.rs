@@ -52,7 +52,7 @@ impl Server {
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
         }
-        if !keys.is_empty() {
+        for keys in keys.chunk_by(|(_, a), (_, b)| a.intervals == b.intervals).collect::<Vec<_>>() {
             let history =
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;
             Box::pin(self.scan_keys(&mut answer, history, keys)).await?;

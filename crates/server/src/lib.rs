@@ -194,6 +194,7 @@ impl Server {
             sleep(FORGET_INTERVAL).await;
             self.read_through_cache.forget();
             self.ranges.forget();
+            self.winners.partials.forget();
             self.pool.forget_values();
         }
     }

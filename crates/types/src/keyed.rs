@@ -164,6 +164,8 @@ pub struct KeyPiece {
     pub intervals: Intervals,
     /// Ranges that make up [`Self::WHOLE`] have each of those rows once.
     pub share: Range<u32>,
+    /// Whether its scan is a dashboard's, so that the server may keep the partial result, and start from a kept one.
+    pub is_refresh: bool,
 }
 
 impl KeyPiece {

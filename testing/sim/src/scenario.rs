@@ -255,7 +255,7 @@ impl Scenario {
             open_file_bytes,
             read_through_bytes: dice.one_of([16 << 10, 1 << 20]),
             read_through_disk_bytes: 8 << 20,
-            key_bytes: open_file_bytes / 4,
+            key_bytes: open_file_bytes,
             scrub_pause: ms(300),
             ..baton_server::Config::new(node, coordinators)
         }

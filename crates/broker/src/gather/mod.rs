@@ -33,6 +33,7 @@ use baton_scan::{
 };
 use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
+    keyed::KeyPiece,
     scan::{Expr, Priority, Progress, Scan},
 };
 use baton_wire::{Call, CallError, GetProgress, GetUptime, Piece};
@@ -320,7 +321,9 @@ impl<'a> Reader<'a> {
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
         self.trace.lock().planned(&plan);
         let segments = plan.segments.into_iter().map(|segment| SubRequest::of_segment(segment, self.table, self.scan));
+        let is_repeated = || self.shape == ShapeKind::Dashboard || *self.priority.lock() != Priority::New;
         let keys = plan.keys.into_iter().map(|piece| {
+            let piece = KeyPiece { is_refresh: self.options.cache && !self.options.is_long && is_repeated(), ..piece };
             SubRequest::of_keys(piece, self.table, plan.history.as_ref().expect("keys are planned with a history"))
         });
         segments.chain(SubRequest::of_tails(plan.tails, self.table)).chain(keys).collect()

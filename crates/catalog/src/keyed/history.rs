@@ -82,7 +82,9 @@ impl Table {
     pub(crate) fn plan_keys(&self, history: &History, intervals: &Intervals) -> Vec<KeyPiece> {
         let bases = self.bases().filter(|base| !intervals.is_empty() && history.files_for(base).next().is_some());
         let parts = bases.flat_map(|base| base.divided(history.changes_after(&base).div_ceil(MAX_CHANGES_OF_PIECE)));
-        parts.map(|base| KeyPiece { base, intervals: intervals.clone(), share: KeyPiece::WHOLE }).collect()
+        parts
+            .map(|base| KeyPiece { base, intervals: intervals.clone(), share: KeyPiece::WHOLE, is_refresh: false })
+            .collect()
     }
 
     /// The segments with a base's rows.

@@ -2,7 +2,7 @@
 //!
 //! All that is here follows from the requests alone. Dropping any of it costs time, and changes no answer.
 
-use super::contained;
+use super::{contained, refresh::RefreshCache};
 use crate::{segment_cache::CopyError, source::OpenSegment};
 use baton_scan::{
     ScanError,
@@ -27,8 +27,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const OVERLAP: Duration = Duration::from_secs(3);
 /// The most winners that are kept of one base.
 const MAX_RECENT: usize = 16;
-/// Fetched files, and the replays under way, each get the cache's memory divided by this. What is kept gets the rest.
-const SHARE: u64 = 4;
+/// Fetched files, partials and the replays under way each get the cache's memory divided by this. The bases get the rest.
+const SHARE: u64 = 6;
 
 /// Tells apart the bases whose replays differ: by table, first bucket, revision, `as_of` and last bucket.
 type BaseId = (TableId, u16, Version, Version, u16);
@@ -60,6 +60,7 @@ pub struct WinnerCache {
     env: Arc<dyn Env>,
     bases: UsedMap<BaseId, tokio::sync::Mutex<Kept>>,
     fetched: UsedMap<FileRef, Fetched>,
+    pub partials: RefreshCache,
     kept_bytes: u64,
     fetched_memory: Budget,
     replay_memory: Budget,
@@ -72,7 +73,8 @@ impl WinnerCache {
             env,
             bases: Mutex::default(),
             fetched: Mutex::default(),
-            kept_bytes: bytes - 2 * (bytes / SHARE),
+            partials: RefreshCache::new(bytes / SHARE),
+            kept_bytes: bytes - 3 * (bytes / SHARE),
             fetched_memory: Budget::new(bytes / SHARE),
             replay_memory: Budget::new(bytes / SHARE),
             threads: Arc::new(Semaphore::new(threads.max(1))),

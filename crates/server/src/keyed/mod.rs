@@ -5,22 +5,24 @@
 
 mod cache;
 mod fold;
+mod refresh;
 
 pub(crate) use cache::WinnerCache;
 
 use crate::{Server, segment_cache::CopyError, source::OpenSegment};
 use baton_holder::{ScanAnswer, refusal};
 use baton_scan::{
-    Input, RowMask, ScanError,
+    Partial, ScanError, Stats,
     winners::{OpenFiles, share_of},
 };
 use baton_types::{
-    EnvExt, FileRef, Intervals,
+    EnvExt, FileRef,
     keyed::{History, KeyPiece},
     panics::contain,
 };
 use baton_wire::CallError;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use refresh::{Masks, Wanted, input_of};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -39,18 +41,15 @@ enum Failure {
 type Sources = BTreeMap<FileRef, OpenSegment>;
 
 impl Server {
-    /// Adds the rows of all the pieces to the answer, or else declines them all.
+    /// Adds the rows of all the pieces to the answer, or else declines them all. They must have the same intervals.
     pub(crate) async fn scan_keys(
         &self,
         answer: &mut ScanAnswer,
         history: &Arc<History>,
-        asked: Vec<(usize, &KeyPiece)>,
+        asked: &[(usize, &KeyPiece)],
     ) -> Result<(), CallError> {
         let (mut sources, pieces) = (Sources::new(), Vec::from_iter(asked.iter().map(|(_, piece)| *piece)));
-        let scanned = match self.winning_inputs(history, &pieces, &mut sources).await {
-            Ok(inputs) => answer.scan(&self.pool, inputs).await.map_err(Failure::Scan),
-            Err(failure) => Err(failure),
-        };
+        let scanned = self.scan_winners(answer, history, &pieces, &mut sources).await;
         // A file that has changed or rotted can have caused any result, and so can have misled the cache.
         let may_have_rotted = matches!(
             scanned,
@@ -74,12 +73,31 @@ impl Server {
         Ok(())
     }
 
-    async fn winning_inputs(
+    async fn scan_winners(
+        &self,
+        answer: &ScanAnswer,
+        history: &Arc<History>,
+        pieces: &[&KeyPiece],
+        sources: &mut Sources,
+    ) -> Result<(Partial, Stats), Failure> {
+        let (masks, intervals) = (self.find_winners(history, pieces, sources).await?, &pieces[0].intervals);
+        if pieces[0].is_refresh {
+            let bases = pieces.iter().flat_map(|piece| piece.base.files()).collect();
+            let wanted = Wanted { table: history.table, intervals, masks: &masks, bases };
+            if let Some(refreshed) = self.refresh(answer, wanted, sources).await {
+                return Ok(refreshed);
+            }
+        }
+        let inputs = masks.into_iter().map(|(file, rows)| input_of(sources[&file].segment(), intervals, rows));
+        answer.scan(&self.pool, inputs.collect()).await.map_err(Failure::Scan)
+    }
+
+    async fn find_winners(
         &self,
         history: &Arc<History>,
         pieces: &[&KeyPiece],
         sources: &mut Sources,
-    ) -> Result<Vec<Input>, Failure> {
+    ) -> Result<Masks, Failure> {
         let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
         let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
         self.open_all(needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources).await?;
@@ -91,9 +109,8 @@ impl Server {
         self.open_all(others.collect(), sources).await?;
 
         // Each file of changes has rows of all pieces, and is scanned once for them.
-        let mut masks = BTreeMap::<(FileRef, usize), (&Intervals, Arc<RowMask>)>::new();
+        let mut masks = Masks::new();
         for (piece, files) in pieces.iter().zip(winners) {
-            let first_alike = pieces.iter().position(|it| it.intervals == piece.intervals).unwrap_or_default();
             for (file, mut rows) in files {
                 if piece.share != KeyPiece::WHOLE {
                     let (piece, history, segment) =
@@ -101,22 +118,21 @@ impl Server {
                     let share = move || contained(|| share_of(&piece, &history.rules, file, &segment, &rows));
                     rows = Arc::new(self.env.background(share).await.map_err(Failure::Scan)?);
                 }
-                let merged = masks.entry((file, first_alike)).and_modify(|(_, all)| Arc::make_mut(all).add_all(&rows));
-                merged.or_insert((&piece.intervals, rows));
+                masks.entry(file).and_modify(|all| Arc::make_mut(all).add_all(&rows)).or_insert(rows);
             }
         }
-        let input = |((file, _), (intervals, rows)): ((FileRef, _), (&Intervals, _))| Input {
-            intervals: intervals.clone(),
-            only: Some(rows),
-            ..Input::whole(sources[&file].segment().clone(), 0)
-        };
-        Ok(masks.into_iter().map(input).map(Input::without_full_mask).collect())
+        Ok(masks)
+    }
+
+    /// The file, if it is open already.
+    fn at_hand(&self, file: FileRef) -> Option<OpenSegment> {
+        self.winners.fetched(file).or_else(|| self.segment_cache.opened(&file).map(OpenSegment::Disk))
     }
 
     async fn open_all(&self, files: BTreeSet<FileRef>, sources: &mut Sources) -> Result<(), Failure> {
         let mut opening = Vec::new();
         for file in files {
-            match self.winners.fetched(file).or_else(|| self.segment_cache.opened(&file).map(OpenSegment::Disk)) {
+            match self.at_hand(file) {
                 Some(source) => drop(sources.insert(file, source)),
                 None => opening.push(async move { Ok((file, self.open_and_keep(file).await?)) }),
             }
