@@ -102,7 +102,7 @@ impl Config {
             capacity_bytes: 0,
             extra_copy_bytes: 64 << 30,
             read_through_bytes: 512 << 20,
-            key_bytes: 1 << 30,
+            key_bytes: 4 << 30,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,

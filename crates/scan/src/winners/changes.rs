@@ -10,7 +10,11 @@ use baton_types::{
     scan::{Expr, Filter},
 };
 use siphasher::sip128::{Hash128, Hasher128, SipHasher13};
-use std::{hash::Hasher, ops::Bound, sync::Arc};
+use std::{
+    hash::Hasher,
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 /// What a change does to its key, if it wins.
 #[derive(Clone, Copy, PartialEq)]
@@ -39,6 +43,8 @@ pub(super) struct Change {
 #[derive(Default)]
 pub(super) struct Changes {
     all: Vec<Change>,
+    /// Where each bucket's changes are, once they are sorted.
+    buckets: Vec<Range<usize>>,
     first_file: u32,
     /// By file.
     keys: Vec<KeyBatch>,
@@ -85,12 +91,21 @@ impl Changes {
     }
 
     pub fn sort(&mut self) {
-        // Only a load's rows can tie before their place, and every history has a load's files in the same order.
-        self.all.sort_unstable_by_key(|it| (it.saved, it.source, it.offset, it.position, it.place.file, it.place.row));
+        self.all.sort_by_key(|change| bucket_of(change.id));
+        for bucket in self.all.chunk_by_mut(|a, b| bucket_of(a.id) == bucket_of(b.id)) {
+            // Only a load's rows can tie, and every history has a load's files in the same order.
+            bucket.sort_by_key(|it| (it.saved, it.source, it.offset, it.position));
+            let start = self.buckets.last().map_or(0, |last| last.end);
+            self.buckets.push(start..start + bucket.len());
+        }
     }
 
-    pub fn all(&self) -> &[Change] {
-        &self.all
+    /// The changes of these versions, once they are sorted. Those of each key are in the order of their saving.
+    pub fn saved_in(&self, versions: Range<Version>) -> impl DoubleEndedIterator<Item = &Change> {
+        self.buckets.iter().map(|bucket| &self.all[bucket.clone()]).flat_map(move |bucket| {
+            let first_from = |version| bucket.partition_point(|change| change.saved < version);
+            &bucket[first_from(versions.start)..first_from(versions.end)]
+        })
     }
 
     #[inline]
@@ -128,8 +143,8 @@ pub(super) fn id_of<'a>(secret: IdKey, key: impl Iterator<Item = KeyPart<'a>>) -
     EventId { high: high & !BUCKET_BITS | u64::from(public.bucket()), low }
 }
 
-pub(super) fn bucket_of(id: EventId) -> i64 {
-    (id.high & BUCKET_BITS) as i64
+pub(super) fn bucket_of(id: EventId) -> u16 {
+    (id.high & BUCKET_BITS) as u16
 }
 
 #[cfg(test)]

@@ -30,16 +30,20 @@ impl Replay {
         let Some(version) = &rules.version else { return Ok(all) };
         let mut buffer = RowBuffer::for_rows(&all);
         let mut add = |id: EventId, version, time| {
-            let values = [id.high as i64, id.low as i64, version, time, bucket_of(id)];
+            let values = [id.high as i64, id.low as i64, version, time, bucket_of(id).into()];
             (0..).zip(values).for_each(|(field, value)| buffer.set(field, RowValue::Long(value)));
             buffer.end_row(Offset(0), 0);
             if buffer.rows() == BUFFERED_ROWS {
                 all.append(&mut buffer, &[]);
             }
         };
-        let has_changed = |id: EventId| self.changed_keys.find(id.low, |it| it.id == id).is_some();
+        let has_changed = |id: EventId| self.changed_keys[self.table_of(id)].find(id.low, |it| it.id == id).is_some();
 
-        self.changed_keys.iter().filter(|it| !self.has_row(it.place)).for_each(|it| add(it.id, it.version, now));
+        self.changed_keys
+            .iter()
+            .flatten()
+            .filter(|it| !self.has_row(it.place))
+            .for_each(|it| add(it.id, it.version, now));
         for (file, position) in &self.current {
             let (section, winners) = (section_of(open, file), &self.files[*position as usize].1);
             let intervals = Intervals::all().subtract(&kept.into());

@@ -15,9 +15,10 @@ use baton_types::{
     dedupe::EventId,
     keyed::{Base, Erasure, History, KeyPiece, KeyRules},
 };
-use changes::{Change, Changes, Effect};
+use changes::{Change, Changes, Effect, bucket_of};
 use hashbrown::{HashTable, hash_table::Entry};
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
     sync::Arc,
@@ -59,7 +60,7 @@ pub struct Winners {
     versions: RangeInclusive<Version>,
     /// As of the last of those versions.
     files: BTreeMap<u32, (FileRef, Arc<RowMask>)>,
-    /// The rows that each of the versions has added or removed, oldest first.
+    /// The rows that each of the versions has added or removed.
     flips: Vec<(Version, Place)>,
     heap_bytes: usize,
 }
@@ -77,7 +78,8 @@ impl Winners {
     pub fn after(&self, history: &History) -> Vec<(FileRef, Arc<RowMask>)> {
         assert!(self.cover(history), "winners answer only for their own versions");
         let mut files = self.files.clone();
-        for (_, place) in self.flips.iter().rev().take_while(|(version, _)| *version > history.changed_at) {
+        let flips = if history.changed_at < *self.versions.end() { &self.flips[..] } else { &[] };
+        for (_, place) in flips.iter().filter(|(version, _)| *version > history.changed_at) {
             Arc::make_mut(&mut files.get_mut(&place.file).expect("it is one of theirs").1).flip(place.row);
         }
         files.into_values().filter(|(_, rows)| !rows.is_empty()).collect()
@@ -120,7 +122,8 @@ pub struct Replay {
     files: Vec<(FileRef, Arc<RowMask>)>,
     /// The positions of those that the last history had.
     current: BTreeMap<FileRef, u32>,
-    changed_keys: HashTable<Winner>,
+    /// By bucket, since a bucket's changes are applied together, and its table then stays in the processor's cache.
+    changed_keys: Vec<HashTable<Winner>>,
     flips: Vec<(Version, Place)>,
 }
 
@@ -129,7 +132,7 @@ impl Replay {
     pub const BYTES_PER_CHANGE: u64 = 192;
 
     pub fn new(base: &Base, rules: &KeyRules, open: &OpenFiles) -> Result<Self> {
-        let (files, current, changed_keys, flips) = Default::default();
+        let ((files, current, flips), changed_keys) = (Default::default(), vec![HashTable::new(); base.buckets.len()]);
         let mut replay = Self { base: base.clone(), applied: base.as_of, files, current, changed_keys, flips };
         for file in &base.rows {
             replay.add_file(*file, own_rows(base, rules, section_of(open, file))?);
@@ -147,7 +150,8 @@ impl Replay {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.changed_keys.allocation_size() + 2 * size_of_val(&self.files[..])
+        let tables = self.changed_keys.iter().map(|table| size_of_val(table) + table.allocation_size());
+        tables.sum::<usize>() + 2 * size_of_val(&self.files[..])
     }
 
     /// Applies the changes that it lacks. It must be able to [reach](Self::can_reach) the history.
@@ -162,15 +166,14 @@ impl Replay {
             }
         }
         changes.sort();
-        let (known, mut new) = changes.all().split_at(changes.all().partition_point(|it| it.saved <= self.applied));
-        self.move_winners(known, &replaced)?;
+        self.move_winners(changes.saved_in(Version(0)..self.applied.next()), &replaced)?;
 
         let (base, began_at) = (self.base.clone(), self.applied);
-        let mut base_keys = BaseKeys::open(&base, &history.rules, open)?;
+        let (mut base_keys, mut from) = (BaseKeys::open(&base, &history.rules, open)?, began_at.next());
         let erasures = history.erasures.iter().filter(|erasure| erasure.version > began_at);
         for erasure in erasures.map(Some).chain([None]) {
-            let earlier = new.partition_point(|change| erasure.is_none_or(|it| change.saved < it.version));
-            for change in new.split_off(..earlier).unwrap_or_default() {
+            let until = erasure.map_or(Version(u64::MAX), |erasure| erasure.version);
+            for change in changes.saved_in(std::mem::replace(&mut from, until)..until) {
                 self.apply(change, || base_keys.find(change, changes.key_of(change)));
             }
             erasure.map_or(Ok(()), |erasure| self.erase(erasure, open))?;
@@ -196,9 +199,16 @@ impl Replay {
 
     /// Finds the winners of `replaced` files again, among the `known` changes of the files that have taken their place.
     /// A winner is the last of its key's changes that has its version.
-    fn move_winners(&mut self, known: &[Change], replaced: &BTreeSet<u32>) -> Result<()> {
-        for change in known.iter().rev().filter(|change| change.effect != Effect::DeletesNewest) {
-            let Some(winner) = self.changed_keys.find_mut(change.id.low, |it| it.id == change.id) else { continue };
+    fn move_winners<'a>(
+        &mut self,
+        known: impl DoubleEndedIterator<Item = &'a Change>,
+        replaced: &BTreeSet<u32>,
+    ) -> Result<()> {
+        for change in known.rev().filter(|change| change.effect != Effect::DeletesNewest) {
+            let table = self.table_of(change.id);
+            let Some(winner) = self.changed_keys[table].find_mut(change.id.low, |it| it.id == change.id) else {
+                continue;
+            };
             if winner.version == change.version && replaced.contains(&winner.place.file) {
                 let former = std::mem::replace(&mut winner.place, change.place);
                 if self.has_row(former) {
@@ -218,7 +228,8 @@ impl Replay {
 
     #[inline]
     fn apply(&mut self, change: &Change, in_base: impl FnOnce() -> Option<Winner>) {
-        let entry = self.changed_keys.entry(change.id.low, |it| it.id == change.id, |it| it.id.low);
+        let table = self.table_of(change.id);
+        let entry = self.changed_keys[table].entry(change.id.low, |it| it.id == change.id, |it| it.id.low);
         let former = match &entry {
             Entry::Occupied(entry) => Some(*entry.get()),
             Entry::Vacant(_) => in_base(),
@@ -250,6 +261,11 @@ impl Replay {
     }
 
     #[inline]
+    fn table_of(&self, id: EventId) -> usize {
+        (bucket_of(id) - self.base.buckets.start).into()
+    }
+
+    #[inline]
     fn has_row(&self, place: Place) -> bool {
         self.files.get(place.file as usize).is_some_and(|(_, rows)| rows.contains(place.row))
     }
@@ -260,10 +276,13 @@ impl Replay {
     }
 
     /// The winners from the version `first` on, or from a later one if much has changed.
-    fn take_winners(&mut self, first: Version) -> Winners {
-        let flips = std::mem::take(&mut self.flips);
-        let first = flips.iter().nth_back(MAX_FLIPS).map_or(first, |(version, _)| *version);
-        let flips = flips[flips.partition_point(|(version, _)| *version <= first)..].to_vec();
+    fn take_winners(&mut self, mut first: Version) -> Winners {
+        let mut flips = std::mem::take(&mut self.flips);
+        if flips.len() > MAX_FLIPS {
+            first = flips.select_nth_unstable_by_key(MAX_FLIPS, |(version, _)| Reverse(*version)).1.0;
+        }
+        flips.retain(|(version, _)| *version > first);
+        flips.shrink_to_fit();
         let files = self.current.values().map(|&position| (position, self.files[position as usize].clone()));
         let files: BTreeMap<_, _> = files.collect();
         let masks: usize = files.values().map(|file| size_of_val(file) + file.1.heap_bytes()).sum();
