@@ -116,6 +116,7 @@ impl Config {
 pub struct Server {
     env: Arc<dyn Env>,
     leader: Arc<Leader>,
+    transport: Arc<dyn Transport>,
     deep: DeepStore,
     pool: Arc<Pool>,
     exchange: Arc<Exchange>,
@@ -168,7 +169,8 @@ impl Server {
         let job_memory = Budget::new(config.job_bytes);
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
-            exchange: Exchange::new(env.clone(), pool.clone(), transport),
+            exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
+            transport,
             winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.threads),
             leader,
             read_through_cache,

@@ -4,11 +4,11 @@
 //! A [`Base`] has that state for some of the keys as of one version, and a [`History`] has all that was saved since.
 
 use crate::{
-    Column, ColumnType, FileRef, Interval, Intervals, Layout, Millis, Offset, Partition, SpecError, TIME, TableId,
-    TableSpec, Version, dedupe::IdKey, scan::Filter, table::require,
+    Column, ColumnType, FileRef, Interval, Intervals, Layout, Millis, NodeId, Offset, Partition, SpecError, TIME,
+    TableId, TableSpec, Version, dedupe::IdKey, scan::Filter, table::require,
 };
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 /// The hidden column with a hash of a change's key, below [`ALL_BUCKETS`]' end. Files of changes are sorted by it.
 pub const BUCKET: &str = "__bucket";
@@ -107,6 +107,8 @@ pub struct Delta {
     pub from: Offset,
     /// The versions that saved its rows, in order, each with the offset that it saved them up to. There is at least one.
     pub commits: Vec<(Version, Offset)>,
+    /// The nodes that have it in memory, if it is in a tail.
+    pub ingesters: Vec<NodeId>,
 }
 
 impl Delta {
@@ -136,6 +138,8 @@ pub struct History {
     pub deltas: Vec<Delta>,
     /// Oldest first.
     pub erasures: Vec<Erasure>,
+    /// Those of the deltas' ingesters. Without them, servers fetch the files from deep storage.
+    pub addresses: BTreeMap<NodeId, String>,
 }
 
 impl History {

@@ -33,14 +33,14 @@ use baton_scan::{
 };
 use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
-    keyed::KeyPiece,
+    keyed::{History, KeyPiece},
     scan::{Expr, Priority, Progress, Scan},
 };
 use baton_wire::{Call, CallError, GetProgress, GetUptime, Piece};
 use parking_lot::Mutex;
 use round::{Gathered, Round, rows};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
@@ -270,6 +270,12 @@ impl<'a> Reader<'a> {
             None => Mirrored::default(),
         };
         let _until_answered = mirrored.bypass.take();
+        if let Some(History { deltas, addresses, .. }) = plan.history.as_mut().map(Arc::make_mut) {
+            let ingesters: BTreeSet<_> = deltas.iter().flat_map(|delta| &delta.ingesters).collect();
+            addresses.extend(
+                ingesters.into_iter().filter_map(|id| Some((*id, self.catalog.nodes.get(id)?.address.clone()))),
+            );
+        }
         let history = plan.history.clone();
         let sub_requests = self.sub_requests(plan);
         let rows = rows(&sub_requests) + mirrored.rows;

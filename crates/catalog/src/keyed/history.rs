@@ -45,7 +45,8 @@ impl Table {
         for (partition, tail) in self.partitions() {
             for entry in &tail.entries {
                 let delta = |file| stream_delta(keyed, file, partition, &entry.offsets, replacement);
-                deltas.extend(entry.files.iter().filter_map(delta));
+                let held = |delta| Delta { ingesters: tail.leader.into_iter().chain(tail.follower).collect(), ..delta };
+                deltas.extend(entry.files.iter().filter_map(delta).map(held));
             }
         }
         let erasures = self.tombstones.iter().filter(|it| matches!(it.cause, Cause::Deleted | Cause::Expired));
@@ -58,7 +59,15 @@ impl Table {
             secret: keyed.secret,
         };
         let Keyed { changed_at, revised_at, .. } = *keyed;
-        Some(History { table: self.id, rules, changed_at, revised_at, deltas, erasures: erasures.collect() })
+        Some(History {
+            table: self.id,
+            rules,
+            changed_at,
+            revised_at,
+            deltas,
+            erasures: erasures.collect(),
+            addresses: Default::default(),
+        })
     }
 
     /// The changes in a segment that a replacement has left. `None` if there are none, as in the file of a base.
@@ -73,6 +82,7 @@ impl Table {
                 partition: None,
                 from: Offset(0),
                 commits: vec![(segment.as_of, Offset(1))],
+                ingesters: Vec::new(),
             }),
             _ => None,
         }
@@ -114,5 +124,6 @@ fn stream_delta(
         partition: Some(partition),
         from,
         commits,
+        ingesters: Vec::new(),
     })
 }

@@ -18,9 +18,6 @@ use baton_types::{
     scan::Filter,
 };
 
-/// So many deletions are added to [`Rows`] at a time.
-const BUFFERED_ROWS: usize = 1_024;
-
 impl Replay {
     /// The deletions of a base that has this replay's winners within `kept`. Those that are new get the time `now`.
     pub fn deletions(&self, rules: &KeyRules, open: &OpenFiles, kept: Interval, now: Millis) -> Result<Rows> {
@@ -33,7 +30,7 @@ impl Replay {
             let values = [id.high as i64, id.low as i64, version, time, bucket_of(id).into()];
             (0..).zip(values).for_each(|(field, value)| buffer.set(field, RowValue::Long(value)));
             buffer.end_row(Offset(0), 0);
-            if buffer.rows() == BUFFERED_ROWS {
+            if buffer.rows() == RowBuffer::ROWS {
                 all.append(&mut buffer, &[]);
             }
         };

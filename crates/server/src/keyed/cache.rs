@@ -22,9 +22,10 @@ use tokio::{
 
 /// What no query has used for this long is dropped. Erased values may be in a fetched file until then.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-/// For this long, winners serve queries of other versions than their own files', and a base those that pinned it before a
-/// fold. Deep storage keeps retired files for much longer.
+/// For this long, winners serve queries of other versions than their own files'. Deep storage keeps retired files for much longer.
 const OVERLAP: Duration = Duration::from_secs(3);
+/// A base is dropped sooner if its table's queries have done without it for this long, as they do after a fold.
+const PASSED_OVER_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most winners that are kept of one base.
 const MAX_RECENT: usize = 16;
 /// Fetched files, partials and the replays under way each get the cache's memory divided by this. The bases get the rest.
@@ -140,18 +141,21 @@ impl WinnerCache {
         }
     }
 
-    /// Drops what is idle, and the bases that folds or replacements have taken the place of.
+    /// Drops what is idle.
     pub fn tidy(&self) {
         let mut bases = self.bases.lock();
-        let newest: BTreeMap<_, _> = bases.keys().map(|id| ((id.0, id.1), (id.2, id.3))).collect();
-        let is_newest = |id: &BaseId| newest[&(id.0, id.1)] == (id.2, id.3);
-        bases.retain(|id, (_, used)| used.elapsed() < if is_newest(id) { IDLE_TIMEOUT } else { OVERLAP });
+        let mut last_uses = BTreeMap::<TableId, Instant>::new();
+        for (id, (_, used)) in bases.iter() {
+            last_uses.entry(id.0).and_modify(|last| *last = (*last).max(*used)).or_insert(*used);
+        }
+        bases.retain(|id, (_, used)| used.elapsed() < IDLE_TIMEOUT && last_uses[&id.0] - *used < PASSED_OVER_TIMEOUT);
         self.fetched.lock().retain(|_, (_, used)| used.elapsed() < IDLE_TIMEOUT);
     }
 
-    pub fn forget(&self) {
-        self.bases.lock().clear();
-        self.fetched.lock().clear();
+    /// Drops all that may have been read from this file of the table.
+    pub fn forget(&self, table: TableId, file: FileRef) {
+        self.bases.lock().retain(|id, _| id.0 != table);
+        self.fetched.lock().remove(&file);
     }
 
     pub fn fetched(&self, file: FileRef) -> Option<OpenSegment> {

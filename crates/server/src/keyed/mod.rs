@@ -1,9 +1,9 @@
 //! Answers for the pieces of a table with a `key`, and folds its changes. See docs/concepts/keys.md.
 //!
-//! A piece is some of the table's keys. Its rows are the winners among its base and all newer changes, which this server
-//! reads through from deep storage unless it holds them.
+//! A piece is some of the table's keys. Its rows are the winners among its base and all newer changes.
 
 mod cache;
+mod files;
 mod fold;
 mod refresh;
 
@@ -21,15 +21,9 @@ use baton_types::{
     panics::contain,
 };
 use baton_wire::CallError;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use refresh::{Masks, Wanted, input_of};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-
-/// So many files are fetched at once, which hides the latency of deep storage.
-const FETCHES_AT_ONCE: usize = 32;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// Why pieces are not in an answer.
 enum Failure {
@@ -59,7 +53,7 @@ impl Server {
         for (file, source) in &sources {
             if !self.is_intact(source) || may_have_rotted && self.is_corrupt(source).await {
                 self.segment_cache.suspect(*file);
-                self.winners.forget();
+                self.winners.forget(history.table, *file);
                 damaged = Some(format!("its copy of {} is damaged or gone", file.id));
             }
         }
@@ -100,66 +94,39 @@ impl Server {
     ) -> Result<Masks, Failure> {
         let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
         let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
-        self.open_all(needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources).await?;
-        let open: Arc<OpenFiles> = Arc::new(sources.iter().map(|(file, it)| (*file, it.segment().clone())).collect());
+        self.open_all(history, needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources)
+            .await?;
+        let open = Arc::new(segments_of(sources));
         let finding: Vec<_> = pieces.iter().map(|piece| self.winners.find(&piece.base, history, &open)).collect();
         let winners = try_join_all(finding).await.map_err(Failure::Scan)?;
-        let winners: Vec<_> = winners.iter().map(|winners| winners.after(history)).collect();
+        let mut winners: Vec<_> = winners.iter().map(|winners| winners.after(history)).collect();
         let others = winners.iter().flatten().map(|(file, _)| *file).filter(|file| !open.contains_key(file));
-        self.open_all(others.collect(), sources).await?;
+        self.open_all(history, others.collect(), sources).await?;
 
+        if pieces.iter().any(|piece| piece.share != KeyPiece::WHOLE) {
+            let (pieces, history, open) =
+                (Vec::from_iter(pieces.iter().copied().cloned()), history.clone(), segments_of(sources));
+            let narrow = move || {
+                for (piece, files) in pieces.iter().zip(&mut winners) {
+                    for (file, rows) in files {
+                        *rows = Arc::new(share_of(piece, &history.rules, *file, &open[file], rows)?);
+                    }
+                }
+                Ok(winners)
+            };
+            winners = self.env.background(move || contained(narrow)).await.map_err(Failure::Scan)?;
+        }
         // Each file of changes has rows of all pieces, and is scanned once for them.
         let mut masks = Masks::new();
-        for (piece, files) in pieces.iter().zip(winners) {
-            for (file, mut rows) in files {
-                if piece.share != KeyPiece::WHOLE {
-                    let (piece, history, segment) =
-                        ((*piece).clone(), history.clone(), sources[&file].segment().clone());
-                    let share = move || contained(|| share_of(&piece, &history.rules, file, &segment, &rows));
-                    rows = Arc::new(self.env.background(share).await.map_err(Failure::Scan)?);
-                }
-                masks.entry(file).and_modify(|all| Arc::make_mut(all).add_all(&rows)).or_insert(rows);
-            }
+        for (file, rows) in winners.into_iter().flatten() {
+            masks.entry(file).and_modify(|all| Arc::make_mut(all).add_all(&rows)).or_insert(rows);
         }
         Ok(masks)
     }
+}
 
-    /// The file, if it is open already.
-    fn at_hand(&self, file: FileRef) -> Option<OpenSegment> {
-        self.winners.fetched(file).or_else(|| self.segment_cache.opened(&file).map(OpenSegment::Disk))
-    }
-
-    async fn open_all(&self, files: BTreeSet<FileRef>, sources: &mut Sources) -> Result<(), Failure> {
-        let mut opening = Vec::new();
-        for file in files {
-            match self.at_hand(file) {
-                Some(source) => drop(sources.insert(file, source)),
-                None => opening.push(async move { Ok((file, self.open_and_keep(file).await?)) }),
-            }
-        }
-        let opened: Result<Vec<_>, _> = stream::iter(opening).buffer_unordered(FETCHES_AT_ONCE).try_collect().await;
-        sources.extend(opened.map_err(Failure::Unreadable)?);
-        Ok(())
-    }
-
-    /// Every query reads every file of changes, so one that is fetched is kept: in memory if there is room, or else on disk.
-    async fn open_and_keep(&self, file: FileRef) -> Result<OpenSegment, CopyError> {
-        if let Ok(own) = self.open(file, false).await {
-            return Ok(own);
-        }
-        let fetch = async || {
-            let _until_kept = self.read_through_cache.reserve(file.bytes).await;
-            let source = self.open(file, true).await?;
-            let memory = self.winners.room_for(source.segment());
-            Ok(match (source, &memory) {
-                (OpenSegment::DeepStore(segment), None) => {
-                    (OpenSegment::Disk(Arc::new(self.segment_cache.spill(file, &segment).await?)), None)
-                }
-                (source, _) => (source, memory),
-            })
-        };
-        self.winners.fetch_once(file, fetch).await
-    }
+fn segments_of(sources: &Sources) -> OpenFiles {
+    sources.iter().map(|(file, source)| (*file, source.segment().clone())).collect()
 }
 
 fn contained<T>(work: impl FnOnce() -> Result<T, ScanError>) -> Result<T, ScanError> {
