@@ -5,7 +5,9 @@ A seed may be given as the argument."""
 import random
 import sys
 from collections import Counter
-import pyarrow as pa, pyarrow.parquet as pq
+
+import pyarrow as pa
+import pyarrow.parquet as pq
 from _life import *
 from _secure import ADMIN, user
 
@@ -19,6 +21,12 @@ def some_rows():
     row = lambda: {"id": name_of(key()), "v": dice.randrange(4), "gone": dice.random() < 0.1, "owner": dice.randrange(4),
                    "budget": dice.randrange(10**6), "extra": {"tier": dice.choice("abc")}}
     return [row() for _ in range(dice.choice([3, 200, 9_000]))]
+
+
+def append(c, rows):
+    appended = c.append("k", rows, partition=dice.randrange(3))
+    saved = lambda: c.sql("SELECT COUNT(*) FROM k")[1].get("as_of", {}).get("offsets", {}).get("k", {})
+    need(until(lambda: saved().get(str(appended["partition"])) == appended["to"], 60), "an append was not saved")
 
 
 def check(c, winners, token, when):
@@ -71,9 +79,7 @@ def main():
         for number, step in enumerate(steps):
             rows = some_rows() if step in ("append", "load", "replace") else []
             if step == "append":
-                appended = c.append("k", rows, partition=dice.randrange(3))
-                saved = lambda: c.sql("SELECT COUNT(*) FROM k")[1].get("as_of", {}).get("offsets", {}).get("k", {})
-                need(until(lambda: saved().get(str(appended["partition"])) == appended["to"], 60), "an append was not saved")
+                append(c, rows)
             elif rows:
                 c.load("k", rows, *(["--replace", "all"] if step == "replace" else []))
                 winners = {} if step == "replace" else winners
@@ -88,7 +94,7 @@ def main():
                 node = dice.choice(c.role("server"))
                 c.restart(node, wipe=dice.random() < 0.5)
                 check(c, winners, token, f"while {node['name']} starts in step {number}")
-                need(until(lambda: call(node["url"] + "/ready")[0] == 200, 60), "a server did not come back")
+                need(until(lambda node=node: call(node["url"] + "/ready")[0] == 200, 60), "a server did not come back")
             for row in rows:
                 if row["v"] >= winners.get(row["id"], row)["v"]:
                     winners[row["id"]] = row
