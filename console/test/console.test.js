@@ -744,6 +744,43 @@ test("Explore shows the old rows that come into a table which it opened empty", 
   cluster.run(["table", "drop", "unloaded", "--yes"]);
 });
 
+test("Query and Table show views, keys, tenants and duplicates", async () => {
+  const columns = ["id", "shop", "revision"].map((name) => ({ name, type: "long" }));
+  const timed = [{ name: "__time", type: "timestamp" }, ...columns];
+  await cluster.call("tables", { name: "wares", columns, key: ["id"], version: "revision" });
+  await cluster.call("tables", {
+    name: "visits",
+    columns: timed,
+    tenant: "shop",
+    dedupe: { by: ["id"], within: "1h" },
+  });
+  cluster.run(
+    ["produce", "visits"],
+    lines(3, () => ({ __time: Date.now(), id: 1, shop: 1 })),
+  );
+  await open("query");
+  await page.reload();
+  await run("CREATE VIEW reds AS SELECT n FROM t WHERE colour = 'red'");
+  const schema = page.getByRole("complementary");
+  await schema.locator("h2:text('Views') + details summary", { hasText: "reds" }).click();
+  await see("colour = 'red'", schema);
+  await schema.getByText("wares").click();
+  await see("key · long", schema);
+
+  await open("table?table=visits");
+  await see("Each value of shop is a tenant", card("Rows"));
+  await see("dropped 2 duplicates", card("Rows"));
+  await open("table?table=wares");
+  await page.getByLabel("Name of id").fill("ware");
+  await saveButton().click();
+  await see("one row for each ware: that with the highest revision", card("Rows"));
+  await open("explore?table=wares");
+  await see("have no time to chart them by");
+  await open("cluster");
+  cluster.run(["sql", "DROP VIEW reds"]);
+  for (const name of ["wares", "visits"]) cluster.run(["table", "drop", name, "--yes"]);
+});
+
 test("Share's addresses stay as they are while Explore refreshes", () =>
   withPayments("live", async () => {
     await open("explore?table=live&range=1h");
