@@ -1,6 +1,6 @@
 //! Where an Iceberg table's files are, in a bucket or in a directory.
 
-use crate::input::Source;
+use crate::input::{Format, Source};
 use anyhow::{Context, ensure};
 use baton_storage::{
     ForeignBuckets,
@@ -44,7 +44,7 @@ impl<'a> TableFiles<'a> {
         let folder = format!("{}/{ICEBERG_LOG}", self.place.trim_end_matches('/'));
         // Whatever keeps this folder from being listed is reported when the place itself is.
         let names = match self.place.contains("://") {
-            true if self.place.contains('*') => Vec::new(),
+            true if self.place.contains('*') || Format::of_name(self.place).is_some() => Vec::new(),
             true => self.buckets.names_in(&folder).await.unwrap_or_default(),
             false => {
                 let entries = fs::read_dir(&folder).into_iter().flatten().flatten();

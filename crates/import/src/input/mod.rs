@@ -155,7 +155,7 @@ fn ending(name: &str) -> String {
 }
 
 impl Format {
-    fn of_name(name: &str) -> Option<Self> {
+    pub(crate) fn of_name(name: &str) -> Option<Self> {
         match ending(name).as_str() {
             "parquet" | "pq" => Some(Self::Parquet),
             "ndjson" | "jsonl" | "json" => Some(Self::Ndjson),
