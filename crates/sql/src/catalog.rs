@@ -4,6 +4,7 @@ use crate::{
     error::invalid,
     functions::{self, Library},
     information::View,
+    lookup_calls,
     nested::calls,
     summary::Kept,
     template::Template,
@@ -143,6 +144,15 @@ impl ContextProvider for NameResolver<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let ours = calls::function(name).or_else(|| functions::scalar(name, self.zone));
         ours.or_else(|| self.library.scalars.get(name).cloned())
+            .or_else(|| {
+                lookup_calls::function(name, |table| {
+                    self.snapshot.ok_or_else(lookup_calls::misplaced)?;
+                    let missing = || {
+                        invalid(format!("there is no table {table} for LOOKUP to read; see docs/guides/from-druid.md"))
+                    };
+                    self.find(&TableReference::bare(table)).ok_or_else(missing)
+                })
+            })
             .or_else(|| Kept::find(name, &self.used.borrow(), self.snapshot?))
     }
 

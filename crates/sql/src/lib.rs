@@ -34,6 +34,7 @@ mod information;
 mod input_names;
 mod joins;
 mod long_lists;
+mod lookup_calls;
 mod nested;
 mod optimizer;
 mod parse;

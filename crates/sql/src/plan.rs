@@ -405,6 +405,8 @@ impl Planner {
             }
             tree = kept;
         };
+        let joined = crate::lookup_calls::plan(logical)?;
+        let (is_plain, logical) = (is_plain && !joined.transformed, joined.data);
         Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })
     }
 

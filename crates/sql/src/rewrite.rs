@@ -14,7 +14,7 @@ use crate::{
     Dialect, Parameter, bounds,
     error::{flow, invalid, unsupported},
     functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP, TYPED_CASE},
-    grammar, nested, parse,
+    grammar, lookup_calls, nested, parse,
     shape::Argument,
     typing::{
         Calendar,
@@ -479,9 +479,11 @@ impl Rewriter<'_> {
                 return Ok(Expr::Function(inner.clone()));
             }
             ("funnel", _) => return self.funnel(function),
-            ("lookup", _) => {
-                return Err(unsupported("there are no lookups; load the pairs as a table, and join it"));
+            ("lookup", [key, table]) => return lookup_calls::call(take(key), table),
+            ("lookup", [key, table, default]) => {
+                return Ok(grammar::call("coalesce", [lookup_calls::call(take(key), table)?, take(default)]));
             }
+            ("lookup", _) => return Err(invalid("write LOOKUP(key, 'table') or LOOKUP(key, 'table', default)")),
             // Druid drops the fraction of a double first.
             (name, numbers) if name.starts_with("bitwise_") && name != "bitwise_convert_double_to_long_bits" => {
                 for number in numbers {

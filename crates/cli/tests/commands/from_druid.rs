@@ -1,4 +1,4 @@
-//! What a move from Druid needs: a table file from a supervisor's spec, and Kafka's OAuth login.
+//! What a move from Druid needs: a table file from a supervisor's spec, lookups, and Kafka's OAuth login.
 
 use crate::*;
 use baton_testkit::{Kafka, OAuthIssuer};
@@ -112,4 +112,72 @@ fn a_mangled_spec_gets_a_table_or_a_reason() {
         let (table, notes) = convert(&spec);
         assert!(table.is_object() || notes.contains("error: "), "{pointer}: {notes}");
     }
+}
+
+#[test]
+fn a_lookup_reads_the_present_rows_of_a_table_with_a_key() {
+    let cluster = cluster(&[]);
+    let load = |table, csv| baton(&cluster, &["load", table, &file(&cluster, "a.csv", csv)]);
+    for (name, key, value, csv) in
+        [("Names", "string", "string", "k,v\nk0,x\nk1,y\n2,two\n"), ("sizes", "long", "long", "k,v\n0,2\n1,10\n")]
+    {
+        let spec =
+            json!({"name": name, "key": ["k"], "columns": [{"name": "v", "type": value}, {"name": "k", "type": key}]});
+        run(cluster.command(), &["table", "create", "-"], &spec.to_string()).unwrap();
+        load(name, csv);
+    }
+    baton(&cluster, &["load", "t", &file(&cluster, "a.ndjson", events(0..7))]);
+    baton(&cluster, &["sql", "CREATE VIEW named AS SELECT n, LOOKUP(s, 'Names') AS name FROM t"]);
+    let by_name = "SELECT LOOKUP(s, 'Names'), COUNT(*) FROM t GROUP BY 1 ORDER BY 1";
+    let cases = [
+        (by_name, json!([[null, 2], ["x", 3], ["y", 2]])),
+        ("SELECT LOOKUP('k1', 'Names'), LOOKUP(NULL, 'Names'), LOOKUP('k9', 'Names', '?')", json!([["y", null, "?"]])),
+        (
+            "SELECT LOOKUP('1', 'sizes'), LOOKUP('a', 'sizes'), LOOKUP(LOOKUP(0, 'sizes'), 'Names')",
+            json!([[10, null, "two"]]),
+        ),
+        ("SELECT * FROM (SELECT s, n FROM t) WHERE LOOKUP(s, 'Names') = 'y' ORDER BY n", json!([["k1", 1], ["k1", 4]])),
+        ("SELECT COUNT(*) FROM t WHERE LOOKUP(s, 'Names') IS NULL OR n = 0", json!([[3]])),
+        ("SELECT SUM(LOOKUP(n, 'sizes')), COUNT(*) FILTER (WHERE LOOKUP(s, 'Names') = 'x') FROM t", json!([[12, 3]])),
+        ("SELECT LOOKUP(s, 'Names'), SUM(n) FROM t GROUP BY s HAVING LOOKUP(MIN(n), 'sizes') > 5", json!([["y", 5]])),
+        ("SELECT n FROM t ORDER BY LOOKUP(s, 'Names') DESC, n LIMIT 3", json!([[1], [4], [0]])),
+        (
+            "SELECT n, COUNT(*) OVER (PARTITION BY LOOKUP(s, 'Names')) FROM t ORDER BY n LIMIT 2",
+            json!([[0, 3], [1, 2]]),
+        ),
+        (
+            "SELECT LOOKUP(s, 'Names'), GROUPING(LOOKUP(s, 'Names')), COUNT(*) FROM t WHERE n < 2 GROUP BY ROLLUP (LOOKUP(s, 'Names')) ORDER BY 1",
+            json!([[null, 1, 2], ["x", 0, 1], ["y", 0, 1]]),
+        ),
+        ("SELECT DISTINCT LOOKUP(s, 'Names', s) FROM t ORDER BY 1", json!([["k2"], ["x"], ["y"]])),
+        (
+            "SELECT n, LOOKUP(s, 'Names') FROM (SELECT * FROM t ORDER BY n DESC LIMIT 4)",
+            json!([[6, "x"], [5, null], [4, "y"], [3, "x"]]),
+        ),
+        ("SELECT COUNT(*) FROM t WHERE n IN (SELECT LOOKUP(n, 'sizes') FROM t)", json!([[1]])),
+        ("SELECT name, LOOKUP(n, 'sizes') FROM named WHERE n = 1", json!([["y", 10]])),
+    ];
+    let ask = |query| cluster.post("/v1/sql", &json!({"query": query}).to_string()).1;
+    let wrong =
+        cases.iter().map(|(query, rows)| (query, rows, ask(*query))).filter(|(_, rows, got)| got["rows"] != **rows);
+    assert_eq!(
+        Vec::from_iter(wrong.map(|(query, _, got)| format!("{query}: {} {}", got["rows"], got["message"]))),
+        [""; 0]
+    );
+    assert!(baton(&cluster, &["sql", &format!("EXPLAIN {by_name}")]).contains("rewrite:"));
+    load("Names", "k,v\nk1,x\n");
+    assert_eq!(rows(cluster.command(), by_name), json!([[null, 2], ["x", 5]]));
+
+    for (query, why) in [
+        ("SELECT LOOKUP(s, 't') FROM t", "a table of two columns"),
+        ("SELECT LOOKUP(s, s) FROM t", "a table's name"),
+        ("SELECT 1 FROM t a JOIN t b ON LOOKUP(a.s, 'Names') = b.s", "a join's condition"),
+    ] {
+        refused(cluster.command(), &["sql", query], &[why]);
+    }
+    refused(
+        cluster.command(),
+        &["table", "delete", "t", "--yes", "--where", "LOOKUP(s, 'Names') = 'x'"],
+        &["only in a query"],
+    );
 }
