@@ -691,6 +691,7 @@ fn check_upload(
 ) -> baton_segment::Result<(SegmentMeta, Bytes)> {
     let segment = Segment::from_bytes(bytes)?;
     segment.verify()?;
+    segment.verify_format()?;
     segment.verify_declared_types(spec)?;
     segment.verify_changes(spec)?;
     let table = Rows::new(spec);

@@ -127,6 +127,14 @@ impl Segment {
         Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
     }
 
+    /// Checks that the trailer names the format that a writer gives this footer. No checksum covers that field, and several
+    /// formats read most footers alike, so damage there changes no value.
+    pub fn verify_format(&self) -> Result<()> {
+        let written = Format(baton_types::format::encode(&self.footer_and_body().0)[0]);
+        check!(footer_format(self.bytes())? == written, "its trailer names the wrong format");
+        Ok(())
+    }
+
     /// Checks that every byte is as it was written. That suffices for a file of the catalog, which either Baton has written
     /// or has had [`Self::verify`] when it came in.
     pub fn verify_checksums(&self) -> Result<()> {
