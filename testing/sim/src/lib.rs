@@ -18,7 +18,7 @@ mod world;
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS, REROUTING_SEEDS,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
@@ -84,6 +84,7 @@ pub fn run(seed: u64) -> Outcome {
     let _inside = runtime.enter();
     let dice = Dice::new(seed);
     let scenario = Scenario { cold_rows: seed % SEEDS_FOR_ONE_COLD == 1, ..Scenario::draw(&dice) };
+    let scenario = if REROUTING_SEEDS.contains(&seed) { scenario.with_growing_topic(&dice) } else { scenario };
     let scenario = Scenario { samples: seed >= FIRST_SAMPLE_SEED, ..scenario };
     let rolls_up = seed >= FIRST_ROLL_UP_SEED && (!scenario.samples || seed.is_multiple_of(3));
     let scenario = if rolls_up { scenario.rolling_up() } else { scenario };

@@ -46,6 +46,8 @@ pub enum Change {
     Retention,
     /// The table's `dedupe`, or the partitions that ids are routed over.
     Dedupe,
+    /// Kafka's topic gains a partition.
+    TopicPartition,
     Drain,
     /// Creates another table, or drops it.
     OtherTable,
@@ -106,6 +108,8 @@ pub const FIRST_BUSY_SEED: u64 = 900_000;
 
 /// In each hundred thousand seeds, those from this one on have tables with `dedupe`.
 pub const FIRST_DEDUPE_SEED: u64 = 50_000;
+/// These of them read Kafka, whose topic soon gains partitions.
+pub const REROUTING_SEEDS: Range<u64> = 53_000..55_000;
 /// In each fifty thousand seeds, those from this one on have tables with tenants.
 pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
@@ -197,6 +201,14 @@ impl Scenario {
     pub fn shaping(mut self) -> Self {
         self.changes.push(Change::Condition);
         Self { shaped: true, ..self }
+    }
+
+    pub fn with_growing_topic(mut self, dice: &Dice) -> Self {
+        while !self.kafka {
+            self = Self::draw(dice);
+        }
+        self.changes.extend(vec![Change::TopicPartition; self.changes.len() + 1]);
+        self
     }
 
     pub fn deduplicating(mut self) -> Self {

@@ -1,6 +1,6 @@
 use baton_sim::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS, run, run_all,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS, REROUTING_SEEDS, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -110,10 +110,18 @@ fn exactly_the_repeats_within_the_window_are_dropped() {
     for (first, seeds) in [(FIRST_ROLL_UP_SEED + FIRST_BUSY_SEED, 50), (FIRST_SHAPED_SEED, 50)] {
         assert_promises_hold(first + FIRST_DEDUPE_SEED..first + FIRST_DEDUPE_SEED + seeds, &must_happen, 1);
     }
-    let rarer =
-        ["ops: ids handed to new partitions", "windows reported as spilled", "repeats of other partitions dropped"];
-    let must_happen = [&must_happen[..], &rarer].concat();
+    let must_happen =
+        [&must_happen[..], &["ops: ids handed to new partitions", "windows reported as spilled"]].concat();
     assert_promises_hold(FIRST_DEDUPE_SEED..FIRST_DEDUPE_SEED + 200, &must_happen, 20);
+}
+
+#[test]
+fn repeats_are_dropped_across_partitions_while_a_topic_grows() {
+    assert_promises_hold(
+        REROUTING_SEEDS.start..REROUTING_SEEDS.start + 16,
+        &["repeats of other partitions dropped"],
+        50,
+    );
 }
 
 #[test]

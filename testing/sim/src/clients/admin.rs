@@ -166,6 +166,9 @@ impl Cluster {
                 }
                 self.alter(TableOp::Update(spec.into())).await
             }
+            Change::TopicPartition => {
+                (self.kafka.kept().len() < MOST_PARTITIONS as usize).then(|| self.kafka.add_partition(Offset(0)))
+            }
             Change::Dedupe => {
                 let mut spec = TableSpec::clone(&table.spec);
                 self.change_dedupe(&mut spec);
