@@ -191,7 +191,7 @@ impl Words {
     ) {
         const GROUP: usize = 64;
         /// A smaller table stays in the processor's cache, so its look-ups gain nothing from being made together.
-        const CACHED_VALUES: usize = 8_192;
+        const CACHED_VALUES: usize = 1_024;
         if self.len() <= CACHED_VALUES && count <= CACHED_VALUES {
             return to.extend((0..count).map(
                 #[inline(always)]
