@@ -276,14 +276,19 @@ class Checker:
         first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
         return "wrong", f"{len(given)} rows against DuckDB's {len(expected)}, first {first}\n  DuckDB was asked: {theirs}"
 
+    def over_views(self, sql):
+        """The same query, with a view in the place of each table."""
+        for table in set(TABLE_NAME.findall(sql)):
+            self.cluster.ask(f"CREATE OR REPLACE VIEW view_of_{table} AS SELECT * FROM {table}")
+        return TABLE_NAME.sub(r"view_of_\g<0>", sql)
+
     def judge_by_name(self, query, direct):
         """Asks a query again as a view, over views of its tables, and as a table, and compares with its `direct` answer."""
         names = ", ".join(f"c{it}" for it in range(len(direct["columns"])))
-        over_views = TABLE_NAME.sub(r"view_of_\g<0>", query.ours)
         # Without an order of all rows, a limit may choose others each time. A view's `*` leaves out the draws.
         if re.search("APPROX|__draw", query.ours) or not query.is_ordered and re.search("LIMIT|OFFSET|FETCH", query.ours):
             return "right", None
-        ways = [[*(f"CREATE OR REPLACE VIEW view_of_{it} AS SELECT * FROM {it}" for it in set(TABLE_NAME.findall(query.ours))), over_views]]
+        ways = [[self.over_views(query.ours)]]
         if not query.options.keys() & {"parameters", "token", "estimate"}:
             ways.append([f"CREATE OR REPLACE VIEW as_view ({names}) AS {query.ours}", "SELECT * FROM as_view"])
             ways.append(["DROP TABLE IF EXISTS as_table", f"CREATE TABLE as_table ({names}) AS {query.ours}", f"SELECT {names} FROM as_table"])

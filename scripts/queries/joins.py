@@ -119,6 +119,9 @@ class Case:
         self.checker.cluster.run("export", self.query.text.replace("?", ""), file)
         return sorted(comparable(list(json.loads(line).values())) for line in file.read_text().splitlines())
 
+    def ask_through_views(self) -> Answer:
+        return answer_in(self.checker.cluster.ask(self.checker.over_views(self.sql), token=self.token, **self.options))
+
     def expected(self) -> Answer:
         # DuckDB compares JSON by its text.
         sql = re.sub(r"\b(\w+\.j)\b", r"replace(\1, '1.0', '1')", self.query.text.replace("?", ""))
@@ -150,6 +153,8 @@ class Case:
                 if isinstance(parted, list) or not self.query.may_fail and (rewrites or isinstance(plain, list)):
                     self.record("right on servers" if is_same(parted, given) else "wrong", rewrites=rewrites, partitioned=parted, given=given)
         if outcome == "right" and self.checker.outcomes[outcome] % LONG_QUERY_EVERY == 0:
+            viewed = self.ask_through_views()
+            self.record("right through views" if is_same(viewed, given) else "wrong", through_views=viewed, given=given)
             for long in [self.ask_asynchronously()] + ([] if self.token else [self.export()]):
                 self.record("right as a long query" if is_same(long, given) else "wrong", long=long, given=given)
 

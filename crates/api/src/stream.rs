@@ -39,13 +39,14 @@ impl RowStream {
     ) -> Result<Self, ApiError> {
         let (service, parameters) = (service.clone(), parameters.to_vec());
         let (by, text, label) = (query.by.clone(), query.text.to_owned(), query.label.map(String::from));
-        let Query { time_zone, estimate_rows, dialect, join_rewrites, options, .. } = *query;
+        let Query { time_zone, estimate_rows, dialect, join_rewrites, partitioned, options, .. } = *query;
         let ((to, batches), (to_opener, opened), (to_reader, ending)) =
             (mpsc::channel(1), oneshot::channel(), oneshot::channel());
         // A task of its own renews the lease while the consumer is slow, and reads ahead while it is busy.
         tokio::spawn(async move {
             let (label, plain) = (label.as_deref(), || Query::new(&by, &text));
-            let query = || Query { label, time_zone, estimate_rows, dialect, join_rewrites, options, ..plain() };
+            let query =
+                || Query { label, time_zone, estimate_rows, dialect, join_rewrites, partitioned, options, ..plain() };
             let prepare = async {
                 let mut caller = service.identify(&by).await?;
                 service.prepare_lease(query(), &parameters, &mut caller).await.map(|it| (it, caller.rights_tag()))
@@ -105,6 +106,13 @@ impl RowStream {
     /// A stream that gives only this error.
     pub fn failed(why: ApiError) -> Self {
         Self { batches: mpsc::channel(1).1, ending: oneshot::channel().1, end: Some(Err(why)), rights: 0 }
+    }
+
+    /// A stream that stays open, and a sender that is closed when the stream is given up.
+    #[cfg(test)]
+    pub fn endless() -> (Self, mpsc::Sender<RecordBatch>) {
+        let (to, batches) = mpsc::channel(1);
+        (Self { batches, ending: oneshot::channel().1, end: None, rights: 0 }, to)
     }
 
     /// The stale tables that the query read. They are known once it has ended.

@@ -125,7 +125,14 @@ impl<'a> Search<'a> {
     /// Counts the matches in one segment. Its hidden rows count too, since some of those can be restored.
     async fn count_in(&self, count: &Arc<Scan>, segment: &'a SegmentEntry) -> Option<u64> {
         let intervals = self.interval.into();
-        let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden: Vec::new() };
+        let piece = SegmentPiece {
+            file: segment.file.file,
+            section: 0,
+            intervals,
+            offsets: None,
+            hidden: Vec::new(),
+            blocks: None,
+        };
         let plan = ScanPlan { segments: vec![PlannedSegment { segment, piece }], ..ScanPlan::default() };
         self.read(count, plan).await.as_ref().ok().map(count_of)
     }

@@ -14,13 +14,14 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_catalog::{PlannedSegment, Role, ScanPlan, Table, TailPiece};
 use baton_scan::Partial;
+use baton_segment::BLOCK;
 use baton_types::{
-    Interval, Intervals, QueryError,
+    Format, Interval, Intervals, QueryError,
     keyed::{History, KeyPiece},
     scan::Scan,
 };
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::{
     sync::mpsc::Sender,
     time::{Instant, sleep},
@@ -33,6 +34,8 @@ const MAX_ROUND_PIECES: usize = 64;
 const TARGET_ROUND_BYTES: u64 = 32 << 20;
 /// The first round of an export reads the most rows divided by this, since the size of a row is not yet known.
 const FIRST_ROUND_SHARE: u64 = 256;
+/// Fewer rows of a file are cut by time, which can narrow them further than to a block.
+const MIN_ROWS_CUT_BY_BLOCKS: usize = 1 << 15;
 /// How long data may be out of reach before the query fails. That is enough for servers to restart.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(120);
 /// How long a scan that has given up its memory leaves it to the other, which may be pausing for its user's CPU limit.
@@ -73,23 +76,27 @@ struct Slice<'a> {
     spans: Intervals,
     /// An estimate. It is at least 1, so that halving the rows of a round makes it smaller.
     rows: u64,
+    /// The blocks of a file that it reads. They are none if it cannot be cut by blocks.
+    blocks: Range<u32>,
 }
 
 impl<'a> Slice<'a> {
-    fn of_segment(planned: PlannedSegment<'a>) -> Self {
+    fn of_segment(planned: PlannedSegment<'a>, format: Format) -> Self {
         let rows = planned.summary().map_or(planned.segment.rows(), |section| section.rows).max(1);
-        Self { spans: planned.segment.file.spans.clone(), rows, source: SlicePiece::Segment(planned) }
+        let has_blocks = format >= Format::V0_4 && planned.summary().is_none();
+        let blocks = 0..if has_blocks { rows.div_ceil(BLOCK as u64) as u32 } else { 0 };
+        Self { spans: planned.segment.file.spans.clone(), rows, blocks, source: SlicePiece::Segment(planned) }
     }
 
     fn of_tail(tail: TailPiece, table: &Table) -> Self {
         let spans = table.tail_files(&tail).flat_map(|(_, spans)| spans.iter()).collect();
         let rows = table.tails[tail.partition.0 as usize].rows_in(&tail.offsets).max(1);
-        Self { spans, rows, source: SlicePiece::Tail(tail) }
+        Self { spans, rows, blocks: 0..0, source: SlicePiece::Tail(tail) }
     }
 
     fn of_keys(keys: KeyPiece, table: &Table, history: &History) -> Self {
         let rows = (table.rows_of_base(&keys.base) + history.changes_after(&keys.base)).max(1);
-        Self { spans: Intervals::all(), rows, source: SlicePiece::Keys(keys) }
+        Self { spans: Intervals::all(), rows, blocks: 0..0, source: SlicePiece::Keys(keys) }
     }
 
     fn intervals(&mut self) -> &mut Intervals {
@@ -100,16 +107,29 @@ impl<'a> Slice<'a> {
         }
     }
 
+    fn keep_blocks(&mut self, blocks: Range<u32>) {
+        let SlicePiece::Segment(planned) = &mut self.source else { unreachable!("only a segment has blocks") };
+        (planned.piece.blocks, self.blocks) = (Some((blocks.start, blocks.end)), blocks);
+    }
+
     /// Keeps the earlier half of its time and returns the later, unless it has just one millisecond. Keys are
-    /// halved by their share instead.
+    /// halved by their share instead, and a large file by its blocks.
     /// Only for a scan of rows: a summary's buckets cannot be cut.
     fn split_off_later(&mut self) -> Option<Self> {
         if let SlicePiece::Keys(keys) = &mut self.source {
             let middle = Some(keys.share.start.midpoint(keys.share.end)).filter(|_| keys.share.len() > 1)?;
             let later = SlicePiece::Keys(KeyPiece { share: middle..keys.share.end, ..keys.clone() });
             keys.share.end = middle;
-            let later = Self { source: later, spans: self.spans.clone(), rows: self.rows.div_ceil(2) };
+            let later = Self { source: later, spans: self.spans.clone(), rows: self.rows.div_ceil(2), blocks: 0..0 };
             self.rows = (self.rows / 2).max(1);
+            return Some(later);
+        }
+        if self.blocks.len() * BLOCK >= MIN_ROWS_CUT_BY_BLOCKS {
+            let Range { start, end } = self.blocks;
+            self.rows = self.rows.div_ceil(2);
+            let mut later = self.clone();
+            later.keep_blocks(start.midpoint(end)..end);
+            self.keep_blocks(start..start.midpoint(end));
             return Some(later);
         }
         let wanted = self.intervals().clone();
@@ -180,7 +200,10 @@ impl<'a> Rounds<'a> {
     pub fn new(reader: &Reader<'a>, intervals: &Intervals, options: QueryOptions, lease: &'a Lease) -> Self {
         let Reader { broker, table, scan, .. } = *reader;
         let mut empty_plan = reader.plan(intervals);
-        let mut pending: Vec<_> = std::mem::take(&mut empty_plan.segments).into_iter().map(Slice::of_segment).collect();
+        let mut pending: Vec<_> = std::mem::take(&mut empty_plan.segments)
+            .into_iter()
+            .map(|it| Slice::of_segment(it, reader.catalog.format))
+            .collect();
         pending.extend(std::mem::take(&mut empty_plan.tails).into_iter().map(|tail| Slice::of_tail(tail, table)));
         if let Some(history) = &empty_plan.history {
             pending.extend(empty_plan.keys.drain(..).map(|keys| Slice::of_keys(keys, table, history)));

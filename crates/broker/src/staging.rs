@@ -22,11 +22,19 @@ impl Broker {
     }
 
     /// Adds rows to a load, and returns how many files they made. Their columns have the names of stored columns.
-    pub async fn stage_rows(&self, table: &Table, load: LoadId, batches: Vec<RecordBatch>) -> Result<u64, CallError> {
+    /// In a table with a key, they count as saved after those of a lower `part`.
+    pub async fn stage_rows(
+        &self,
+        table: &Table,
+        load: LoadId,
+        part: u32,
+        batches: Vec<RecordBatch>,
+    ) -> Result<u64, CallError> {
         let memory = self.uploads.reserve(WRITING_COPIES * self.staged_row_bytes()).await;
         let (spec, max_bytes) = (table.physical.spec.clone(), self.max_upload_bytes());
         let write = move || {
             let mut rows = Rows::new(&spec);
+            rows.begin_part(part);
             batches.into_iter().try_for_each(|batch| rows.push_batch(&batch))?;
             write_within(rows, max_bytes).map(|files| (files, memory))
         };

@@ -205,7 +205,14 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                 } else {
                     (intervals, Vec::new())
                 };
-                let piece = SegmentPiece { file: file.file.file, section: position, intervals, offsets: None, hidden };
+                let piece = SegmentPiece {
+                    file: file.file.file,
+                    section: position,
+                    intervals,
+                    offsets: None,
+                    hidden,
+                    blocks: None,
+                };
                 local.pieces.push(PlannedSegment { segment: file, piece });
             }
             if local.rest.is_empty() {

@@ -173,7 +173,14 @@ impl Table {
             rest = rest.subtract(&buckets);
             gap_level = level;
             if let Some(section) = section.filter(|_| !buckets.is_empty()) {
-                let piece = SegmentPiece { file, section, intervals: buckets, offsets: None, hidden: hidden.clone() };
+                let piece = SegmentPiece {
+                    file,
+                    section,
+                    intervals: buckets,
+                    offsets: None,
+                    hidden: hidden.clone(),
+                    blocks: None,
+                };
                 plan.segments.push(PlannedSegment { segment: leaf, piece });
             }
         }

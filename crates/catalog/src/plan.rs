@@ -18,6 +18,15 @@ pub struct SegmentPiece {
     pub intervals: Intervals,
     pub offsets: Option<Offsets>,
     pub hidden: Vec<HiddenRows>,
+    /// If this is set, the piece has only rows of these blocks. The section must be one of raw rows.
+    #[serde(with = "baton_types::format::Since0_4")]
+    pub blocks: Option<(u32, u32)>,
+}
+
+impl SegmentPiece {
+    pub fn block_range(&self) -> Option<std::ops::Range<usize>> {
+        self.blocks.map(|(first, end)| first as usize..end as usize)
+    }
 }
 
 /// The rows of exactly these saved offsets (rule 3) that lie in `intervals` and are not hidden.
@@ -228,7 +237,8 @@ impl Table {
         // A query can list many times, and each piece takes only those that concern it.
         let wanted = &wanted.touching(&segment.file.spans);
         let (intervals, hidden) = self.apply_tombstones(wanted, |tombstone| tombstone.over_during(segment, wanted));
-        let piece = SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden };
+        let piece =
+            SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden, blocks: None };
         segment.file.spans.meets(&piece.intervals).then_some(piece)
     }
 
@@ -276,7 +286,14 @@ impl Table {
         files.filter(|file| file.spans.meets(&piece.intervals)).map(|file| {
             let (intervals, offsets) = (piece.intervals.touching(&file.spans), Some(piece.offsets.clone()));
             (
-                SegmentPiece { file: file.file, section: 0, intervals, offsets, hidden: piece.hidden.clone() },
+                SegmentPiece {
+                    file: file.file,
+                    section: 0,
+                    intervals,
+                    offsets,
+                    hidden: piece.hidden.clone(),
+                    blocks: None,
+                },
                 &file.spans,
             )
         })

@@ -7,8 +7,8 @@ use crate::{
 };
 use baton_catalog::SegmentPiece;
 use baton_holder::WantedFile;
-use baton_scan::Input;
-use baton_segment::Segment;
+use baton_scan::{Input, RowMask};
+use baton_segment::{BLOCK, Segment};
 use baton_types::{Budget, FileRef, Reservation};
 use foldhash::fast::FixedState;
 use quick_cache::{Weighter, sync::Cache};
@@ -39,15 +39,20 @@ impl OpenSegment {
     }
 
     pub fn input(&self, piece: &SegmentPiece) -> Input {
-        let SegmentPiece { file: _, section, intervals, offsets, hidden } = piece.clone();
+        let SegmentPiece { file: _, section, intervals, offsets, hidden, blocks: _ } = piece.clone();
         let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
+        // An excerpt has no other blocks than the piece's, and numbers them anew.
+        let only = piece.block_range().filter(|_| !matches!(self, Self::Excerpt(_))).map(|blocks| {
+            let rows = self.segment().sections().get(section).map_or(0, |it| it.rows());
+            RowMask::of_range(blocks.start * BLOCK..rows.min(blocks.end * BLOCK)).into()
+        });
         Input {
             segment: self.segment().clone(),
             section,
             intervals,
             offsets,
             hidden,
-            only: None,
+            only,
             rewritten: None,
             partners: Vec::new(),
         }

@@ -179,7 +179,7 @@ impl Engine {
         if bound.plan.mode != Mode::Run {
             return Box::pin(self.explain(&statement, bound, snapshot)).await;
         }
-        if options.may_stream && bound.streams_a_tables_rows() {
+        if options.may_stream && bound.is_plain_stream(&*snapshot) {
             snapshot.expect_few_rows();
         }
         if bound.plan.estimable.is_none() {
@@ -327,17 +327,17 @@ impl Engine {
         }
     }
 
-    /// See [`BoundPlan::row_wise_scan`].
-    pub(crate) async fn row_wise_scan(
+    /// See [`BoundPlan::stream_plan`].
+    pub(crate) async fn stream_plan(
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Option<TableScan>, QueryError> {
+    ) -> Result<Option<crate::stream::StreamPlan>, QueryError> {
         if let Some(processes) = &self.processes {
-            return processes.row_wise_scan(statement, snapshot).await;
+            return processes.stream_plan(statement, snapshot).await;
         }
         let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
-        self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.row_wise_scan())).await
+        self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.stream_plan(&*snapshot))).await
     }
 
     /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is
@@ -476,7 +476,7 @@ impl Engine {
         bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let is_streamed_if_large = statement.options.may_stream && bound.streams_a_tables_rows();
+        let is_streamed_if_large = statement.options.may_stream && bound.is_plain_stream(&**snapshot);
         if !bound.plan.can_be_shared || is_streamed_if_large || !self.may_partition(statement, &**snapshot) {
             return self.execute_here(statement, bound, snapshot, &Gate::open()).await;
         }

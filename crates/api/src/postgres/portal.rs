@@ -316,3 +316,25 @@ impl Portal {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use arrow_array::Int64Array;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_is_not_read_is_given_up_and_never_looks_whole() {
+        let batch = RecordBatch::try_from_iter([("n", Arc::new(Int64Array::from(vec![0; 1_000])) as _)]).unwrap();
+        let ((rest, query), rows) = (RowStream::endless(), Rows::exact(batch.schema(), vec![batch]));
+        let mut portal =
+            Portal::new(Statement::new("SELECT n", Vec::new(), 0).unwrap(), Vec::new(), Vec::new()).unwrap();
+        portal.fill(Output { rows, rest: Some(rest), rights: None }).unwrap();
+        for (pause, rows) in [(STALL_TIMEOUT * 2 / 3, 1), (STALL_TIMEOUT * 2 / 3, 1), (STALL_TIMEOUT, 0)] {
+            tokio::time::sleep(pause).await;
+            portal.expire_if_due();
+            assert_eq!((portal.skip(1), query.is_closed()), (rows, rows == 0));
+        }
+        assert_eq!((portal.held_bytes(), portal.has_sent_all(), portal.expires_at()), (0, false, None));
+        assert_eq!(portal.rest.unwrap().next().await.unwrap_err().code, Code::Cancelled);
+    }
+}

@@ -66,7 +66,7 @@ impl OpenLoad {
         first: RecordBatch,
         rest: &mut RowStream,
     ) -> Result<(u64, u64), ApiError> {
-        let (mut next, mut staging, mut rows, mut files) = (Some(first), JoinSet::new(), 0, 0);
+        let (mut next, mut staging, mut rows, mut files, mut part) = (Some(first), JoinSet::new(), 0, 0, 0);
         loop {
             while next.is_some() && staging.len() < FILES_AT_ONCE {
                 let (mut batches, mut held, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -81,8 +81,9 @@ impl OpenLoad {
                 let (broker, table, id) = (broker.clone(), self.table.clone(), self.id);
                 staging.spawn(async move {
                     let _until_staged = held;
-                    broker.stage_rows(&table, id, batches).await.map_err(without_effect)
+                    broker.stage_rows(&table, id, part, batches).await.map_err(without_effect)
                 });
+                part += 1;
             }
             let Some(staged) = staging.join_next().await else { return Ok((rows, files)) };
             files += staged.map_err(|panic| Code::Internal.because(panic))??;

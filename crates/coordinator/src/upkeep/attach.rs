@@ -82,6 +82,7 @@ pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<SegmentPiece
             intervals: Intervals::all(),
             offsets: None,
             hidden: Vec::new(),
+            blocks: None,
         }));
     }
     pieces

@@ -83,12 +83,13 @@ impl RangeReader {
         outlines.extend(excerpt.heads());
         let memory = self.memory.reserve(memory_for(&outlines)).await;
         let fetched = self.fetcher.extents(file, &outlines).await?;
-        let (scan, intervals) = (scan.clone(), piece.intervals.clone());
+        let (scan, intervals, blocks) =
+            (scan.clone(), piece.intervals.clone(), piece.block_range().unwrap_or(0..usize::MAX));
         let planned = self.env.compute(move || {
             let _until_done = memory;
             if is_pruned {
                 let candidates = prune::candidate_blocks(&excerpt, &fetched, &intervals, scan.filter.prunable())?;
-                excerpt.retain_blocks(|block| candidates[block]);
+                excerpt.retain_blocks(|block| candidates[block] && blocks.contains(&block));
             }
             let extents = excerpt.extents(&fetched)?;
             Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpt, extents }))

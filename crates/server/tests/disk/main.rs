@@ -81,7 +81,7 @@ fn spec() -> TableSpec {
 }
 
 fn piece(&file: &FileRef) -> SegmentPiece {
-    SegmentPiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![] }
+    SegmentPiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![], blocks: None }
 }
 
 fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {

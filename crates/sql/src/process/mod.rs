@@ -171,13 +171,13 @@ impl Pool {
         }
     }
 
-    pub async fn row_wise_scan(
+    pub async fn stream_plan(
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Option<TableScan>, QueryError> {
-        match self.perform(Task::FindRowWiseScan(statement.borrowed()), &[], Some(snapshot)).await? {
-            (Outcome::FoundRowWiseScan(scan), _) => Ok(scan),
+    ) -> Result<Option<crate::stream::StreamPlan>, QueryError> {
+        match self.perform(Task::PlanStream(statement.borrowed()), &[], Some(snapshot)).await? {
+            (Outcome::PlannedStream(plan), _) => Ok(plan),
             _ => Err(unexpected()),
         }
     }

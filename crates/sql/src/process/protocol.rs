@@ -50,7 +50,7 @@ pub enum Task<'a> {
     Diagnose(Statement<'a>),
     /// The flag is [`crate::partitioned::gate::Known::is_exact`].
     Outline(Statement<'a>, crate::plan::Attempt, bool),
-    FindRowWiseScan(Statement<'a>),
+    PlanStream(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
     Filter(Cow<'a, str>, Arc<TableSpec>),
     RowFilter(Cow<'a, str>, Arc<TableSpec>),
@@ -68,7 +68,7 @@ pub enum Outcome {
     Ran(Accuracy),
     Diagnosed(crate::refusal::Diagnosis),
     Outlined(Option<(crate::partitioned::outline::Outline, Vec<u8>)>),
-    FoundRowWiseScan(Option<TableScan>),
+    PlannedStream(Option<crate::stream::StreamPlan>),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
     Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, BTreeSet<String>, Duration),
     Filtered(Filter),

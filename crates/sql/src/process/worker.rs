@@ -127,9 +127,7 @@ async fn perform(
                 None,
             )
         }
-        Task::FindRowWiseScan(statement) => {
-            (Outcome::FoundRowWiseScan(engine.row_wise_scan(&statement, &snapshot).await?), None)
-        }
+        Task::PlanStream(statement) => (Outcome::PlannedStream(engine.stream_plan(&statement, &snapshot).await?), None),
         Task::Describe(sql, known) => {
             let description = engine.describe(&sql, &known, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());

@@ -179,6 +179,15 @@ class Writes(Case):
         pg.execute("INSERT INTO shaped SELECT NOW(), 1.5")
         self.assertEqual(rows("SELECT m FROM shaped"), [(1.5,)])
 
+    def test_in_a_table_with_a_key_the_last_row_wins(self):
+        table = {"name": "latest", "key": ["shop"], "columns": [{"name": "shop", "type": "string"}, {"name": "note", "type": "string"}]}
+        baton("table", "create", "-", stdin=json.dumps(table))
+        # The rows fill several files.
+        pg.execute("INSERT INTO latest SELECT shop, RPAD(cents || '', 2000, ' ') FROM sales ORDER BY cents")
+        pg.execute("INSERT INTO latest VALUES ('s0', 'new')")
+        self.assertEqual(rows("SELECT TRIM(note) FROM latest ORDER BY shop"), [("new",), *((str(it),) for it in range(ROWS - 3, ROWS))])
+        self.refused("INSERT INTO latest (note) SELECT 'x'", "key")
+
     def test_a_failure_in_the_last_row_leaves_nothing(self):
         pg.execute("CREATE TABLE wide AS SELECT __time, cents, REPEAT('x', 500) || cents AS s FROM sales")
         failing = f"SELECT CASE WHEN cents < {ROWS - 1} THEN __time END AS __time, cents, s FROM wide"

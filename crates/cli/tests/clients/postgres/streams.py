@@ -8,6 +8,7 @@ import json
 import os
 import subprocess
 import tempfile
+import time
 import unittest
 import urllib.error
 import urllib.request
@@ -103,6 +104,34 @@ class Streams(unittest.TestCase):
         for read in CLIENTS:
             with self.subTest(read.__name__):
                 self.assertRaisesRegex(Exception, "zero|db error", read, sql)
+
+    def test_joins_to_a_small_table_and_limits_stream_too(self):
+        pg.execute("CREATE TABLE small (k) AS VALUES (1), (1), (2), (7)")
+        partners = [n for n in range(ROWS) for k in (1, 1, 2) if n % 4 == k]
+        lone = [n for n in range(ROWS) if n % 4 in (0, 3)]
+        for tables, expected in {
+            "small JOIN big ON n % 4 = k": partners,
+            "big LEFT JOIN small ON n % 4 = k": partners + lone,
+            "small RIGHT JOIN big ON n % 4 = k": partners + lone,
+            "big WHERE NOT EXISTS (SELECT 1 FROM small WHERE n % 4 = k)": lone,
+        }.items():
+            self.assertTrue(sorted(by_adbc(f"SELECT n, s FROM {tables}")) == sorted(expected), tables)
+        some = by_adbc(f"SELECT n, s FROM big LIMIT {ROWS - 9}")
+        self.assertEqual((len(some), len(set(some))), (ROWS - 9, ROWS - 9))
+
+    def test_a_file_whose_rows_have_one_time_streams(self):
+        with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
+            subprocess.run([os.environ["BATON"], "export", "SELECT n, s FROM big", file.name], check=True)
+            subprocess.run([os.environ["BATON"], "load", "timeless", file.name, "--fixed-time", "2020-01-01"], check=True)
+        self.assertTrue(sorted(by_adbc("SELECT n, s FROM timeless")) == list(range(ROWS)))
+        # Of a cold file, a server fetches only the blocks that may match.
+        cold = json.loads(subprocess.check_output([os.environ["BATON"], "table", "show", "timeless"])) | {"keep": {"local": "1d"}}
+        subprocess.run([os.environ["BATON"], "table", "update", "-"], input=json.dumps(cold), text=True, check=True)
+        deadline = time.monotonic() + 120
+        while pg.execute("SELECT servers FROM sys.segments WHERE table_name = 'timeless'").fetchone()[0]:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
+        self.assertTrue(sorted(by_adbc("SELECT n, s FROM timeless WHERE n >= 30000")) == list(range(30_000, ROWS)))
 
     def test_a_cursor_keeps_its_version(self):
         pg.execute("CREATE TABLE copied AS SELECT * FROM big; CREATE VIEW pairs AS SELECT n, s FROM copied")

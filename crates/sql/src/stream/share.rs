@@ -1,0 +1,69 @@
+//! The snapshot on which a query is run for one share.
+
+use async_trait::async_trait;
+use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, Version, ViewSpec};
+use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
+use std::sync::Arc;
+
+/// A snapshot that answers some scans with given rows, and refuses all others.
+pub struct OneShare {
+    pub whole: Arc<dyn Snapshot>,
+    /// One scan has a share of its result, and the others all of theirs.
+    pub results: Vec<(TableScan, RecordBatch)>,
+}
+
+/// A later [attempt](crate::plan::Attempt) may ask for other scans. This kind of error lets that of the first attempt stand.
+fn planned_otherwise() -> QueryError {
+    QueryError::Unsupported("the query reads other data than when it was first planned".into())
+}
+
+#[async_trait]
+impl Snapshot for OneShare {
+    fn now(&self) -> Millis {
+        self.whole.now()
+    }
+
+    fn format(&self) -> Format {
+        self.whole.format()
+    }
+
+    fn is_long(&self) -> bool {
+        self.whole.is_long()
+    }
+
+    fn tables(&self) -> Vec<Arc<TableSpec>> {
+        self.whole.tables()
+    }
+
+    fn table(&self, name: &str) -> Option<Arc<TableSpec>> {
+        self.whole.table(name)
+    }
+
+    fn view(&self, name: &str) -> Option<Arc<ViewSpec>> {
+        self.whole.view(name)
+    }
+
+    fn views_changed_at(&self) -> Version {
+        self.whole.views_changed_at()
+    }
+
+    fn rough_rows(&self, table: &str) -> Option<u64> {
+        self.whole.rough_rows(table)
+    }
+
+    async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
+        self.results.iter().find(|(known, _)| known == scan).map(|(_, rows)| rows.clone()).ok_or_else(planned_otherwise)
+    }
+
+    fn explain(&self, _: &TableScan) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
+        self.whole.system_tables()
+    }
+
+    async fn system_table(&self, _: &str) -> Result<RecordBatch, QueryError> {
+        Err(planned_otherwise())
+    }
+}
