@@ -179,7 +179,7 @@ impl Engine {
         if bound.plan.mode != Mode::Run {
             return Box::pin(self.explain(&statement, bound, snapshot)).await;
         }
-        if options.may_stream && bound.is_plain_stream(&*snapshot) {
+        if options.may_stream && bound.streams_a_tables_rows() {
             snapshot.expect_few_rows();
         }
         if bound.plan.estimable.is_none() {
@@ -337,7 +337,7 @@ impl Engine {
             return processes.stream_plan(statement, snapshot).await;
         }
         let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
-        self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.stream_plan(&*snapshot))).await
+        self.workers.plan(move || Ok(plans.cached_or_planned(&statement, &*snapshot)?.stream_plan())).await
     }
 
     /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is
@@ -476,7 +476,7 @@ impl Engine {
         bound: &BoundPlan,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<Rows, QueryError> {
-        let is_streamed_if_large = statement.options.may_stream && bound.is_plain_stream(&**snapshot);
+        let is_streamed_if_large = statement.options.may_stream && bound.streams_a_tables_rows();
         if !bound.plan.can_be_shared || is_streamed_if_large || !self.may_partition(statement, &**snapshot) {
             return self.execute_here(statement, bound, snapshot, &Gate::open()).await;
         }

@@ -125,7 +125,7 @@ impl Engine {
         if bound.scans.iter().flatten().any(|it| has_funnel(&it.scan.output)) {
             advice += FUNNEL_ADVICE;
         }
-        if !snapshot.is_long() && bound.stream_plan(&**snapshot).is_some_and(|it| !it.has_join) {
+        if !snapshot.is_long() && bound.stream_plan().is_some() {
             advice += EXPORT_ADVICE;
         }
         if !statement.options.estimate

@@ -5,11 +5,11 @@ use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, Ve
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::sync::Arc;
 
-/// A snapshot that answers some scans with given rows, and refuses all others.
+/// A snapshot that answers `scan` with `rows`, which are one share of its result, and refuses every other scan.
 pub struct OneShare {
     pub whole: Arc<dyn Snapshot>,
-    /// One scan has a share of its result, and the others all of theirs.
-    pub results: Vec<(TableScan, RecordBatch)>,
+    pub scan: TableScan,
+    pub rows: RecordBatch,
 }
 
 /// A later [attempt](crate::plan::Attempt) may ask for other scans. This kind of error lets that of the first attempt stand.
@@ -52,7 +52,7 @@ impl Snapshot for OneShare {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
-        self.results.iter().find(|(known, _)| known == scan).map(|(_, rows)| rows.clone()).ok_or_else(planned_otherwise)
+        if *scan == self.scan { Ok(self.rows.clone()) } else { Err(planned_otherwise()) }
     }
 
     fn explain(&self, _: &TableScan) -> Vec<String> {
