@@ -51,6 +51,10 @@ const LIGHT_BYTES: usize = 128 << 10;
 /// Work on at least this many bytes of partials runs on the background threads, so that it cannot hold up small queries.
 const HEAVY_BYTES: usize = 8 << 20;
 
+/// A new question about more of the tail than this is left to the ingesters. Beside so many rows their requests cost little,
+/// and they have more cores than a broker, whose own are needed for refreshes.
+const MOST_MIRRORED_EVENTS: u64 = 8_000_000;
+
 /// How long a node gets to report its progress, which it does even while its scans hang.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -321,7 +325,13 @@ impl<'a> Reader<'a> {
             self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
             strategy.partitioned.is_none() && !calls_a_function
         };
-        Shortcuts { mirror: mirror.filter(|_| is_plain()), stripes }
+        let is_light = || {
+            self.shape == ShapeKind::Dashboard
+                || self.priority.lock().is_protected()
+                || plan.tails.iter().map(|it| it.offsets.end.0 - it.offsets.start.0).sum::<u64>()
+                    <= MOST_MIRRORED_EVENTS
+        };
+        Shortcuts { mirror: mirror.filter(|_| is_plain() && is_light()), stripes }
     }
 
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {
