@@ -56,7 +56,12 @@ pub fn lines(
             if matches!(&source.origin, SourceKind::Scan(it) if it.is_below_joins) {
                 lines.push("rewrite: aggregated below the join".into());
             }
-            for KeyFilter { from, column, key, .. } in plan.key_filters.iter().filter(|it| it.to == place) {
+            let as_read = bound.rewritten.get(place).and_then(|it| it.scan.get());
+            let is_unfiltered =
+                as_read.zip(scans[place].as_ref()).is_some_and(|(a, b)| a.0.scan.filter == b.scan.filter);
+            for KeyFilter { from, column, key, .. } in
+                plan.key_filters.iter().filter(|it| it.to == place && !is_unfiltered)
+            {
                 let table = &scans[*from].as_ref()?.table;
                 lines.push(format!(
                     "rewrite: only rows whose {key} is among the keys in c{column} of the scan of {table}"

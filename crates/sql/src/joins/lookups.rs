@@ -29,6 +29,7 @@ pub struct LookupJoin {
     pub partners: Partners,
     /// Whether the dimension is too large, or too short-lived, to be read whole for a few facts.
     pub is_costly: bool,
+    pub has_window: bool,
     /// Whether facts of different classes end in different groups of the result, if the dimension's keys are unique.
     keeps_classes_apart: bool,
     /// For that, these columns must also lack the values that the result shows for their nulls.
@@ -255,6 +256,7 @@ impl<'a> Uses<'a> {
             dimension,
             partners,
             is_costly: sizes.is_large(template.table()) || template.has_window(),
+            has_window: template.has_window(),
             keeps_classes_apart: may_keep_apart && (0..width).all(is_shown),
             stand_ins: stand_ins.iter().filter(|it| it.0.source == dimension.source).cloned().collect(),
         })

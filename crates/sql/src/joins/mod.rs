@@ -6,6 +6,7 @@
 
 mod key_filters;
 mod lookups;
+mod one_tenant;
 mod reading;
 mod sizes;
 

@@ -5,13 +5,14 @@ use super::{
     KeyFilter,
     key_filters::waits_for,
     lookups::{LookupJoin, Origin},
+    one_tenant::is_of_one_tenant,
     template_of,
 };
 use crate::{Engine, cache::BoundPlan, partitioned::gate::Gate};
 use baton_types::{
     QueryError, Snapshot, TableScan,
     in_flight::Reservation,
-    scan::{Aggregate, Classified, Demand, Dimension, Expr, Filter, Function, KeyClasses, Lookup, Output},
+    scan::{Aggregate, Classified, Demand, Dimension, Expr, Filter, Function, KeyClasses, Lookup, Output, Scan},
 };
 use datafusion::arrow::{
     array::{AsArray, RecordBatch},
@@ -30,6 +31,9 @@ const MANY_KEYS: u64 = 1 << 13;
 const MANY_MULTIPLIED_KEYS: u64 = 1 << 6;
 /// If the facts have at most so many keys, grouping by those is quick whatever the dimension is like.
 const FEW_KEYS: i64 = KeyClasses::MAX_LISTED as i64;
+/// One tenant's facts are read as planned if they have at most so many groups, and their dimensions so many keys.
+const TENANTS_GROUPS: usize = 1 << 15;
+const TENANTS_KEYS: u64 = 1 << 12;
 
 /// How a source was read, if not as its template says.
 #[derive(Default)]
@@ -68,7 +72,8 @@ pub struct Reading<'a> {
     bound: &'a BoundPlan,
     snapshot: &'a Arc<dyn Snapshot>,
     pub gate: &'a Gate,
-    /// Both are by the source's place.
+    /// These are by the source's place.
+    plain_results: Vec<OnceCell<Result<Option<RecordBatch>, QueryError>>>,
     results: Vec<OnceCell<Result<RecordBatch, QueryError>>>,
     choices: Vec<OnceCell<Result<Choice<'a>, QueryError>>>,
 }
@@ -76,13 +81,23 @@ pub struct Reading<'a> {
 impl<'a> Reading<'a> {
     pub fn new(engine: &'a Engine, bound: &'a BoundPlan, snapshot: &'a Arc<dyn Snapshot>, gate: &'a Gate) -> Self {
         let (results, choices) = bound.scans.iter().map(|_| (OnceCell::new(), OnceCell::new())).unzip();
-        Self { engine, bound, snapshot, gate, results, choices }
+        Self {
+            engine,
+            bound,
+            snapshot,
+            gate,
+            plain_results: vec![OnceCell::new(); bound.scans.len()],
+            results,
+            choices,
+        }
     }
 
     /// Whether some facts would make very many groups, and nearly one of each row. Sending the rows is then faster.
     pub async fn is_grouping_futile(&self) -> Result<bool, QueryError> {
         for &key in &self.bound.plan.lookups.keys_of_large_tables {
-            if self.choice(key.source).await?.lookups.iter().all(|made| made.join.facts != key) {
+            if self.plain_result(key.source).await?.is_none()
+                && self.choice(key.source).await?.lookups.iter().all(|made| made.join.facts != key)
+            {
                 let Pilot { rows, keys, has_key_filters } = self.pilot(key).await?;
                 if keys > FEW_KEYS && keys > rows / 2 && !has_key_filters {
                     return Ok(true);
@@ -103,6 +118,10 @@ impl<'a> Reading<'a> {
     fn result(&self, place: usize) -> BoxFuture<'_, Result<RecordBatch, QueryError>> {
         let read = move || async move {
             let mut scan = self.bound.scans[place].as_ref();
+            if let Some((scan, rows)) = scan.zip(self.plain_result(place).await?) {
+                self.bound.rewritten[place].scan.get_or_init(|| (scan.clone(), Reservation::default()));
+                return Ok(rows);
+            }
             if let Some(scan) = &mut scan {
                 let rewritten = self.rewrite(place, scan.clone()).await?;
                 *scan = &self.bound.rewritten[place].scan.get_or_init(|| rewritten).0;
@@ -110,6 +129,42 @@ impl<'a> Reading<'a> {
             self.engine.read(&self.bound.plan.sources[place], scan, self.snapshot, self.gate).await
         };
         self.results[place].get_or_init(read).map(Result::clone).boxed()
+    }
+
+    /// The groups of one tenant's facts without key filters and look-ups, if they are few. They stay cached when a dimension changes.
+    fn plain_result(&self, place: usize) -> BoxFuture<'_, Result<Option<RecordBatch>, QueryError>> {
+        let read = move || async move {
+            let Some(scan) = self.tenants_scan(place) else { return Ok(None) };
+            for join in self.bound.plan.lookups.joins.iter().filter(|it| it.facts.source == place) {
+                let (dimension, demand, _held) = self.dimension(join).await?;
+                let classified = self.snapshot.key_classes(&dimension, demand).await?;
+                if matches!(classified, Classified::Found((classes, _)) if classes.keys > TENANTS_KEYS) {
+                    return Ok(None);
+                }
+            }
+            match self.snapshot.scan_if_few_groups(scan).await {
+                // A sum may overflow in a group that has no partner.
+                Err(QueryError::TooLarge(_) | QueryError::Invalid(_)) => Ok(None),
+                rows => Ok(rows?.filter(|rows| rows.num_rows() <= TENANTS_GROUPS)),
+            }
+        };
+        self.plain_results[place].get_or_init(read).map(Result::clone).boxed()
+    }
+
+    /// The source's scan, if it aggregates one tenant's facts below its joins, and needs none of its key filters as a guard.
+    fn tenants_scan(&self, place: usize) -> Option<&'a TableScan> {
+        let BoundPlan { plan, scans, .. } = self.bound;
+        let (scan, (_, template)) = scans[place].as_ref().zip(template_of(&plan.sources[place], &plan.sources))?;
+        let is_needless = |filter: &KeyFilter| {
+            let dimension = scans[filter.from].as_ref().filter(|it| it.table != scan.table);
+            dimension.is_some_and(|dimension| is_of_one_tenant(scan, dimension, &**self.snapshot))
+        };
+        let is_it = self.filters_of(place).next().is_some()
+            && template.is_below_joins
+            && template.distinct_counts.is_empty()
+            && !template.can_fail()
+            && self.filters_of(place).all(is_needless);
+        is_it.then_some(scan)
     }
 
     async fn rewrite(&self, place: usize, mut scan: TableScan) -> Result<(TableScan, Reservation), QueryError> {
@@ -184,6 +239,9 @@ impl<'a> Reading<'a> {
     }
 
     async fn choose(&self, facts: usize) -> Result<Choice<'a>, QueryError> {
+        if self.plain_result(facts).await?.is_some() {
+            return Ok(Choice { lookups: Vec::new(), finishes_counts: false });
+        }
         let planned = &self.bound.plan.lookups;
         let joins = planned.joins.iter().filter(|it| it.facts.source == facts);
         let found = try_join_all(joins.map(|join| self.classes(join)).collect::<Vec<_>>()).await?;
@@ -204,7 +262,8 @@ impl<'a> Reading<'a> {
         Ok(Choice { lookups: found.into_iter().flatten().filter(is_worthwhile).collect(), finishes_counts })
     }
 
-    async fn classes(&self, join: &'a LookupJoin) -> Result<Option<Made<'a>>, QueryError> {
+    /// What a join's keys are looked up in, when that is worth it, and the memory of its filters.
+    async fn dimension(&self, join: &LookupJoin) -> Result<(Dimension, Demand, Reservation), QueryError> {
         let (facts, mut held) = (join.facts.source, Reservation::default());
         let dimension = Dimension {
             scan: self.scan_before_lookups(join.dimension.source, &mut held).await?,
@@ -212,7 +271,18 @@ impl<'a> Reading<'a> {
             partners: join.partners,
             lists_keys: self.filters_of(facts).any(|it| it.is_of(join)),
         };
-        let demand = if join.is_costly { Demand::IfRepeated } else { Demand::IfStable };
+        let has_only_keys = self.bound.plan.sources[join.dimension.source].schema.fields().len() == 1;
+        let demand = match join.is_costly {
+            // The key filter is then the whole join. It reads the dimension, and changes with it, in any case.
+            _ if dimension.lists_keys && has_only_keys && !join.has_window => Demand::Always,
+            true => Demand::IfRepeated,
+            false => Demand::IfStable,
+        };
+        Ok((dimension, demand, held))
+    }
+
+    async fn classes(&self, join: &'a LookupJoin) -> Result<Option<Made<'a>>, QueryError> {
+        let (facts, (dimension, demand, _held)) = (join.facts.source, self.dimension(join).await?);
         let mut classified = self.snapshot.key_classes(&dimension, demand).await?;
         let may_have_many_groups = join.is_costly || self.bound.plan.lookups.counting_scans.contains(&facts);
         if matches!(classified, Classified::NotNow)
@@ -228,8 +298,11 @@ impl<'a> Reading<'a> {
     async fn pilot(&self, key: Origin) -> Result<Pilot, QueryError> {
         let mut held = Reservation::default();
         let mut scan = self.scan_before_lookups(key.source, &mut held).await?;
-        let output = &mut Arc::make_mut(&mut scan.scan).output;
+        let Scan { filter, output, .. } = Arc::make_mut(&mut scan.scan);
         let (Output::Groups { keys: values, .. } | Output::Rows(values)) = output;
+        if let Some(listed) = filter.values_of_expr(&values[key.column]) {
+            return Ok(Pilot { rows: i64::MAX, keys: listed.len() as i64, has_key_filters: true });
+        }
         let functions = [Function::Rows, Function::ApproxDistinct(values.swap_remove(key.column))];
         let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
         *output = Output::Groups { keys: Vec::new(), aggregates };
