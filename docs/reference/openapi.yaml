@@ -160,6 +160,7 @@ paths:
               schema:
                 type: object
                 description: One range or, for a table with dedupe if no partition was named, partitions and logged_at
+                anyOf: [{required: [partition, from, to]}, {required: [partitions]}]
                 properties:
                   partition: *integer
                   from: *integer

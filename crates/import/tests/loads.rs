@@ -30,14 +30,16 @@ fn with_x(values: impl Array + 'static) -> Sample {
 
 /// The values that a column, given as its name, type and format, stores of a file. Or else the first rejection.
 fn stored(file: &Sample, column: &str) -> String {
+    stored_unless_refused(file, column).unwrap()
+}
+
+fn stored_unless_refused(file: &Sample, column: &str) -> Result<String, String> {
     let column: Value = ["name", "type", "format"].into_iter().zip(column.split(' ')).collect();
     let table = json!({"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, column]});
-    let preview = match file.preview(&TableSpec::from_json(&table.to_string()).unwrap()) {
-        Ok(preview) => preview,
-        Err(error) => return format!("{error:#}"),
-    };
+    let preview =
+        file.preview(&TableSpec::from_json(&table.to_string()).unwrap()).map_err(|error| format!("{error:#}"))?;
     let values = (0..preview.rows.num_rows()).map(|row| array_value_to_string(preview.rows.column(1), row).unwrap());
-    preview.tally.rejections.first().map_or_else(|| Vec::from_iter(values).join("|"), ToString::to_string)
+    Ok(preview.tally.rejections.first().map_or_else(|| Vec::from_iter(values).join("|"), ToString::to_string))
 }
 
 /// The types that are inferred for the columns beside the time.
@@ -182,7 +184,9 @@ fn one_file_that_spells_a_name_in_two_ways_gives_one_column() {
 #[test]
 fn a_small_number_is_no_time() {
     for cell in ["1", "999", "-2", "45356", "1709625600"] {
-        assert!(stored(&sample("a.csv", format!("__time,x\n0,{cell}")), "x timestamp").contains("epoch_s"), "{cell}");
+        let (Ok(said) | Err(said)) =
+            stored_unless_refused(&sample("a.csv", format!("__time,x\n0,{cell}")), "x timestamp");
+        assert!(said.contains("epoch_s"), "{cell}");
     }
 }
 
@@ -200,7 +204,9 @@ fn an_array_may_be_written_as_postgresql_does() {
         assert_eq!(stored(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), column), expected);
     }
     for cell in ["{{1},{2}}", r#"{"a": 1}"#, "{a,}", r#"{"a}"#] {
-        assert!(!stored(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), "x string[]").starts_with('['), "{cell}");
+        let (Ok(said) | Err(said)) =
+            stored_unless_refused(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), "x string[]");
+        assert!(!said.starts_with('['), "{cell}");
     }
 }
 

@@ -137,3 +137,19 @@ async fn work_that_is_cancelled_keeps_no_turn() {
     drop((first, waiting, called));
     assert!(futures::poll!(Box::pin(gate.enter(4, 0))).is_ready());
 }
+
+#[tokio::test(start_paused = true)]
+async fn long_misses_take_turns_for_a_bounded_time_and_refreshes_pass() {
+    let (machine, start) = (Machine::start(Duration::ZERO), Instant::now());
+    let query = QueryOptions::new(QueryId(0));
+    let slow = async || {
+        let began = start.elapsed();
+        sleep(Duration::from_secs(60)).await;
+        Ok(began)
+    };
+    let began = join_all((0..=2_000).map(|nth| machine.door.pace(&query, nth < 2_000, slow()))).await;
+    let mut began: Vec<_> = began.into_iter().map(Result::unwrap).collect();
+    assert_eq!(began.pop(), Some(Duration::ZERO));
+    assert_eq!(began.iter().filter(|it| **it < MISSES.longest_turn).count(), MISSES.least_turns);
+    assert!(began.iter().all(|it| *it <= MISSES.longest_wait + MISSES.longest_turn), "{:?}", began.iter().max());
+}
