@@ -87,8 +87,11 @@ old partitions. And each producer hears of the change up to five minutes late, s
 | Take turns through the catalog | Forty partitions would each commit every few seconds |
 | **Ask the other leaders about each checkpoint's ids** | Chosen. It needs no further copy of any window, and only partitions that do hold the same id take turns |
 
-[testing/models/rerouting.py](../testing/models/rerouting.py) has the four rules, and finds a double count without any one of them. A first design checked the answering leaders' epochs. But a node that
+[testing/models/rerouting.py](../testing/models/rerouting.py) has the five rules, and finds a double count without any one of them. A first design checked the answering leaders' epochs. But a node that
 restarts keeps its epoch, while a commit of its earlier self may still be on its way. Hence the tokens.
+
+At first (72687fab) the later of two claims for an id was withdrawn and made again after a pause, while the earlier waited for a moment without rivals. That never counted twice, but 5 of about 130 seeds from 53000 broke promise 3, and
+in 53042 no partition saved anything for 15 s. The earlier claim now overtakes one that is not firm, so partitions go in the order in which they began.
 
 A partition must not get ahead of the news, either. Each fetch says how many partitions its log had, and the catalog refuses the checkpoint until the table has as many. **That also mends restores.**
 A restored catalog used to read a parent's backlog, and forget its ids, in the 15 s before the coordinator added its heirs again. A restore from before `dedupe` was removed and added again routed by another key than the log's events had,

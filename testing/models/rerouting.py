@@ -7,6 +7,7 @@ from explore import check
 
 RULES = {
     "claim": "A leader claims an id before it asks the other partition for it, and a claim makes the other wait.",
+    "overtake": "A claim that is not firm lets an earlier one through instead, and its leader must then ask again.",
     "remember": "A claim outlives a checkpoint that is thrown away, since its commit may still arrive.",
     "own token": "A checkpoint commits only under the token under which its ids were claimed.",
     "their token": "A checkpoint commits only if the leader that answered still has its partition's token.",
@@ -19,6 +20,8 @@ class Leader(NamedTuple):
 
     partition: int
     has_claimed: bool = False
+    # The token of the leader whose answer lets it go on.
+    cleared_by: int | None = None
     has_sent: bool = False
     knows_stored: bool = False
 
@@ -33,19 +36,22 @@ class State(NamedTuple):
 
 
 def leader_steps(state: State, token: int, rules: frozenset[str]) -> Iterator[tuple[str, State]]:
-    def becoming(leader: Leader) -> State:
-        return state._replace(leaders=(*state.leaders[:token], leader, *state.leaders[token + 1 :]))
+    def changed(leaders: dict[int, Leader]) -> State:
+        return state._replace(leaders=tuple(leaders.get(place, leader) for place, leader in enumerate(state.leaders)))
 
     it = state.leaders[token]
-    yield "claim", becoming(it._replace(has_claimed=True))
+    yield "claim", changed({token: it._replace(has_claimed=True)})
     if not it.has_sent or it.knows_stored or "remember" not in rules:
-        yield "withdraw", becoming(it._replace(has_claimed=False))
-    yield "hear of the catalog", becoming(it._replace(knows_stored=it.partition in state.stored))
-    for their_token, other in enumerate(state.leaders):
-        is_free = other.partition != it.partition and not other.has_claimed and not other.knows_stored
-        if is_free and (it.has_claimed or "claim" not in rules):
-            after = becoming(it._replace(has_sent=True))
-            yield f"ask {their_token} and send", after._replace(sent=state.sent | {(token, their_token)})
+        yield "withdraw", changed({token: it._replace(has_claimed=False, cleared_by=None)})
+    yield "hear of the catalog", changed({token: it._replace(knows_stored=it.partition in state.stored)})
+    for their, other in enumerate(state.leaders):
+        must_wait = other.has_claimed and (other.has_sent or other.partition < it.partition)
+        if other.partition != it.partition and not must_wait and not other.knows_stored and (it.has_claimed or "claim" not in rules):
+            overtaken = other._replace(cleared_by=None) if other.has_claimed and "overtake" in rules else other
+            yield f"ask {their}", changed({token: it._replace(cleared_by=their), their: overtaken})
+    if it.cleared_by is not None:
+        after = changed({token: it._replace(has_sent=True, cleared_by=None)})
+        yield "send", after._replace(sent=state.sent | {(token, it.cleared_by)})
 
 
 def steps(state: State, rules: frozenset[str]) -> Iterator[tuple[str, State]]:

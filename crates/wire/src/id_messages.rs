@@ -12,8 +12,8 @@ pub struct ListLeaders(pub TableId);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompareIds {
     pub table: TableId,
-    /// The sender's partition, which is left out.
-    pub partition: Partition,
+    /// That of the sender's claim, whose partition is left out.
+    pub rank: ClaimRank,
     /// The sender's [`baton_catalog::SharedWindow::from`].
     pub from: Millis,
     /// In ascending order, as [`EventId::to_bytes`] gives them.
@@ -28,10 +28,10 @@ pub enum ComparedIds {
         tokens: Vec<(Partition, u64)>,
         ids: Vec<(EventId, Millis)>,
     },
-    /// Another partition has claimed one of the ids, and had this rank. The lowest rank goes first.
-    Claimed(ClaimRank),
+    /// Another partition has claimed one of the ids, and goes first.
+    Claimed,
 }
 
-/// When a partition began to compare a checkpoint's ids, and its number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// When a partition began to compare a checkpoint's ids, and its number. The lowest goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClaimRank(pub Millis, pub Partition);

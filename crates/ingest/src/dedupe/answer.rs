@@ -1,16 +1,20 @@
 //! Tells other partitions' leaders which of their ids this node's partitions have stored or claimed. See `compare.rs`.
 
-use super::{claims::Claim, list::IdList, reader::IdReader};
+use super::{list::IdList, reader::IdReader};
 use crate::partition::PartitionState;
 use baton_catalog::IdWindow;
 use baton_types::{EnvExt, Millis, dedupe::EventId};
 use baton_wire::{ClaimRank, CompareIds, ComparedIds};
+use futures::{StreamExt, stream};
 use std::sync::Arc;
+
+/// How many partitions are searched at a time, since each may be busy with a checkpoint or have spilled ids.
+const SEARCHES_AT_ONCE: usize = 8;
 
 impl IdReader {
     /// Answers for those of the table's partitions that this node leads and has the ids of.
     pub async fn answer(&self, question: CompareIds) -> ComparedIds {
-        let CompareIds { table, partition, from, ids } = question;
+        let CompareIds { table, rank: rank @ ClaimRank(_, partition), from, ids } = question;
         let sought: Arc<[_]> = ids.as_chunks().0.iter().map(|id| EventId::from_bytes(*id)).collect();
         let is_asked = |it: &&Arc<PartitionState>| it.table == table && it.partition != partition;
         let asked: Vec<_> = self.context.partitions.read().values().filter(is_asked).cloned().collect();
@@ -24,26 +28,26 @@ impl IdReader {
             led.extend(claims.token.map(|token| (state, token)));
         }
         let ids = sought.clone();
-        let rank_of_rival = move || {
-            let rank = |(state, claim): &(Arc<PartitionState>, Claim)| {
-                state.claims.lock().is_in_the_way |= claim.abandoned_at.is_some();
-                // Its partition must be let through to save those ids anew.
-                if claim.abandoned_at.is_some() { ClaimRank::default() } else { claim.rank }
-            };
-            claimed.iter().filter(|(_, claim)| claim.has_any(&ids)).map(rank).min()
-        };
-        if let Some(rank) = self.context.env.compute(rank_of_rival).await {
-            return ComparedIds::Claimed(rank);
+        let shared = self
+            .context
+            .env
+            .compute(move || Vec::from_iter(claimed.into_iter().filter(|(_, claim)| claim.has_any(&ids))));
+        if shared.await.iter().any(|(state, claim)| state.claims.lock().holds_up(claim, rank)) {
+            return ComparedIds::Claimed;
         }
-        let (mut tokens, mut ids) = (Vec::new(), Vec::new());
-        for (state, token) in led {
+        let search = |&(state, token)| {
             let may_answer =
-                |window: &IdWindow| window.shared.is_some_and(|it| it.token == Some(token) && it.from <= from);
-            let Some(found) = self.find_saved(state, &sought, may_answer).await else { break };
-            tokens.push((state.partition, token));
-            ids.extend(found.into_iter().filter(|(_, time)| *time >= from));
+                move |window: &IdWindow| window.shared.is_some_and(|it| it.token == Some(token) && it.from <= from);
+            self.find_saved(Arc::as_ref(state), &sought, may_answer)
+        };
+        let searches: Vec<_> = led.iter().map(search).collect();
+        let found: Vec<_> = stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await;
+        let tokens = led.iter().zip(&found).filter(|(_, found)| found.is_some());
+        let tokens = tokens.map(|((state, token), _)| (state.partition, *token)).collect();
+        ComparedIds::Stored {
+            tokens,
+            ids: found.into_iter().flatten().flatten().filter(|(_, time)| *time >= from).collect(),
         }
-        ComparedIds::Stored { tokens, ids }
     }
 
     /// Each time at which the partition's window has one of the `sought` ids.

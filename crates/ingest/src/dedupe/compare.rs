@@ -1,8 +1,8 @@
 //! Compares a checkpoint's ids with those of the table's other partitions, during a [`baton_catalog::Rerouting`].
 //!
 //! A leader first *claims* the ids, and then asks all other leaders whether they have stored or claimed any. So of two
-//! partitions that read the same id, at least one hears of the other, and waits until that has saved it. Claims are only in
-//! memory. Each answer therefore names its partition's token, and the checkpoint commits only if no token has changed.
+//! partitions that read the same id, at least one hears of the other, and the later waits until the earlier has saved it.
+//! Claims are only in memory. So each answer names its partition's token, and the checkpoint commits only if none has changed.
 
 use super::{claims::Claim, gate::StoredElsewhere};
 use crate::partition::PartitionState;
@@ -19,7 +19,7 @@ const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(120);
 /// The pause before asking again doubles from the first to the second.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
-const LONGEST_PAUSE: Duration = Duration::from_millis(160);
+const LONGEST_PAUSE: Duration = Duration::from_millis(80);
 /// A partition that has waited this long says so.
 const SLOW_AFTER: Duration = Duration::from_secs(3);
 /// While a question is open, the coordinator is asked this often whether it has gone to the right ingesters.
@@ -44,19 +44,20 @@ impl IdComparer {
     /// Waits until the claim stands, and returns those of its ids that other partitions have stored.
     pub async fn compare(&self, state: &PartitionState, claim: Claim) -> StoredElsewhere {
         let ids = claim.ids.iter().flat_map(|id| id.to_bytes()).collect();
-        let mut question = CompareIds { table: state.table, partition: state.partition, from: 0, ids };
+        let mut question = CompareIds { table: state.table, rank: claim.rank, from: 0, ids };
         let (began, mut pause, mut timeout) = (Instant::now(), SHORTEST_PAUSE, FIRST_TIMEOUT);
         loop {
             if let Some(own) = make_claim(state, &claim) {
                 question.from = own.from;
                 match self.ask_all(&question, timeout).await {
-                    Ok(Some(ComparedIds::Stored { tokens, mut ids })) => {
+                    Ok(Some(ComparedIds::Stored { tokens, mut ids })) if state.claims.lock().confirm(&claim) => {
                         let tokens = tokens.iter().fold(own.tokens, |all, (_, token)| all ^ token);
                         ids.sort_unstable();
                         return StoredElsewhere { comparison: Comparison { tokens, ..own }, ids };
                     }
-                    Ok(Some(ComparedIds::Claimed(rank))) if claim.rank < rank => {}
-                    Ok(_) => state.claims.lock().withdraw(&claim),
+                    // The claim stays, and so keeps its place before later ones.
+                    Ok(Some(_)) => {}
+                    Ok(None) => state.claims.lock().withdraw(&claim),
                     Err(_) => {
                         state.claims.lock().withdraw(&claim);
                         timeout = LONGEST_TIMEOUT.min(2 * timeout);
@@ -122,10 +123,10 @@ fn make_claim(state: &PartitionState, claim: &Claim) -> Option<Comparison> {
 }
 
 fn joined(answers: Vec<ComparedIds>, partitions: u32) -> Option<ComparedIds> {
-    let (mut all_tokens, mut all_ids, mut ranks) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut all_tokens, mut all_ids) = (Vec::new(), Vec::new());
     for answer in answers {
         match answer {
-            ComparedIds::Claimed(rank) => ranks.push(rank),
+            ComparedIds::Claimed => return Some(answer),
             ComparedIds::Stored { tokens, ids } => {
                 all_tokens.extend(tokens);
                 all_ids.extend(ids);
@@ -135,6 +136,5 @@ fn joined(answers: Vec<ComparedIds>, partitions: u32) -> Option<ComparedIds> {
     all_tokens.sort_unstable();
     let has_each_once =
         all_tokens.is_sorted_by(|one, next| one.0 < next.0) && all_tokens.len() + 1 == partitions as usize;
-    let stored = has_each_once.then_some(ComparedIds::Stored { tokens: all_tokens, ids: all_ids });
-    ranks.into_iter().min().map(ComparedIds::Claimed).or(stored)
+    has_each_once.then_some(ComparedIds::Stored { tokens: all_tokens, ids: all_ids })
 }

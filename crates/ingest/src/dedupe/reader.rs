@@ -2,7 +2,7 @@
 //! checkpoint. No event is saved while an id that it could repeat is out of reach.
 
 use super::{
-    claims::Claim,
+    claims::{Claim, Standing},
     compare::IdComparer,
     gate::{Deduplicator, LockedIds},
     list::IdList,
@@ -24,7 +24,7 @@ use baton_types::{
     EnvExt, Millis, Reservation,
     dedupe::{EventId, IdKey},
 };
-use baton_wire::{ClaimRank, Ingestion};
+use baton_wire::Ingestion;
 use futures::{StreamExt, stream};
 use std::{collections::VecDeque, sync::Arc};
 use tokio::{
@@ -107,8 +107,9 @@ impl IdReader {
         let shared_key = state.held.borrow().tail.ids.as_ref().and_then(|window| window.shared.and(Some(window.key)));
         let mut elsewhere = None;
         if let Some(key) = shared_key {
-            let (start, rank) = (fetches[0].offsets.start, ClaimRank(self.context.env.now(), state.partition));
-            let claim = Claim { start, ids: their_ids(key).await.into(), rank, abandoned_at: None };
+            let (start, rank) =
+                (fetches[0].offsets.start, state.claims.lock().next_rank(self.context.env.now(), state.partition));
+            let claim = Claim { start, ids: their_ids(key).await.into(), rank, standing: Standing::Asking };
             elsewhere = Some(self.comparer.compare(state, claim).await);
         }
         let locked = self.lock(state).await.filter(|(held, window)| !held.has_spilled_needlessly(window));
