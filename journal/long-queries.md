@@ -41,9 +41,8 @@ version are both right. The rounds that were done are lost: saving partials woul
 and hours in one worker would hold it against everybody else. Instead, a plan of only filters and projections is run anew for every 2 MiB of its scan, on a
 snapshot that gives just those rows (`sql/src/stream.rs`). All the bounds of ordinary queries then apply unchanged.
 
-**Cutting a file.** A piece can be narrowed by time, but not by row number, so a large file is halved in time until a slice fits. That needed no change on
-data nodes. It reads the time column of a file that is sorted by something else once for each slice, and cannot cut one millisecond. A range of rows in a
-piece would mend both.
+**Cutting a file.** At first a file was halved in time until a slice fitted, which needed no change on data nodes. That reads the time column of a file that is
+sorted by something else once for each slice, and cannot cut one millisecond. So a large file is now [cut by its blocks](streamed-results.md).
 
 **Priority.** Rounds have the standing of new reads, which are refused first and, unless they are tiny, run on the threads of lowest priority. They share
 that class with analysts. A class below it would be better for those, and has not been tried.
