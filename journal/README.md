@@ -56,6 +56,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [large-joins](large-joins.md) | Joins and windows by partition on the servers: sending no plans, spilling, and what a lost node costs |
 | [lookups](lookups.md) | Looking a join's keys up inside the scan, against grouping by them, and distinct counts in bitmaps |
 | [small-operators](small-operators.md) | Compiled steps in place of DataFusion's operators above a panel's scans |
+| [funnels](funnels.md) | `FUNNEL`, and the first row of each key, as aggregates in the scan |
+| [everyday-sql](everyday-sql.md) | Local times, series, and whose functions to use |
 | [mergeable-states](mergeable-states.md) | Variances, `LATEST` and percentiles without sending rows |
 | [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |

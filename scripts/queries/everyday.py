@@ -178,7 +178,7 @@ def large_table(checker: Checker) -> Table:
     table, file = checker.table(COLUMNS, tuning="off"), checker.cluster.folder / "large.parquet"
     checker.oracle.execute(
         f"""INSERT INTO {table.name} BY NAME SELECT epoch_ms({START_MS} + (hash(i) % {DAYS})::BIGINT * 86400000) AS __time, i AS id,
-        i // 2 AS u, i // 2 % 5 AS k, hash(-i) % 9 AS n, 'step ' || hash(i + 1) % 7 AS step FROM range({LARGE_ROWS}) r(i);
+        i // 2 AS u, i // 2 % 5 AS k, hash(-i) % 9 AS n, repeat('step', (hash(i + 1) % 7)::INT) AS step FROM range({LARGE_ROWS}) r(i);
         COPY {table.name} TO '{file}'"""
     )
     checker.cluster.run("load", table.name, file)

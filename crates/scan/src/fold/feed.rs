@@ -19,6 +19,7 @@ use crate::{
         bound_expr::BoundExpr,
         cost::RowCost,
         find_column, full_column,
+        memo::Memoized,
         predicate::Predicate,
     },
     summary,
@@ -181,6 +182,11 @@ impl<'a> Feed<'a> {
                     all.iter().map(|it| BoundExpr::bind(it, columns)).collect::<Result<_>>()?,
                     vec![Vector::default(); all.len()],
                 ),
+                // The steps of most funnels are told apart by one column.
+                [time, bits] if matches!(function, Function::Funnel(..)) => AggregateInput::Pairs(Box::new([
+                    BoundExpr::bind(time, columns)?,
+                    Memoized::wrap(BoundExpr::bind(bits, columns)?, bits, columns)?,
+                ])),
                 [first, second] => AggregateInput::Pairs(Box::new([
                     BoundExpr::bind(first, columns)?,
                     BoundExpr::bind(second, columns)?,

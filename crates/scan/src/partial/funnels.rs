@@ -8,6 +8,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     vector::Vector,
 };
+use baton_segment::prefetch;
 use baton_types::{Millis, scan::Funnel};
 use std::sync::OnceLock;
 
@@ -189,9 +190,13 @@ impl Funnels {
     }
 
     pub(super) fn write_groups(&self, groups: &[u32], to: &mut Writer) {
-        let (sorted, mut events) = (self.sorted(), Vec::with_capacity(2 * groups.len()));
-        to.words_at(groups, |group| sorted.of(group).len() as i64);
-        groups.iter().for_each(|&group| sorted.of(group).iter().for_each(|event| events.push(*event)));
+        let sorted = self.sorted();
+        // In short loops without branches, the cache misses of many groups overlap.
+        let each: Vec<_> = groups.iter().map(|&group| sorted.of(group)).collect();
+        each.iter().for_each(|events| prefetch(events, 0));
+        to.words(each.iter().map(|events| events.len() as i64));
+        let mut events = Vec::with_capacity(each.iter().map(|events| events.len()).sum());
+        each.into_iter().flatten().for_each(|event| events.push(*event));
         to.words(events.iter().map(|it| it.time));
         to.words(events.iter().map(|it| it.steps.into()));
     }

@@ -641,7 +641,7 @@ impl AggregateState {
             Accumulator::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
             Accumulator::Extreme { words, .. } => *words = one_each(from)?,
             Accumulator::Funnels(it) => it.read(groups, from)?,
-            Accumulator::FirstRows(it) => it.read(function.arguments(), groups, from)?,
+            Accumulator::FirstRows(it) => it.read(groups, from)?,
             Accumulator::Values(accumulator) => {
                 accumulator.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
                 accumulator.1 = Pairs::read([groups, accumulator.0.len()], from)?;

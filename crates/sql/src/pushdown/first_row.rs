@@ -7,9 +7,6 @@ use baton_types::{
 };
 use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, expr::WindowFunctionParams, lit};
 
-/// Each aggregate lists all the columns, so a scan grows with the square of their number.
-const MAX_COLUMNS: usize = 64;
-
 /// The chain that gives the first of `rows` in each partition of `window`, with a last column for their number.
 pub fn chain(window: &WindowFunctionParams, rows: &LogicalPlan) -> Option<OperatorChain> {
     let is_whole = |it: &OperatorChain| it.top.is_none() && it.residual.is_empty() && it.unnested.is_empty();
@@ -32,7 +29,9 @@ pub fn chain(window: &WindowFunctionParams, rows: &LogicalPlan) -> Option<Operat
     for column in columns.iter().filter(|it| key_place(&outputs, *it).is_none()) {
         order.then_by(column.clone(), of_ties(&window.order_by));
     }
-    if order.values.len() > MAX_COLUMNS || !upgrade::is_known_to_all_nodes(&Function::FirstRow(order.clone(), 0)) {
+    if order.values.len() > RowOrder::MAX_VALUES
+        || !upgrade::is_known_to_all_nodes(&Function::FirstRow(order.clone(), 0))
+    {
         return None;
     }
     let picked = columns.iter().map(|column| match key_place(&outputs, column) {
@@ -54,7 +53,7 @@ pub fn first_value(value: scan::Expr, order_by: &[SortExpr], table: Translator) 
         order.then_by(table.value(&sort.expr)?, direction(sort));
     }
     let place = order.then_by(value, of_ties(order_by));
-    Some(Function::FirstRow(order, place))
+    Some(Function::FirstRow(order, place)).filter(Function::is_well_formed)
 }
 
 fn direction(sort: &SortExpr) -> Direction {

@@ -77,3 +77,17 @@ async fn a_series_limits_and_groups_the_table_that_it_is_joined_to() {
         read.scan.for_each_input(&mut |input| assert!(!Expr::is_time(input), "{on}"));
     }
 }
+
+/// Strings of up to 15 bytes are kept in the row. The longer ones of rows that lose are dropped after a mebibyte.
+#[tokio::test]
+async fn first_rows_keep_strings_of_any_length() {
+    let mut random = StdRng::seed_from_u64(1);
+    let fixture = Fixture::new(&(0..ROWS).map(|row| event(row, &mut random)).collect::<Vec<_>>());
+    for (key, order) in [("Country", "__time DESC"), ("cost", "long DESC, __time"), ("cost", "domain, __time DESC")] {
+        let rows = "SELECT *, REPEAT(domain, 20) AS long FROM events";
+        let sql = format!("SELECT DISTINCT ON ({key}) * FROM ({rows}) ORDER BY {key}, {order}");
+        let answer = async |sql: &str| lines(&fixture.run(sql, &[], Options::default()).await.unwrap());
+        assert!(answer(&sql).await == answer(&sql.replace("events", "sys.plain")).await, "{sql}");
+        assert!(fixture.scans.lock().pop().unwrap().scan.top.is_some(), "{sql} was not pushed down");
+    }
+}

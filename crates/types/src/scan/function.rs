@@ -64,6 +64,9 @@ pub struct Direction {
 }
 
 impl RowOrder {
+    /// A state has one word with a bit for each value. Each aggregate of a row also lists them all.
+    pub const MAX_VALUES: usize = 60;
+
     /// Lets `value` settle ties, unless the order has it already. Returns its place.
     pub fn then_by(&mut self, value: Expr, direction: Direction) -> usize {
         self.values.iter().position(|it| *it == value).unwrap_or_else(|| {
@@ -205,7 +208,8 @@ impl Function {
         match self {
             Self::Funnel(_, funnel) => funnel.is_valid(),
             Self::FirstRow(RowOrder { values, directions }, place) => {
-                *place < values.len() && directions.len() == values.len()
+                (place.saturating_add(1)..=RowOrder::MAX_VALUES).contains(&values.len())
+                    && directions.len() == values.len()
             }
             _ => true,
         }

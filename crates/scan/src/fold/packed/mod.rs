@@ -20,7 +20,7 @@ use layout::Layout;
 
 /// Numbers are cheap to write out twice, so their cache stays within the processor's.
 const CACHE_BYTES_FOR_NUMBERS: usize = 256 << 10;
-/// A string that is written out twice costs more than a miss in the processor's cache does.
+/// A string or a whole row that is written out twice costs more than a miss in the processor's cache does.
 const CACHE_BYTES_FOR_STRINGS: usize = 8 << 20;
 /// A dense table is cleared whole. That pays if it has at most so many bytes for each row.
 const DENSE_BYTES_PER_ROW: usize = 32;
@@ -47,6 +47,7 @@ fn dense_bits(aggregates: &[Aggregate]) -> Option<usize> {
         Function::Sum(it) | Function::Avg(it) | Function::Min(it) | Function::Max(it) => {
             (it.kind() != ColumnType::String).then_some(2)
         }
+        Function::FirstRow(..) => Some(1 + usize::from(function.kind() == ColumnType::String)),
         _ => None,
     };
     let count_of_rows = usize::from(!aggregates.is_empty());
@@ -59,7 +60,9 @@ impl<'a> PackedTable<'a> {
         let layout = Layout::of(keys);
         let dense_keys =
             dense_bits(aggregates).map_or(0, |bits| fixed_bytes.min(rows * DENSE_BYTES_PER_ROW) * 8 / bits);
-        let cache_bytes = if layout.has_many_strings { CACHE_BYTES_FOR_STRINGS } else { CACHE_BYTES_FOR_NUMBERS };
+        let keeps_rows = aggregates.iter().any(|it| matches!(it.function, Function::FirstRow(..)));
+        let cache_bytes =
+            if layout.has_many_strings || keeps_rows { CACHE_BYTES_FOR_STRINGS } else { CACHE_BYTES_FOR_NUMBERS };
         let index = match layout.domain {
             Some(domain) if domain <= dense_keys => Index::dense(domain),
             _ => Index::cache(layout.width, cache_bytes.min(fixed_bytes)),
