@@ -31,6 +31,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [samples](samples.md) | Draws, where each level of a sample is kept, and what that costs |
 | [tuning-mechanisms](tuning-mechanisms.md) | General summaries, changes that cost only themselves, and an index against a second copy |
 | [compaction-policy](compaction-policy.md) | Which files are merged, and when |
+| [encoding](encoding.md) | What a row costs from the log to its summaries, in CPU and in bytes written |
 | [bytes](bytes.md) | Checkpoints, seals, merges and buffers bounded in bytes |
 | [adx-regression](adx-regression.md) | What bounds, checks and compression cost the tidy workload, and how much was won back |
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |

@@ -37,11 +37,27 @@ Under a load of over 100, the last row's median was 17 s. The driver appends to 
 | 200 cached queries/s | 0.60, of which the broker 0.18 | 1.37, of which the broker 0.18 |
 | 60 uncached queries/s | 0.81 | 1.72 |
 
-**With Kafka's 1,000 partitions, the slowest was 12 to 40 s behind,** at a load of 100. It was 30 s before these changes, when the stream alone took about as many cores. We did not find the cause, and it may flatter the right column.
+**With Kafka's 1,000 partitions, the slowest was 12 to 40 s behind,** at a load of 100. It was 30 s before these changes, when the stream alone took about as many cores. It may flatter the right column. [The causes](#kafkas-slowest-partition) were found later.
 
 An uncached query costs roughly 1.7 times as much, where the aim was 1.5. Scans for cached panels are 2% of the ingesters' time. The rest is about 1 ms for each checkpoint, on its two holders together,
 and it levelled off at 1.4 cores in five minutes. Twenty rows need perhaps 50 µs. Nearly half goes to opening 20 columns of each tiny file, to bundle it and to merge it, and the rest is spread over each partition's tasks.
 Going further takes **one checkpoint for each ingester and tick,** with a column for the partition. That changes the catalog's tails, repair and takeover, and was not tried.
+
+## Kafka's slowest partition
+
+We had suspected the shared client's replies of 1 MiB. But the ingesters' own lag was a second while events took five, so those events were not in Kafka yet. There were two causes:
+
+- **The driver's one producer.** It sends a request for each partition, five at a time, and left some partitions waiting for up to 7 s. Asking Kafka for its ends showed that. The driver now has a producer for each 40 partitions,
+  and counts the time in its queue as being behind.
+- **Readers asked for their partitions' ends one by one,** with two requests each time, three times for a start, and on one connection. The questions to a broker now share their requests (`log/src/kafka/watermarks.rs`).
+
+| One run each, at a load of 70 to 90 | The oldest event that is not visible: median | Worst |
+|---|--:|--:|
+| Before | 5.1 s | 7.6 s |
+| More producers | 2.4 s | 10.3 s, while the readers started |
+| Shared questions too | 2.2 s | 3.7 s; the producers were up to 1.9 s behind |
+
+The 12 to 40 s were not seen again. With the driver and all nodes on two cores, the old build's worst was 10.7 s.
 
 ## Brokers: shares of tenants, or aggregated rows
 
