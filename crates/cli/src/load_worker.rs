@@ -24,14 +24,14 @@ use std::{
 pub const ARGUMENT: &str = "load-worker";
 /// As for a server's other jobs, so that queries come first.
 const NICENESS: i32 = 5;
-/// The part of a worker's memory that is for sorting. The rest is for what it reads and what it has written.
-const SORTING_PERCENT: usize = 50;
 
 #[derive(Serialize, Deserialize)]
 pub struct LoadTask {
     pub part: RunLoadPart,
     /// The worker exits with [`baton_sql::process::OUT_OF_MEMORY`] rather than take more.
     pub memory_bytes: usize,
+    /// About how much of that is for sorting. The rest is for what it reads and what it has written.
+    pub sorting_bytes: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub fn run() -> ExitCode {
 fn serve() -> anyhow::Result<()> {
     let mut task = Vec::new();
     io::stdin().read_to_end(&mut task)?;
-    let LoadTask { part, memory_bytes } = format::decode(&task)?;
+    let LoadTask { part, memory_bytes, sorting_bytes } = format::decode(&task)?;
     #[cfg(target_os = "linux")]
     {
         crate::sql_worker::die_before_nodes();
@@ -70,7 +70,7 @@ fn serve() -> anyhow::Result<()> {
     baton_sql::install_functions();
     let access: S3Access = serde_json::from_str(&part.access.0)?;
     let buckets = access.buckets();
-    let read = panics::contain(|| read(part, &buckets, memory_bytes));
+    let read = panics::contain(|| read(part, &buckets, sorting_bytes));
     report(&match read.unwrap_or_else(|_| Err(anyhow!("a file could not be read; it may be damaged"))) {
         Ok(filtered) => WorkerReport::Done { filtered },
         Err(error) => {
@@ -80,7 +80,7 @@ fn serve() -> anyhow::Result<()> {
 }
 
 /// Reports the part's segments, and returns how many records gave no row.
-fn read(request: RunLoadPart, buckets: &ForeignBuckets, memory_bytes: usize) -> anyhow::Result<u64> {
+fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) -> anyhow::Result<u64> {
     let RunLoadPart { load, part, spec, format, file_bytes, one_in, work, .. } = request;
     let work: PartWork =
         serde_json::from_str(&work).context("the servers do not understand this release's loads; add --on-client")?;
@@ -92,7 +92,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, memory_bytes: usize) -> 
         report(&WorkerReport::Segment(drawn.bytes().clone()))
     };
     let context = LoadContext {
-        plan: LoadPlan::of_one_worker(&spec, memory_bytes / 100 * SORTING_PERCENT),
+        plan: LoadPlan::of_one_worker(&spec, sorting_bytes),
         spec,
         cluster_format: format,
         split: gather::by_month(),

@@ -24,6 +24,8 @@ const PARTS_PER_CORE: usize = 4;
 /// A part must be staged before its first files count as garbage, which is after ten minutes by default. Text that cannot
 /// be cut is one part, so servers take it only up to about this many rows.
 const MAX_SLICE_ROWS: u64 = 100_000_000;
+/// A part's objects are read one after the other, so thousands of tiny ones would be minutes of waiting.
+const MAX_PART_SLICES: usize = 128;
 /// The broker is asked often at first, so that a small load returns at once.
 const WATCH_INTERVALS: std::ops::Range<Duration> = Duration::from_millis(20)..Duration::from_millis(500);
 /// Without a terminal, progress is a line at most this often.
@@ -66,12 +68,17 @@ impl Servers {
         if let Some(slice) = slices.iter().find(|slice| slice.rows > MAX_SLICE_ROWS) {
             return Err(format!("{} is too large for a file that cannot be cut", inputs[slice.input].name));
         }
-        let part = |slices: &Vec<plan::Slice>| {
+        let part = |slices: &[plan::Slice]| {
             let work = serde_json::to_string(&PartWork::new(slices, inputs, nulls)?).ok()?;
             Some(json!({"bytes": slices.iter().map(|slice| slice.bytes).sum::<u64>(), "work": work}))
         };
         let runs = plan::plan(slices, spec, self.cores * PARTS_PER_CORE, usize::MAX / 2).runs;
-        let parts = runs.iter().map(part).collect::<Option<Vec<_>>>().ok_or("some files are not in S3")?;
+        let parts = runs
+            .iter()
+            .flat_map(|run| run.chunks(MAX_PART_SLICES))
+            .map(part)
+            .collect::<Option<Vec<_>>>()
+            .ok_or("some files are not in S3")?;
         let body = json!({"command": self.command, "holds_rows": holds_rows, "parts": parts});
         if body.to_string().len() < MAX_PARTS_BYTES { Ok(body) } else { Err("it has too many files".into()) }
     }

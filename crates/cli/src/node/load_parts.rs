@@ -29,6 +29,9 @@ use tokio_util::codec::LengthDelimitedCodec;
 const JOB_MEMORY_PERCENT: u64 = 75;
 /// A server runs fewer workers than it has cores rather than give each less than this.
 const LEAST_WORKER_BYTES: u64 = 192 << 20;
+/// For each attempt at a part: how many workers' shares of memory it may take, and how much of one share it sorts in. Large
+/// pages need more memory, and long strings need fewer rows at a time.
+const MEMORY_ATTEMPTS: [(u64, u64); 3] = [(1, 35), (4, 20), (1_024, 10)];
 
 /// A server that also runs the parts of loads.
 pub struct LoadingServer {
@@ -63,22 +66,24 @@ impl LoadingServer {
         LoadParts { slots: self.slots, read_bytes: parts.map(|it| (it.part, it.read_bytes.load(Relaxed))).collect() }
     }
 
-    /// A part that needs more memory than its share, for large row groups or long rows, is run again with more.
     async fn run_part(&self, part: RunLoadPart) -> Result<LoadPartDone, CallError> {
-        let _slot = self.free_slots.acquire().await;
-        let (budget, mut bytes) = (self.server.job_memory(), self.worker_bytes);
-        loop {
+        let (_slot, budget) = (self.free_slots.acquire().await, self.server.job_memory());
+        for (shares, sorting_percent) in MEMORY_ATTEMPTS {
+            let (bytes, sorting_bytes) =
+                (budget.total().min(self.worker_bytes * shares), self.worker_bytes / 100 * sorting_percent);
             let _memory = budget.reserve(bytes).await;
-            if let Some(done) = self.run_worker(LoadTask { part: part.clone(), memory_bytes: bytes as usize }).await? {
+            let task =
+                LoadTask { part: part.clone(), memory_bytes: bytes as usize, sorting_bytes: sorting_bytes as usize };
+            if let Some(done) = self.run_worker(task).await? {
                 return Ok(done);
             }
-            if bytes >= budget.total() {
-                let limit = Size(bytes as usize >> 20 << 20);
-                let why = format!("reading a file takes more than a server's --job-memory of {limit}; add --on-client");
-                return Err(Refusal::Invalid(why).into());
-            }
-            bytes = budget.total().min(bytes * 4);
+            tracing::info!(load = %part.load, part.part, bytes, "a load's worker has run out of memory");
         }
+        let limit = Size(budget.total() as usize >> 20 << 20);
+        Err(Refusal::Invalid(format!(
+            "reading a file takes more than a server's --job-memory of {limit}; add --on-client"
+        ))
+        .into())
     }
 
     /// `None` if the worker ran out of memory. Dropping the call kills the worker.

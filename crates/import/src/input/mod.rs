@@ -9,6 +9,7 @@ mod int96;
 mod json;
 mod parquet_rows;
 mod pg_array;
+mod read_ahead;
 mod source;
 
 pub use self::csv::NullMarkers;

@@ -1,5 +1,6 @@
 //! Where a file's bytes are: on this machine, in a bucket, or in a request.
 
+use super::read_ahead::{self, ReadAhead};
 use baton_storage::{ForeignObject, ObjectVersion};
 use bytes::Bytes;
 use parquet::file::reader::{ChunkReader, Length};
@@ -9,6 +10,7 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::PathBuf,
+    sync::Arc,
 };
 use tokio::runtime::Handle;
 
@@ -26,6 +28,7 @@ pub struct Source {
     bytes: u64,
     /// Some of the bytes, which are already here, and where they start.
     held: (u64, Bytes),
+    read_ahead: Option<Arc<ReadAhead>>,
 }
 
 #[derive(Clone)]
@@ -54,15 +57,25 @@ impl FileVersion {
 
 impl Source {
     pub fn file(path: PathBuf, about: &Metadata) -> Self {
-        Self { place: Place::File(path, FileVersion::of(about)), bytes: about.len(), held: Default::default() }
+        Self {
+            place: Place::File(path, FileVersion::of(about)),
+            bytes: about.len(),
+            held: Default::default(),
+            read_ahead: None,
+        }
     }
 
     pub fn object(object: ForeignObject, runtime: Handle) -> Self {
-        Self { bytes: object.version.bytes, place: Place::Bucket(object, runtime), held: Default::default() }
+        Self {
+            bytes: object.version.bytes,
+            place: Place::Bucket(object, runtime),
+            held: Default::default(),
+            read_ahead: None,
+        }
     }
 
     pub fn memory(bytes: Bytes) -> Self {
-        Self { place: Place::Memory, bytes: bytes.len() as u64, held: (0, bytes) }
+        Self { place: Place::Memory, bytes: bytes.len() as u64, held: (0, bytes), read_ahead: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -74,9 +87,13 @@ impl Source {
         if let Place::Bucket(object, _) = &self.place { Some(&object.version) } else { None }
     }
 
-    /// Prepares a range that is about to be read in many small reads. A bucket is asked for the whole range at once.
-    pub fn prefetch(&self, range: Range<u64>) -> io::Result<Self> {
+    /// Prepares a range that is about to be read in many small reads, by so many `columns` side by side. A bucket is asked for
+    /// a short range at once, and for a long one in a block for each column.
+    pub fn prefetch(&self, range: Range<u64>, columns: usize) -> io::Result<Self> {
         match self.place {
+            Place::Bucket(..) if range.end.saturating_sub(range.start) > read_ahead::TOTAL_BYTES => {
+                Ok(Self { read_ahead: Some(Arc::new(ReadAhead::new(range.end, columns))), ..self.clone() })
+            }
             Place::Bucket(..) => Ok(Self { held: (range.start, self.read(range)?), ..self.clone() }),
             _ => Ok(self.clone()),
         }
@@ -100,7 +117,13 @@ impl Source {
             _ if length == 0 => Ok(Bytes::new()),
             (Some(held), _) if held.len() >= length => Ok(held.slice(..length)),
             (_, Place::Memory) => Err(past_the_end()),
-            (_, Place::Bucket(object, runtime)) => runtime.block_on(object.read(range)).map_err(io::Error::other),
+            (_, Place::Bucket(object, runtime)) => {
+                let fetch = |range| runtime.block_on(object.read(range)).map_err(io::Error::other);
+                match &self.read_ahead {
+                    Some(read_ahead) => read_ahead.read(range, fetch),
+                    None => fetch(range),
+                }
+            }
             (_, Place::File(path, version)) => {
                 let (mut file, mut bytes) = (File::open(path)?, Vec::with_capacity(length));
                 file.seek(SeekFrom::Start(range.start))?;

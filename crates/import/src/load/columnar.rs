@@ -136,7 +136,7 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let longest = footer.metadata().row_groups().iter().take(groups.end).skip(groups.start).map(row_bytes).max();
     let batch_rows = (BATCH_BYTES / longest.unwrap_or(1).max(1) as usize).clamp(1, BATCH_ROWS);
     let read_groups = footer.metadata().row_groups().get(groups.clone()).context("it has changed meanwhile")?;
-    let bytes = file.source.prefetch(extent(read_groups))?;
+    let bytes = file.source.prefetch(extent(read_groups), footer.parquet_schema().num_columns())?;
     let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, footer).with_projection(wanted);
     let live = file.live_rows(first..first + slice.rows);
     let expected = live.as_ref().map_or(slice.rows, |live| live.row_count() as u64);
