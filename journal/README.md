@@ -10,6 +10,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [comparisons](measurements/comparisons.md), [growth](measurements/growth.md), [estimates](measurements/estimates.md), [other-schemas](measurements/other-schemas.md) | Every run behind [the current figures](../docs/performance.md), the earlier ones, and their commands |
 | **Getting events in** | |
 | [inference](inference.md) | From a file or a topic to a table: how much is read, `NA`, and one implementation for the console and the command |
+| [lake](lake.md) | Loads from S3 on the servers, objects that are loaded once, Iceberg, and `LOOKUP` |
 | [loads](loads.md) | A load obeys its table or refuses: units, bare numbers, exports, and names that differ by case |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |
