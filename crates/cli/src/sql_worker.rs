@@ -13,7 +13,7 @@ pub fn config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
     Ok(baton_sql::process::Config { program: crate::machine::this_program()?, argument: ARGUMENT, memory })
 }
 
-/// How a server starts its workers, of which the idle ones may take `memory` bytes together.
+/// How a server starts its workers, which may take `memory` bytes together.
 pub fn fragment_config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
     Ok(baton_sql::process::Config { argument: FRAGMENTS_ARGUMENT, ..config(memory)? })
 }

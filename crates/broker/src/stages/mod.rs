@@ -48,6 +48,8 @@ use std::{
 const MAX_FAILURES: usize = 8;
 /// A node is given up once it has been silent for this long. Making its rows again takes about as long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each node sends a whole Bloom filter, so with very many nodes it is smaller. This is for all of them together.
+const MAX_BLOOM_WORDS: u32 = 4 << 20;
 /// What a value is taken to need in a run, where nodes do not count the rows.
 const USUAL_VALUE_BYTES: u64 = 3;
 
@@ -293,7 +295,7 @@ impl Pinned {
 
     async fn summary(&self, output: &Output, question: &KeyQuestion) -> Result<KeySummary, QueryError> {
         let bytes = question.bloom_words as usize * size_of::<u64>();
-        let _held = Reservation::new(bytes * (2 + output.parts().iter().map(|it| it.runs.len()).sum::<usize>()))?;
+        let _held = Reservation::new(bytes * (2 + output.places()))?;
         let origin = self.options.origin(&Span::request(self.options.trace, "summarise keys"));
         let ask = |runs: &KeptRuns| {
             let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
@@ -359,7 +361,8 @@ impl Stages for Pinned {
     }
 
     async fn summarise(&self, rows: &StageRows, question: &KeyQuestion) -> Result<KeySummary, QueryError> {
-        let summary = self.summary(Output::of(rows), question).await?;
+        let bloom_words = question.bloom_words.min(MAX_BLOOM_WORDS / Output::of(rows).places().max(1) as u32);
+        let summary = self.summary(Output::of(rows), &KeyQuestion { bloom_words, ..question.clone() }).await?;
         let question = KeyQuestion { bloom_words: 0, ..question.clone() };
         *Output::of(rows).summary.lock() = Some((question, KeySummary { bloom: Bytes::new(), ..summary.clone() }));
         Ok(summary)

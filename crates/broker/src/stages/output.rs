@@ -49,6 +49,11 @@ impl Output {
         self.parts.lock().clone()
     }
 
+    /// How many sets of runs nodes keep of it.
+    pub fn places(&self) -> usize {
+        self.parts().iter().map(|part| part.runs.len()).sum()
+    }
+
     /// For each partition, whether its rows are still to be made.
     pub fn missing(&self) -> Vec<bool> {
         let mut missing = vec![!matches!(self.recipe, Recipe::Inline { .. }); PARTITIONS];

@@ -6,7 +6,7 @@ use baton_wire::FragmentTask;
 use std::{cmp::Reverse, ops::Range};
 
 /// A task of this many rows takes far longer than it takes to start, and its hash tables fit a core's cache.
-const TASK_ROWS: u64 = 1 << 16;
+const TASK_ROWS: u64 = 1 << 17;
 /// Fewer rows than this are not worth a further core.
 const LEAST_TASK_ROWS: u64 = 1 << 15;
 /// Each task reads the whole inputs anew, so it should have this many times their rows.

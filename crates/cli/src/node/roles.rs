@@ -17,8 +17,6 @@ use futures::{FutureExt, future::BoxFuture};
 use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
 use tokio::runtime::{Handle, Runtime};
 
-/// The share of `--operator-memory` that is for worker processes which wait for the next query.
-const IDLE_WORKERS_PERCENT: usize = 15;
 /// The rest of a server's disk is for its cache, for spills, and for copies that are on their way out.
 const DISK_CAPACITY_PERCENT: u64 = 80;
 /// The most of its disk that the cache of cold ranges may take.
@@ -139,11 +137,13 @@ pub async fn start(
 
 /// How a server runs its share of large joins and windows.
 fn fragments(args: &Args, plan: &MemoryPlan) -> std::io::Result<baton_server::FragmentConfig> {
-    let idle_bytes = plan.operator_bytes() / 100 * IDLE_WORKERS_PERCENT;
     let spill = Spill { folder: args.dir.join("spill"), bytes: args.settings.spill_disk.0 as u64 };
     Ok(baton_server::FragmentConfig {
-        workers: baton_sql::process::FragmentPool::start(crate::sql_worker::fragment_config(idle_bytes)?, spill),
-        memory_bytes: Some((plan.operator_bytes() - idle_bytes) as u64).filter(|bytes| *bytes > 0),
+        workers: baton_sql::process::FragmentPool::start(
+            crate::sql_worker::fragment_config(plan.operator_bytes())?,
+            spill,
+        ),
+        memory_bytes: Some(plan.operator_bytes() as u64).filter(|bytes| *bytes > 0),
     })
 }
 

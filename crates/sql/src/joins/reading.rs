@@ -12,12 +12,9 @@ use crate::{Engine, cache::BoundPlan, partitioned::gate::Gate};
 use baton_types::{
     QueryError, Snapshot, TableScan,
     in_flight::Reservation,
-    scan::{Aggregate, Classified, Demand, Dimension, Expr, Filter, Function, KeyClasses, Lookup, Output, Scan},
+    scan::{Classified, Demand, Dimension, Expr, Function, KeyClasses, Lookup, Output},
 };
-use datafusion::arrow::{
-    array::{AsArray, RecordBatch},
-    datatypes::Int64Type,
-};
+use datafusion::arrow::array::RecordBatch;
 use futures::{
     FutureExt,
     future::{BoxFuture, try_join_all},
@@ -297,17 +294,14 @@ impl<'a> Reading<'a> {
 
     async fn pilot(&self, key: Origin) -> Result<Pilot, QueryError> {
         let mut held = Reservation::default();
-        let mut scan = self.scan_before_lookups(key.source, &mut held).await?;
-        let Scan { filter, output, .. } = Arc::make_mut(&mut scan.scan);
-        let (Output::Groups { keys: values, .. } | Output::Rows(values)) = output;
-        if let Some(listed) = filter.values_of_expr(&values[key.column]) {
+        let scan = self.scan_before_lookups(key.source, &mut held).await?;
+        let (Output::Groups { keys: values, .. } | Output::Rows(values)) = &scan.scan.output;
+        if let Some(listed) = scan.scan.filter.values_of_expr(&values[key.column]) {
             return Ok(Pilot { rows: i64::MAX, keys: listed.len() as i64, has_key_filters: true });
         }
-        let functions = [Function::Rows, Function::ApproxDistinct(values.swap_remove(key.column))];
-        let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
-        *output = Output::Groups { keys: Vec::new(), aggregates };
-        let counts = self.snapshot.scan(&scan).await?;
-        let [rows, keys] = [0, 1].map(|place| counts.column(place).as_primitive::<Int64Type>().value(0));
+        let functions = [Function::Rows, Function::ApproxDistinct(values[key.column].clone())];
+        let counts = self.gate.probes.count(&scan, &functions, &**self.snapshot).await?;
+        let [rows, keys] = [0, 1].map(|place| counts[place] as i64);
         Ok(Pilot { rows, keys, has_key_filters: held.bytes() > 0 })
     }
 }

@@ -3,20 +3,10 @@
 //! It starts on the broker, where it costs least if its scans give few rows. A scan that would give many is not read: it closes
 //! the [`Gate`], and the query starts again on the servers. So does one that the broker refuses for memory.
 
+use super::Probes;
 use crate::{Engine, Rows, Statement, refusal};
-use baton_types::{
-    QueryError, Snapshot, TableScan,
-    scan::{Aggregate, Filter, Function, Output, Scan},
-    shuffle::result_too_large,
-};
-use datafusion::{
-    arrow::{
-        array::{AsArray, RecordBatch},
-        datatypes::Int64Type,
-    },
-    common::tree_node::TreeNodeRecursion,
-    logical_expr::LogicalPlan,
-};
+use baton_types::{QueryError, Snapshot, TableScan, scan::Function, shuffle::result_too_large};
+use datafusion::{arrow::array::RecordBatch, common::tree_node::TreeNodeRecursion, logical_expr::LogicalPlan};
 use std::sync::Arc;
 use tokio::sync::Notify;
 
@@ -27,7 +17,8 @@ pub const MANY_ROWS: u64 = 1 << 19;
 pub struct Gate {
     /// Set if a large scan may send the query to the servers.
     closed: Option<Notify>,
-    known: Known,
+    pub(super) known: Known,
+    pub probes: Probes,
 }
 
 /// What the broker knows of a statement's plan. That is nothing, if only a worker process has it.
@@ -50,18 +41,13 @@ pub fn can_be_shared(plan: &LogicalPlan) -> bool {
     found
 }
 
-/// These aggregates of the rows that `scan` selects, or `None` if that fails, as when only summaries are left of them.
-pub async fn count(scan: &TableScan, functions: Vec<Function>, snapshot: &dyn Snapshot) -> Option<Vec<u64>> {
-    let aggregates = functions.into_iter().map(|function| Aggregate { function, filter: Filter::TRUE }).collect();
-    let output = Output::Groups { keys: Vec::new(), aggregates };
-    let counting = Arc::new(Scan { filter: scan.scan.filter.clone(), output, top: None, sieve: None });
-    let counts = snapshot.scan(&TableScan { scan: counting, stages: Vec::new(), ..scan.clone() }).await.ok()?;
-    Some(counts.columns().iter().map(|it| it.as_primitive::<Int64Type>().value(0) as u64).collect())
-}
-
 impl Gate {
     pub fn open() -> Self {
-        Self { closed: None, known: Known::default() }
+        Self::open_with(Known::default())
+    }
+
+    pub(super) fn open_with(known: Known) -> Self {
+        Self { closed: None, known, probes: Probes::default() }
     }
 
     /// Sends the query to the servers, and then never returns. Does nothing if the query cannot go there.
@@ -78,8 +64,10 @@ impl Gate {
         }
         let has_many_rows = scan.is_plain_rows()
             && snapshot.rough_rows(&scan.table).map_or(!self.known.has_other_facts, |rows| rows > MANY_ROWS)
-            && Box::pin(count(scan, vec![Function::Rows], snapshot)).await.is_some_and(|rows| rows[0] > MANY_ROWS);
-        if !has_many_rows && let Some(rows) = snapshot.scan_if_few_groups(scan).await? {
+            && Box::pin(self.probes.count(scan, &[Function::Rows], snapshot))
+                .await
+                .is_ok_and(|rows| rows[0] > MANY_ROWS);
+        if !has_many_rows && let Some(rows) = self.probes.scan_if_few_groups(scan, snapshot).await? {
             return Ok(rows);
         }
         self.close().await;
@@ -100,14 +88,14 @@ impl Engine {
         known: Known,
         on_broker: impl Fn(Arc<Gate>) -> F,
     ) -> Result<Rows, QueryError> {
+        let gate = Arc::new(Gate { closed: Some(Notify::new()), ..Gate::open_with(known) });
         let on_servers = |is_costly| {
-            Box::pin(self.run_partitioned(statement, snapshot, known, is_costly, super::Delivery::Whole(self.memory)))
+            Box::pin(self.run_partitioned(statement, snapshot, &gate, is_costly, super::Delivery::Whole(self.memory)))
         };
         let only_on_broker = || Box::pin(on_broker(Arc::new(Gate::open())));
         if statement.options.partitioned == Some(true) {
             return if let Some(rows) = on_servers(true).await? { Ok(rows) } else { only_on_broker().await };
         }
-        let gate = Arc::new(Gate { closed: Some(Notify::new()), known });
         let ended = tokio::select! {
             biased;
             ended = on_broker(gate.clone()) => Some(ended),

@@ -11,12 +11,15 @@
 mod drive;
 pub mod gate;
 pub mod outline;
+mod probes;
 pub mod worker;
 
 use crate::{Engine, Rows, Statement, plan::Attempt, process::Recording};
 use baton_types::{Millis, QueryError, Snapshot, shuffle::result_too_large};
 use datafusion::arrow::array::RecordBatch;
 use drive::{Delivery, Driver, Stop};
+use gate::{Gate, Known};
+use probes::Probes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tokio::sync::mpsc::Sender;
@@ -56,8 +59,8 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
         to: &Sender<RecordBatch>,
     ) -> Result<(), QueryError> {
-        let known = gate::Known { is_exact: true, ..Default::default() };
-        let sent = self.run_partitioned(statement, snapshot, known, false, Delivery::Stream(to)).await?;
+        let gate = Gate::open_with(Known { is_exact: true, ..Known::default() });
+        let sent = self.run_partitioned(statement, snapshot, &gate, false, Delivery::Stream(to)).await?;
         sent.map(drop).ok_or_else(result_too_large)
     }
 
@@ -66,7 +69,7 @@ impl Engine {
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
-        known: gate::Known,
+        Gate { known, probes, .. }: &Gate,
         is_costly: bool,
         delivery: Delivery<'_>,
     ) -> Result<Option<Rows>, QueryError> {
@@ -77,7 +80,7 @@ impl Engine {
             else {
                 return Ok(None);
             };
-            let driver = Driver::new(&outline, &origin, (&**snapshot, stages), is_costly);
+            let driver = Driver::new(&outline, &origin, (&**snapshot, stages), probes, is_costly);
             match (driver.run(delivery).await, outline.next_attempt) {
                 (Ok(rows), _) => return Ok(Some(rows)),
                 (Err(Stop::GroupingIsFutile), _) => statement.options.join_rewrites = false,

@@ -25,7 +25,10 @@ use serde::{Deserialize, Serialize};
 use std::{
     fmt, io,
     panic::AssertUnwindSafe,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::time::{Instant, sleep};
@@ -33,6 +36,7 @@ use tokio::time::{Instant, sleep};
 /// A worker that has had no task for this long ends, and with it whatever it has seen of any rows.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A worker that is between two tasks of one stage is idle for less than this, and is kept whatever it holds.
+const BETWEEN_TASKS: Duration = Duration::from_millis(100);
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -52,11 +56,28 @@ enum TaskRequest {
 
 /// A server's worker processes.
 pub struct FragmentPool {
-    /// Its memory is that of the idle workers. Tasks bring their own.
+    /// Idle workers are kept in as much of its memory as tasks leave.
     config: Config,
     spill: Spill,
     /// The last has been idle for the shortest time.
-    idle: Mutex<Vec<(Child, Instant)>>,
+    idle: Mutex<Vec<Idle>>,
+    /// What the running tasks may hold together.
+    task_bytes: AtomicUsize,
+}
+
+struct Idle {
+    child: Child,
+    since: Instant,
+    bytes: usize,
+}
+
+/// Counts in [`FragmentPool::task_bytes`] until it is dropped.
+struct Running<'a>(&'a AtomicUsize, usize);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 impl fmt::Debug for FragmentPool {
@@ -73,29 +94,32 @@ impl FragmentPool {
     /// The folder of `spill` is for these workers alone. Whatever it has is deleted.
     pub fn start(config: Config, spill: Spill) -> Arc<Self> {
         _ = std::fs::remove_dir_all(&spill.folder);
-        let pool = Arc::new(Self { config, spill, idle: Mutex::default() });
+        let pool = Arc::new(Self { config, spill, idle: Mutex::default(), task_bytes: AtomicUsize::new(0) });
         tokio::spawn(Self::keep_tidying(Arc::downgrade(&pool)));
         pool
     }
 
     async fn keep_tidying(pool: Weak<Self>) {
         while let Some(pool) = pool.upgrade() {
-            let mut bytes = 0;
-            pool.idle.lock().retain(|(child, since)| match since.elapsed() {
-                idle if idle < TIDY_INTERVAL => true,
-                idle => {
-                    bytes += child.memory.private_bytes().unwrap_or(0);
-                    idle < IDLE_TIMEOUT && bytes <= pool.config.memory
-                }
-            });
+            pool.tidy();
             sleep(TIDY_INTERVAL).await;
         }
     }
 
+    /// Ends the idle workers that have waited too long, or that do not fit beside the tasks.
+    fn tidy(&self) {
+        let mut bytes = self.task_bytes.load(Relaxed);
+        self.idle.lock().retain(|idle| {
+            let (waited, fits) = (idle.since.elapsed(), bytes + idle.bytes <= self.config.memory);
+            bytes += if fits { idle.bytes } else { 0 };
+            waited < BETWEEN_TASKS || fits && waited < IDLE_TIMEOUT
+        });
+    }
+
     /// A worker that holds no more than a task of `memory_bytes` may.
     fn idle_or_new(&self, memory_bytes: usize) -> Result<Child, TaskError> {
-        while let Some((mut child, _)) = { self.idle.lock().pop() } {
-            if child.is_alive() && child.memory.private_bytes().is_none_or(|bytes| bytes <= memory_bytes) {
+        while let Some(Idle { mut child, bytes, .. }) = { self.idle.lock().pop() } {
+            if child.is_alive() && bytes <= memory_bytes {
                 return Ok(child);
             }
         }
@@ -135,6 +159,9 @@ impl FragmentWorkers for FragmentPool {
         let folder = task.spills.then(make_folder).transpose().map_err(node_failed)?;
         let spill = folder.as_ref().map(|it| SpillFolder { path: it.path().into(), bytes: self.spill.bytes });
         let mut child = self.idle_or_new(task.memory_bytes as usize)?;
+        self.task_bytes.fetch_add(task.memory_bytes as usize, Relaxed);
+        let _running = Running(&self.task_bytes, task.memory_bytes as usize);
+        self.tidy();
         let mut cpu = child.cpu_meter();
         let is_too_large = async {
             while child.memory.private_bytes().unwrap_or(0) <= resident_limit(task.memory_bytes as usize) {
@@ -149,7 +176,8 @@ impl FragmentWorkers for FragmentPool {
         };
         drop(cpu);
         if let Ok(Ok(took)) = ended {
-            self.idle.lock().push((child, Instant::now()));
+            let bytes = child.memory.private_bytes().unwrap_or(0);
+            self.idle.lock().push(Idle { child, since: Instant::now(), bytes });
             return Ok(took);
         }
         let had_run_out = child.kill().await;

@@ -3,8 +3,8 @@
 use super::scan::Source;
 use crate::partitioned::outline::{Operator, Outline};
 
-/// The share of rows that a condition above the scans is taken to keep.
-const KEPT_BY_FILTER: f64 = 0.5;
+/// The share of rows that a condition is taken to keep.
+pub const KEPT_BY_FILTER: f64 = 0.5;
 /// The groups that an aggregate is taken to make of each row.
 pub const GROUPS_PER_ROW: f64 = 0.25;
 

@@ -13,7 +13,7 @@ mod scan;
 pub use deliver::Delivery;
 
 use super::{
-    Fragment,
+    Fragment, Probes,
     outline::{Aggregate, Node, Operator, Outline},
 };
 use crate::{Rows, error, explain};
@@ -26,6 +26,7 @@ use flow::Flow;
 use futures::{FutureExt, future::BoxFuture};
 use narrow::Narrowing;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// One task is quicker for so few rows than a further stage would be.
 const FEW_ROWS: u64 = 1 << 16;
@@ -75,6 +76,7 @@ pub struct Driver<'a> {
     origin: &'a [u8],
     snapshot: &'a dyn Snapshot,
     stages: &'a dyn Stages,
+    probes: &'a Probes,
     /// See [`Stage::is_costly`].
     is_costly: bool,
     /// These go with the outline's nodes.
@@ -89,6 +91,7 @@ impl<'a> Driver<'a> {
         outline: &'a Outline,
         origin: &'a [u8],
         (snapshot, stages): (&'a dyn Snapshot, &'a dyn Stages),
+        probes: &'a Probes,
         is_costly: bool,
     ) -> Self {
         Self {
@@ -96,6 +99,7 @@ impl<'a> Driver<'a> {
             origin,
             snapshot,
             stages,
+            probes,
             is_costly,
             estimates: Vec::new(),
             sources: Vec::new(),
@@ -114,23 +118,25 @@ impl<'a> Driver<'a> {
     }
 
     async fn run_stage(&self, flow: Flow, split: Split, most_bytes: u64) -> Result<StageRows> {
-        let (refusal, name) = (flow.refusal(), flow.name());
+        let (refusal, name, started) = (flow.refusal(), flow.name(), Instant::now());
         let (cuts, inputs) = flow.inputs.into_iter().map(|it| (it.cut, (it.rows, it.share))).unzip();
         let fragment = Fragment { origin: self.origin, output: flow.output, inputs: cuts };
         let fragment = postcard::to_stdvec(&fragment).expect("it has only plain data").into();
         let rows =
             self.stages.run(Stage { fragment, inputs, split, is_costly: self.is_costly, most_bytes, refusal }).await?;
         if self.outline.explanation.is_some() {
-            self.note_stage(&name, &rows);
+            self.note_stage(&name, started, &rows);
         }
         Ok(rows)
     }
 
-    fn note_stage(&self, name: &str, StageRows { rows, bytes, .. }: &StageRows) {
+    fn note_stage(&self, name: &str, started: Instant, StageRows { rows, bytes, .. }: &StageRows) {
         // Under a row filter, the size depends on how the user's rows are divided among files.
         let is_known = |node: &Node| !matches!(&node.operator, Operator::Scan { scan, .. } if self.snapshot.rough_rows(&scan.table).is_none());
         let size =
-            self.outline.nodes.iter().all(is_known).then(|| format!(", giving about {rows} rows in {bytes} bytes"));
+            self.outline.nodes.iter().all(is_known).then(|| {
+                format!(", giving about {rows} rows in {bytes} bytes, in {} ms", started.elapsed().as_millis())
+            });
         self.history.lock().push(format!("Stage: {name}{}", size.unwrap_or_default()));
     }
 

@@ -2,16 +2,18 @@
 
 use super::{
     Demand, Driver, Result, Stop,
-    estimate::{Estimate, GROUPS_PER_ROW},
+    estimate::{Estimate, GROUPS_PER_ROW, KEPT_BY_FILTER},
     flow::Flow,
 };
 use crate::{
     execute,
-    partitioned::{Cut, gate::count, outline::Operator},
+    partitioned::{Cut, outline::Operator},
+    pushdown::place_in,
+    template,
 };
 use baton_types::{
     QueryError, TIME, TableScan,
-    scan::{Expr, Function, Output},
+    scan::{Expr, Filter, Function, Output},
     shuffle::{Split, StageRows},
 };
 use datafusion::arrow::array::RecordBatch;
@@ -28,9 +30,28 @@ const LEAST_GROUP_ROWS: u64 = 8;
 /// What is known of a source before any stage runs.
 pub struct Source {
     pub estimate: Estimate,
+    /// About how many rows its scan selects.
+    read_rows: u64,
     columns: usize,
     /// All its rows, if they are few.
     inline: Option<StageRows>,
+}
+
+/// The scan without the conditions that may take longer than all else in it, and the share of its rows that those are taken to keep.
+fn without_costly_conditions(scan: &TableScan) -> (TableScan, f64) {
+    fn is_costly(condition: &Filter) -> bool {
+        match condition {
+            Filter::All(parts) | Filter::Any(parts) => parts.iter().any(is_costly),
+            Filter::Not(inner) => is_costly(inner),
+            other => matches!(other, Filter::Like { .. }) || other.can_fail(),
+        }
+    }
+    let mut wider = scan.clone();
+    let filter = &mut std::sync::Arc::make_mut(&mut wider.scan).filter;
+    let parts = if let Filter::All(parts) = &*filter { parts.clone() } else { vec![filter.clone()] };
+    let (costly, cheap): (Vec<_>, Vec<_>) = parts.into_iter().partition(is_costly);
+    *filter = template::all(cheap);
+    (wider, if costly.is_empty() { 1.0 } else { KEPT_BY_FILTER })
 }
 
 impl Driver<'_> {
@@ -47,57 +68,63 @@ impl Driver<'_> {
 
     fn inline(&self, rows: &RecordBatch, share: f64) -> Result<Source> {
         let estimate = Estimate { rows: rows.num_rows() as f64, share };
-        Ok(Source { estimate, columns: rows.num_columns(), inline: Some(self.stages.inline(rows)?) })
+        Ok(Source { estimate, read_rows: 0, columns: rows.num_columns(), inline: Some(self.stages.inline(rows)?) })
     }
 
     async fn survey_scan(&self, scan: &TableScan, is_below_joins: bool) -> std::result::Result<Source, Stop> {
-        let all = self.snapshot.rough_rows(&scan.table);
-        let selected = count(scan, vec![Function::Rows], self.snapshot).await.map(|counts| counts[0]);
-        let share = selected.zip(all).map_or(1.0, |(selected, all)| (selected as f64 / all as f64).min(1.0));
+        let may_join_rows = is_below_joins
+            && !self.is_costly
+            && self.snapshot.table(&scan.table).is_some_and(|table| table.keep.raw.is_none());
+        let keys = if let Output::Groups { keys, .. } = &scan.scan.output { &keys[..] } else { &[] };
+        if may_join_rows && keys.iter().any(|key| matches!(key, Expr::Column(column) if column.name == TIME)) {
+            return Err(Stop::GroupingIsFutile);
+        }
+        // Counting fails if only summaries are left of the rows.
+        let (all, (wider, kept)) = (self.snapshot.rough_rows(&scan.table), without_costly_conditions(scan));
+        let selected = self.probes.count(&wider, &[Function::Rows], self.snapshot).await.ok().map(|counts| counts[0]);
+        let share = kept * selected.zip(all).map_or(1.0, |(selected, all)| (selected as f64 / all as f64).min(1.0));
         if !scan.is_plain_rows() && !scan.is_divisible() {
             return Ok(self.inline(&self.snapshot.scan(scan).await?, share)?);
         }
-        let rows = selected.or(all).unwrap_or(0);
-        if !self.is_costly && (scan.is_divisible() || rows <= MAX_INLINE_ROWS) {
-            match self.snapshot.scan_if_few_groups(scan).await {
+        let read_rows = selected.or(all).unwrap_or(0);
+        if !self.is_costly && (scan.is_divisible() || read_rows <= MAX_INLINE_ROWS) {
+            match self.probes.scan_if_few_groups(scan, self.snapshot).await {
                 Ok(Some(rows)) if execute::bytes(&rows) <= MAX_INLINE_BYTES => return Ok(self.inline(&rows, share)?),
                 Ok(_) | Err(QueryError::TooLarge(_)) => {}
                 Err(error) => return Err(error.into()),
             }
-            if is_below_joins && self.is_grouping_futile(scan, rows).await {
+            if may_join_rows && self.has_small_groups(&wider, keys, read_rows).await {
                 return Err(Stop::GroupingIsFutile);
             }
         }
-        let rows = rows as f64 * if scan.is_divisible() { GROUPS_PER_ROW } else { 1.0 };
-        Ok(Source { estimate: Estimate { rows, share }, columns: scan.last().kinds().len(), inline: None })
+        let rows = read_rows as f64 * kept * if scan.is_divisible() { GROUPS_PER_ROW } else { 1.0 };
+        Ok(Source { estimate: Estimate { rows, share }, read_rows, columns: scan.last().kinds().len(), inline: None })
     }
 
-    async fn is_grouping_futile(&self, scan: &TableScan, rows: u64) -> bool {
-        let Output::Groups { keys, .. } = &scan.scan.output else { return false };
-        if self.snapshot.table(&scan.table).is_none_or(|table| table.keep.raw.is_some()) {
-            return false;
+    async fn has_small_groups(&self, scan: &TableScan, keys: &[Expr], rows: u64) -> bool {
+        let mut counts = Vec::new();
+        for key in keys {
+            place_in(&mut counts, Function::ApproxDistinct(key.clone()));
         }
-        if keys.iter().any(|key| matches!(key, Expr::Column(column) if column.name == TIME)) {
-            return true;
-        }
-        let values = count(scan, keys.iter().cloned().map(Function::ApproxDistinct).collect(), self.snapshot).await;
-        values.is_some_and(|values| values.into_iter().fold(LEAST_GROUP_ROWS, u64::saturating_mul) > rows)
+        let values = self.probes.count(scan, &counts, self.snapshot).await;
+        values.is_ok_and(|values| values.into_iter().fold(LEAST_GROUP_ROWS, u64::saturating_mul) > rows)
     }
 
     pub(super) async fn source(&self, number: usize, demand: Demand) -> Result<Flow> {
-        let Source { columns, inline, estimate } = self.sources[number].as_ref().expect("every source was surveyed");
-        let cut = Cut::Above(number);
+        let Source { columns, inline, read_rows, .. } =
+            self.sources[number].as_ref().expect("every source was surveyed");
+        let (cut, started) = (Cut::Above(number), tokio::time::Instant::now());
         let flow = match (inline, &self.outline.nodes[number].operator) {
             (Some(rows), _) => Flow::of_partitions(cut, rows.clone(), Split::default()).into_single(),
             (None, Operator::Scan { scan, .. }) => {
                 let demand = demand.through(&Vec::from_iter((0..*columns).map(Some)));
                 let (mut scan, mut partners, split) = (scan.clone(), Vec::new(), Split::by(&demand.keys));
                 for narrowing in &demand.narrowings {
-                    narrowing.apply(self.stages, (&mut scan, estimate.rows), &mut partners).await?;
+                    narrowing.apply(self.stages, (&mut scan, *read_rows as f64), &mut partners).await?;
                 }
                 let rows = self.snapshot.scan_into_partitions(&scan, partners, split).await?;
                 if self.outline.explanation.is_some() {
-                    self.note_stage(&format!("a scan of {}", scan.table), &rows);
+                    self.note_stage(&format!("a scan of {}", scan.table), started, &rows);
                     self.history.lock().extend(self.snapshot.explain(&scan).iter().map(|line| format!("  {line}")));
                 }
                 Flow::of_partitions(cut, rows, split)
