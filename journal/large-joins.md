@@ -18,3 +18,38 @@ that kept some tasks of the first outcome would lose or double it. Only a scan t
 else, the reading stage starts afresh. Likewise, a side whose keys have narrowed a scan must come out with the same keys, which a checksum tells.
 
 **`NOT IN`** must know whether the subquery has any row, and any null. Each run copies one row of either kind into all partitions, which changes no other answer.
+
+## What each step gained
+
+These are CPU times of all processes, in ms, for `scripts/time-relational`'s tables with 20 million rows on two servers. The machine had twice as much work as cores, so
+they are good to about a third, and latencies meant nothing. Each is the median of two runs.
+
+| Query | DataFusion's windows | Our window operator | And whole columns of times | DuckDB |
+|---|---|---|---|---|
+| `visits` | 15,775 | 5,850 | 4,300 | 6,100 to 6,500 |
+| `paths` | 20,940 | 8,115 | 8,870 | 7,450 to 8,200 |
+| `running` | 3,085 | 275 | 285 | 370 to 470 |
+| `last-touch` | 1,460 | 1,370 | 595 | 700 to 1,020 |
+| `any-touch` | 1,180 | 1,955 | 715 | 620 to 900 |
+
+- **Windows.** DataFusion's operator took about 600 ns for each row of small partitions. Ours sorts row numbers by counting, and computes a function for all
+  partitions in one pass. It holds a task's rows, so a task that must spill still gets DataFusion's.
+- **Our own functions** ran a row at a time. `__time + INTERVAL '1' DAY` in a join's condition took a quarter of the whole query.
+- **Hedges.** A scan that splits rows is ten times slower than the pace at which a broker expects scans, so it was repeated elsewhere for nothing. Now only silence or being overdue does that.
+
+**The roofline.** A row of `visits` has 26 bytes, and is written and read about six times: split, sent, piped, decoded, sorted and grouped. At 10 GB/s for a core, that is 30 ns. It takes 270.
+Strings are the largest part: a column of 60 countries is spelled out, copied and hashed for every row. Dictionary codes that hold across files would remove that. They were not built.
+
+## Wrong guesses
+
+- **A scan that nodes must partition has many groups.** It may have few groups with many distinct values. Such a star join went to the servers, and took twice as long.
+- **Asking how large a scan is costs nothing.** With a `LIKE`, TPC-H's query 13 ran its filter four times. Probes are now remembered, and leave costly conditions out.
+- **A small share of memory is enough for idle workers.** Most were started again for each query. They now stay in whatever tasks leave.
+- **A sum of counts is a count.** `ROLLUP` over no rows has a total, whose sum of no parts was null. The generator of joins found that in its first 200 queries.
+
+## Left alone
+
+- Joins are made in the order in which they are written, and a `WITH` query that is used twice is computed twice.
+- A hot key's rows are on one core. Spreading them, and repeating their partners, would mend that for joins.
+- A slow server is waited for. Tasks are assigned once, by size.
+- The simulation runs no SQL, so stages meet faults only on real processes, in `promise_large_joins.py`. In its first run, 400 answers were right and none failed during 11 kills and 9 pauses, which met 33 stages.

@@ -5,7 +5,11 @@
 
 use super::Probes;
 use crate::{Engine, Rows, Statement, refusal};
-use baton_types::{QueryError, Snapshot, TableScan, scan::Function, shuffle::result_too_large};
+use baton_types::{
+    QueryError, Snapshot, TableScan,
+    scan::{Function, Output},
+    shuffle::result_too_large,
+};
 use datafusion::{arrow::array::RecordBatch, common::tree_node::TreeNodeRecursion, logical_expr::LogicalPlan};
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -67,7 +71,16 @@ impl Gate {
             && Box::pin(self.probes.count(scan, &[Function::Rows], snapshot))
                 .await
                 .is_ok_and(|rows| rows[0] > MANY_ROWS);
-        if !has_many_rows && let Some(rows) = self.probes.scan_if_few_groups(scan, snapshot).await? {
+        // Nodes also partition the values of a distinct count, and groups of which a later stage leaves few.
+        let counts_distinct = matches!(&scan.scan.output, Output::Groups { aggregates, .. }
+            if aggregates.iter().any(|it| matches!(it.function, Function::CountDistinct(..))));
+        if scan.is_divisible() && (counts_distinct || !scan.stages.is_empty()) {
+            match snapshot.scan(scan).await {
+                Ok(rows) if rows.num_rows() as u64 > MANY_ROWS => {}
+                Err(QueryError::TooLarge(_)) => {}
+                read => return read,
+            }
+        } else if !has_many_rows && let Some(rows) = self.probes.scan_if_few_groups(scan, snapshot).await? {
             return Ok(rows);
         }
         self.close().await;

@@ -26,6 +26,8 @@ const MAX_INLINE_ROWS: u64 = 1 << 15;
 const CONCURRENT_SCANS: usize = 4;
 /// Grouping below a join pays only if a group has at least this many rows.
 const LEAST_GROUP_ROWS: u64 = 8;
+/// Fewer rows than this that make very many groups by several keys nearly always make small ones, so the keys are not counted.
+const MANY_FACTS: u64 = 1 << 25;
 
 /// What is known of a source before any stage runs.
 pub struct Source {
@@ -105,6 +107,9 @@ impl Driver<'_> {
         let mut counts = Vec::new();
         for key in keys {
             place_in(&mut counts, Function::ApproxDistinct(key.clone()));
+        }
+        if counts.len() > 1 && rows < MANY_FACTS {
+            return true;
         }
         let values = self.probes.count(scan, &counts, self.snapshot).await;
         values.is_ok_and(|values| values.into_iter().fold(LEAST_GROUP_ROWS, u64::saturating_mul) > rows)
