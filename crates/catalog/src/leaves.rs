@@ -128,17 +128,37 @@ impl Table {
         !kept.definition.is_sample() && answers(&kept.definition) && !self.closing.miscounts(&kept.definition, scan)
     }
 
-    /// Adds the pieces of a leaf to the plan, and the time that it cannot answer for to the plan's `gone`.
-    pub(crate) fn plan_leaf<'a>(
-        &self,
-        leaf: &'a SegmentEntry,
+    /// Adds the pieces of the leaves to the plan, and the time that they cannot answer for to the plan's `gone`.
+    pub(crate) fn plan_leaves<'a>(
+        &'a self,
         scan: &Scan,
         wanted: &Intervals,
         answers: impl Fn(&Summary) -> bool,
         plan: &mut ScanPlan<'a>,
     ) {
+        let leaves: Vec<_> = self.leaves(wanted.hull()).map(|leaf| (self.kept_in(leaf), leaf)).collect();
+        // Hundreds of leaves share a list, and comparing its summaries with the scan is the dear part.
+        for of_list in leaves.chunk_by(|one, next| std::ptr::eq(one.0, next.0)) {
+            let (list, _) = of_list[0];
+            let sample = sample_to_read(list, scan, &answers);
+            let answering: Vec<_> =
+                list.iter().filter(|it| sample.is_none() && self.answers_in_leaves(it, scan, &answers)).collect();
+            for (_, leaf) in of_list {
+                self.plan_leaf(leaf, scan, wanted, sample, &answering, plan);
+            }
+        }
+    }
+
+    fn plan_leaf<'a>(
+        &self,
+        leaf: &'a SegmentEntry,
+        scan: &Scan,
+        wanted: &Intervals,
+        sample: Option<SummaryId>,
+        answering: &[&KeptSummary],
+        plan: &mut ScanPlan<'a>,
+    ) {
         // A sample that answers has all the wanted rows of these days in its own leaves.
-        let sample = sample_to_read(self.kept_in(leaf), scan, &answers);
         if sample != leaf.rolled_up_sample() {
             return;
         }
@@ -148,8 +168,6 @@ impl Table {
         }
         let SegmentPiece { file, intervals, hidden, .. } = piece;
         let spans = &leaf.file.spans;
-        let answering: Vec<_> =
-            self.kept_in(leaf).iter().filter(|it| self.answers_in_leaves(it, scan, &answers)).collect();
         let has_no_rows = |it: &KeptSummary| !it.definition.filter.is_true() && !self.timeline.has_section(leaf, it.id);
         let is_empty = answering.iter().any(|it| has_no_rows(it));
         // Under a row filter, what is gone must not tell whether a hidden row passes a summary's filter.

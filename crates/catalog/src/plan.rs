@@ -189,9 +189,7 @@ impl Table {
         let needs_correction = can_subtract && segments.iter().any(|planned| !self.erased_in(planned).is_empty());
         let in_forest = segments.len();
         let mut plan = ScanPlan { segments, needs_correction, ..ScanPlan::default() };
-        for leaf in self.leaves(wanted.hull()) {
-            self.plan_leaf(leaf, scan, &wanted, &answers, &mut plan);
-        }
+        self.plan_leaves(scan, &wanted, &answers, &mut plan);
         plan.tails = self.plan_tails(&wanted);
         plan.segments[in_forest..].iter().all(accepted).then_some(plan)
     }
