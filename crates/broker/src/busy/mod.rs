@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep};
 /// How often the tables' traffic is looked at.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(2);
 /// A request to an ingester costs its two ends about as much CPU time as mirroring so many events does.
-const EVENTS_PER_REQUEST: f64 = 100.0;
+const EVENTS_PER_REQUEST: f64 = 300.0;
 /// Mirroring a checkpoint costs as much as so many requests, however few events it has.
 const REQUESTS_PER_CHECKPOINT: f64 = 2.0;
 
@@ -133,6 +133,8 @@ impl History {
         let were = self.saved.replace(saved.clone());
         let cost = were.map_or(f64::INFINITY, |were| were.into_iter().zip(saved).map(cost_of_partition).sum());
         let least_requests = config.least_tail_requests_per_s.max(cost);
+        // Starting a mirror again copies the whole tail, so one that runs ends only at half the rate.
+        let least_requests = least_requests / if traffic.shortcuts.read().mirror.is_some() { 2.0 } else { 1.0 };
         if leaders >= config.fewest_ingesters && requests >= least_requests {
             self.mirror_worthwhile_at = Some(Instant::now());
         }
