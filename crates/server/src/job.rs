@@ -106,6 +106,9 @@ impl Server {
     /// Runs one job. It reports its files only if none of its inputs changed meanwhile.
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.files().iter().map(|file| file.id).collect());
+        if let Job::Fold { base, history, .. } = &request.job {
+            self.fetch_deltas(base, history).await.map_err(failed)?;
+        }
         let opened = self.open_for_job(request.files()).await?;
         let rewrites =
             matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
@@ -143,6 +146,7 @@ impl Server {
         for (file, source) in &run.opened.files {
             if !self.is_intact(source) || outputs.is_err() && self.is_damaged(source).await {
                 self.segment_cache.suspect(*file);
+                self.winners.forget_file(*file);
                 return Err(failed(format!("its copy of {} is damaged", file.id)));
             }
         }
@@ -192,6 +196,9 @@ impl Server {
     async fn open_for_job(&self, files: BTreeSet<FileRef>) -> Result<JobInputs, CallError> {
         let in_memory = &AtomicU64::new(0);
         let open = |file: FileRef| async move {
+            if let Some(fetched) = self.winners.fetched(file) {
+                return Ok((file, fetched));
+            }
             let _fetching = if self.segment_cache.has(file.id) {
                 None
             } else {

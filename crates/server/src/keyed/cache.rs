@@ -152,9 +152,11 @@ impl WinnerCache {
         self.fetched.lock().retain(|_, (_, used)| used.elapsed() < IDLE_TIMEOUT);
     }
 
-    /// Drops all that may have been read from this file of the table.
-    pub fn forget(&self, table: TableId, file: FileRef) {
+    pub fn forget_bases(&self, table: TableId) {
         self.bases.lock().retain(|id, _| id.0 != table);
+    }
+
+    pub fn forget_file(&self, file: FileRef) {
         self.fetched.lock().remove(&file);
     }
 

@@ -1,9 +1,12 @@
 //! Gets the files that a piece of keys needs. Its server holds the base, but few of the changes.
 
-use super::{Failure, Sources};
+use super::Sources;
 use crate::{Server, segment_cache::CopyError, source::OpenSegment};
 use baton_segment::Segment;
-use baton_types::{FileRef, Offset, keyed::History};
+use baton_types::{
+    FileRef, Offset,
+    keyed::{Base, History},
+};
 use baton_wire::{CopyTail, TransportExt};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
@@ -29,7 +32,7 @@ impl Server {
         history: &History,
         files: BTreeSet<FileRef>,
         sources: &mut Sources,
-    ) -> Result<(), Failure> {
+    ) -> Result<(), CopyError> {
         let mut opening = Vec::new();
         for file in files {
             match self.at_hand(file) {
@@ -37,9 +40,15 @@ impl Server {
                 None => opening.push(async move { Ok((file, self.open_and_keep(history, file).await?)) }),
             }
         }
-        let opened: Result<Vec<_>, _> = stream::iter(opening).buffer_unordered(FETCHES_AT_ONCE).try_collect().await;
-        sources.extend(opened.map_err(Failure::Unreadable)?);
+        let opened: Result<Vec<_>, CopyError> =
+            stream::iter(opening).buffer_unordered(FETCHES_AT_ONCE).try_collect().await;
+        sources.extend(opened?);
         Ok(())
+    }
+
+    /// Fetches the changes for a fold, and keeps them for the folds of the table's other bases.
+    pub(crate) async fn fetch_deltas(&self, base: &Base, history: &History) -> Result<(), CopyError> {
+        self.open_all(history, history.deltas_after(base).map(|delta| delta.file).collect(), &mut Sources::new()).await
     }
 
     /// Every query reads every file of changes, so one that is fetched is kept: in memory if there is room, or else on disk.

@@ -53,7 +53,8 @@ impl Server {
         for (file, source) in &sources {
             if !self.is_intact(source) || may_have_rotted && self.is_corrupt(source).await {
                 self.segment_cache.suspect(*file);
-                self.winners.forget(history.table, *file);
+                self.winners.forget_file(*file);
+                self.winners.forget_bases(history.table);
                 damaged = Some(format!("its copy of {} is damaged or gone", file.id));
             }
         }
@@ -95,13 +96,14 @@ impl Server {
         let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
         let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
         self.open_all(history, needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources)
-            .await?;
+            .await
+            .map_err(Failure::Unreadable)?;
         let open = Arc::new(segments_of(sources));
         let finding: Vec<_> = pieces.iter().map(|piece| self.winners.find(&piece.base, history, &open)).collect();
         let winners = try_join_all(finding).await.map_err(Failure::Scan)?;
         let mut winners: Vec<_> = winners.iter().map(|winners| winners.after(history)).collect();
         let others = winners.iter().flatten().map(|(file, _)| *file).filter(|file| !open.contains_key(file));
-        self.open_all(history, others.collect(), sources).await?;
+        self.open_all(history, others.collect(), sources).await.map_err(Failure::Unreadable)?;
 
         if pieces.iter().any(|piece| piece.share != KeyPiece::WHOLE) {
             let (pieces, history, open) =
