@@ -9,7 +9,7 @@ use crate::{
     schema::{self, record_as_json, without_schema_id},
 };
 use baton_types::{
-    SpecError, TableSpec,
+    RecordFormat, SpecError, TableSpec,
     shaping::{DeclaredColumn, Origin, PathStep, fold_name},
 };
 use serde_json::{Map, Value};
@@ -21,6 +21,8 @@ pub struct KafkaKeyReader {
     inputs: Vec<Vec<Vec<PathStep>>>,
     /// Whether the key has one column, so that a Kafka key may be just its value.
     takes_scalars: bool,
+    /// Set if Protobuf's keys are read as the values' message: the fields of an empty one.
+    defaults: Option<Value>,
 }
 
 impl KafkaKeyReader {
@@ -42,7 +44,12 @@ impl KafkaKeyReader {
         of_keys.columns = columns.into();
         of_keys.source = Default::default();
         let decoder = (!spec.source.format.is_json()).then(|| schema::decoder(&spec.source, schemas, spec.decoding));
-        Ok((Self { decoder: decoder.transpose()?, inputs, takes_scalars: spec.key.len() == 1 }, of_keys))
+        let mut reader =
+            Self { decoder: decoder.transpose()?, inputs, takes_scalars: spec.key.len() == 1, defaults: None };
+        if spec.source.format == RecordFormat::Protobuf && spec.source.registry.is_none() {
+            reader.defaults = reader.decoder.as_mut().map(|it| decode(it.as_mut(), &[]).unwrap_or_default());
+        }
+        Ok((reader, of_keys))
     }
 
     pub fn record_of(&mut self, kafka_key: Option<&[u8]>) -> Result<Vec<u8>> {
@@ -65,15 +72,33 @@ impl KafkaKeyReader {
     fn parse(&mut self, key: &[u8]) -> Result<Value> {
         let is_plain = str::from_utf8(key).is_ok_and(|text| !text.contains(char::is_control));
         if let Some(decoder) = self.decoder.as_mut().filter(|_| !is_plain) {
-            let json = record_as_json(decoder.as_mut(), key).map_err(|rejection| rejection.within("$kafka.key"))?;
-            return serde_json::from_str(&json).map_err(Rejection::new);
+            let key = decode(decoder.as_mut(), key)?;
+            let other_message =
+                || Rejection::expected("the values' message, with only the key's fields").within("$kafka.key");
+            return Some(key).filter(|key| !self.has_other_fields(key)).ok_or_else(other_message);
         }
-        let text = str::from_utf8(without_schema_id(key)).ok().filter(|text| !text.contains('\0'));
+        // A binary number can start as a schema's id does.
+        let key = Some(without_schema_id(key))
+            .filter(|rest| matches!(rest, [b'{', .., b'}'] | [b'"', .., b'"']))
+            .unwrap_or(key);
+        let text = str::from_utf8(key).ok().filter(|text| !text.contains('\0'));
         let text = text.ok_or_else(|| Rejection::expected("text or JSON").within("$kafka.key"))?;
         // A number stays text, which keeps all its digits.
         let json = text.starts_with(['{', '"']).then(|| serde_json::from_str(text).ok());
         Ok(json.flatten().unwrap_or_else(|| text.into()))
     }
+
+    /// Almost any bytes are some message of Protobuf's. Those of another message show by setting fields beside the key's.
+    fn has_other_fields(&self, key: &Value) -> bool {
+        let Some((defaults, fields)) = self.defaults.as_ref().zip(key.as_object()) else { return false };
+        let read: Vec<_> = self.inputs.iter().flatten().filter_map(|path| follow(key, path.first()?)).collect();
+        fields.iter().any(|(name, value)| defaults[name] != *value && !read.iter().any(|it| std::ptr::eq(*it, value)))
+    }
+}
+
+fn decode(decoder: &mut dyn Decoder, key: &[u8]) -> Result<Value> {
+    let json = record_as_json(decoder, key).map_err(|rejection| rejection.within("$kafka.key"))?;
+    serde_json::from_str(&json).map_err(Rejection::new)
 }
 
 fn field_of(input: usize) -> String {

@@ -161,10 +161,14 @@ fn a_kafka_record_without_a_value_deletes_the_key_that_its_kafka_key_gives() {
     {
         producer.send_without_value("changes", 0, key.as_bytes());
     }
+    producer.send_without_value("changes", 0, b"\0\0\0\0\x00006");
     let later = [(2, 9), (3, 10), (9, 1)];
     producer.send("changes", 0, later.map(|(id, lsn)| envelope("u", "after", id, lsn)));
     wait_for_rows(&cluster, "SELECT campaign_id FROM campaigns ORDER BY 1", json!([[3], [5], [6], [7], [9]]));
-    assert_eq!(rows(cluster.command(), "SELECT reason FROM sys.rejected"), json!([["campaign_id: missing"]]));
+    assert_eq!(
+        rows(cluster.command(), "SELECT reason FROM sys.rejected ORDER BY 1"),
+        json!([["$kafka.key: expected text or JSON"], ["campaign_id: missing"]])
+    );
 
     // In Avro, the key has a schema of its own. Small longs are written as twice their value.
     kafka.create_topic("avro", 1);
@@ -181,4 +185,14 @@ fn a_kafka_record_without_a_value_deletes_the_key_that_its_kafka_key_gives() {
     define(&cluster, "create", &json!({"name": "avro", "key": ["a", "b"], "columns": columns, "source": source}))
         .unwrap();
     wait_for_rows(&cluster, "SELECT a, b FROM avro", json!([[1, 2]]));
+
+    // Without a registry, a key of another message would be read as the id 0.
+    kafka.create_topic("proto", 1);
+    producer.send("proto", 0, [[0x08, 1, 0x10, 0], [0x08, 1, 0x10, 5], [0x08, 1, 0x10, 6]]);
+    producer.send_without_value("proto", 0, &[0x08, 5]);
+    producer.send_without_value("proto", 0, &[0x10, 6]);
+    let schema = "syntax = \"proto3\"; message V { int64 a = 1; int64 b = 2; }";
+    let source = json!({"kafka": kafka.address(), "format": "protobuf", "schema": schema});
+    define(&cluster, "create", &json!({"name": "proto", "key": ["b"], "columns": columns, "source": source})).unwrap();
+    wait_for_rows(&cluster, "SELECT b FROM proto ORDER BY 1", json!([[0], [5]]));
 }
