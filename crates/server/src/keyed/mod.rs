@@ -51,7 +51,12 @@ impl Server {
         );
         let mut damaged = None;
         for (file, source) in &sources {
-            if !self.is_intact(source) || may_have_rotted && self.is_corrupt(source).await {
+            let is_damaged = match self.is_intact(source) {
+                true => may_have_rotted && self.is_corrupt(source).await,
+                // A piece needs many files, so one may well be released meanwhile. Its mapping still has its bytes.
+                false => self.segment_cache.has(file.id) || self.is_corrupt(source).await,
+            };
+            if is_damaged {
                 self.segment_cache.suspect(*file);
                 self.winners.forget_file(*file);
                 self.winners.forget_bases(history.table);
