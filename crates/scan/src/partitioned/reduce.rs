@@ -16,7 +16,7 @@ pub(crate) struct Reducer<'a> {
     storage: &'a Arc<Storage>,
     /// A partition whose table outgrows this is partitioned further.
     table_bytes: usize,
-    /// The [sizes](KeyTable::sizes) of the last partition. The next will be much like it.
+    /// The [sizes](KeyTable::sizes) of the last partition. The next will be much like it, and starts as large if that leaves room.
     last_sizes: Vec<usize>,
     pub next: Aggregator<'a>,
 }
@@ -33,6 +33,8 @@ struct Table {
     keys: KeyTable,
     /// These have no keys of their own.
     totals: Groups,
+    /// Totals are made for this many groups at once, so that they are not copied as they grow.
+    expected_groups: usize,
     is_empty: bool,
 }
 
@@ -60,8 +62,9 @@ impl<'a> Reducer<'a> {
     }
 
     fn empty_table(&mut self) -> Table {
+        let expected_groups = self.last_sizes.iter().max().map_or(0, |groups| groups + groups / 16);
         let keys = KeyTable::new(self.keys, &std::mem::take(&mut self.last_sizes));
-        Table { keys, totals: Groups::new(&[], self.aggregates), is_empty: true }
+        Table { keys, totals: Groups::new(&[], self.aggregates), expected_groups, is_empty: true }
     }
 
     pub async fn reduce(&mut self, runs: &Runs, partition: usize, monitor: &mut LaneMonitor<'_>) -> Result<()> {
@@ -87,7 +90,6 @@ impl<'a> Reducer<'a> {
         monitor: &mut LaneMonitor<'_>,
     ) -> Result<Merged> {
         let (mut table, mut finer, mut targets) = (self.empty_table(), None::<RunWriter>, Vec::new());
-        let reserved = table.heap_bytes();
         for run in 0..runs.len() {
             let chunk = runs.chunk(run, *partition)?;
             if chunk.is_empty() {
@@ -97,17 +99,19 @@ impl<'a> Reducer<'a> {
             table.is_empty = false;
             table.keys.find_or_add(&keys, &mut targets);
             if let Some(totals) = totals {
-                table.totals.merge_totals(table.keys.len(), &totals, &targets);
+                table.totals.merge_totals(table.keys.len().max(table.expected_groups), &totals, &targets);
             }
             let bytes = table.heap_bytes();
-            if bytes > self.table_bytes.max(reserved) && table.keys.len() > 1 && *depth < Chunks::MAX_DEPTH {
+            if bytes > self.table_bytes && table.keys.len() > 1 && *depth < Chunks::MAX_DEPTH {
                 let finer = finer.get_or_insert_with(|| RunWriter::new(self.storage.clone(), depth + 1));
                 std::mem::replace(&mut table, self.empty_table()).write(finer)?;
             }
             monitor.step(bytes + self.next.heap_bytes()).await?;
         }
         let Some(mut finer) = finer else {
-            self.last_sizes = table.keys.sizes();
+            if table.heap_bytes() < self.table_bytes / 2 {
+                self.last_sizes = table.keys.sizes();
+            }
             return Ok(Merged::Whole(Box::new(table)));
         };
         table.write(&mut finer)?;

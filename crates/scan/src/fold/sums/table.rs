@@ -72,7 +72,9 @@ impl Table {
     ) -> bool {
         if self.rows == 0 {
             let most_slots = MOST_TOTALS / aggregates.next_power_of_two().max(WIDTH);
-            if groups.len() > most_slots || rows_ahead() < LEAST_ROWS + ROWS_PER_GROUP * groups.len() {
+            // If most rows start a group, so will those to come.
+            let are_new = groups.len() > each.len() / 2 && each.first() == Some(&groups.start) && groups.start > 0;
+            if are_new || groups.len() > most_slots || rows_ahead() < LEAST_ROWS + ROWS_PER_GROUP * groups.len() {
                 return false;
             }
             // Later batches may bring further groups.
