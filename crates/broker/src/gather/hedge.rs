@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep};
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
 /// The slowest rate at which a healthy node is expected to scan.
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
+/// Writing rows out as partitioned groups takes up to this many times as long again.
+const PARTITIONING_FACTOR: u32 = 5;
 /// Where the second try would read files through from deep storage, the first gets this many times as long.
 const LAST_HOLDER_FACTOR: u32 = 3;
 /// A read-through that is slower than this, plus the time for its rows and bytes, may be from a server that is cut off.
@@ -97,7 +99,9 @@ impl<'a> Round<'_, 'a> {
         let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
         let bytes = bytes_to_fetch(target, sub_requests);
         let slow = async {
-            sleep(usual_time(target, sub_requests)).await;
+            let partitioning = if self.strategy.partitioned.is_some() { PARTITIONING_FACTOR } else { 0 };
+            let partitioning = Duration::from_millis(rows / SLOWEST_ROWS_PER_MS) * partitioning;
+            sleep(usual_time(target, sub_requests) + partitioning).await;
             while !(is_due() && peers.spend_hedge(rows)) {
                 sleep(HEDGE_AFTER).await;
             }
