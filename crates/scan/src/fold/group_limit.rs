@@ -31,15 +31,15 @@ struct Limit {
     late: u64,
     /// The rows up to which `early` applies.
     early_rows: u64,
-    /// The limit on what `growth` forecasts.
-    most_forecast: u64,
     growth: Option<Growth>,
 }
 
 /// How fast a lane has been finding groups, from which it forecasts those of the whole scan.
 #[derive(Clone, Copy, Default)]
 struct Growth {
-    /// The rows that all lanes together are expected to add.
+    most_groups: f64,
+    /// The rows that this lane, and all lanes together, are expected to add.
+    lane_rows: f64,
     all_rows: f64,
     /// The groups and the rows at the last look.
     groups: f64,
@@ -49,6 +49,11 @@ struct Growth {
 }
 
 impl Growth {
+    /// A lane that is well under way would lose more by giving up than it gains.
+    fn is_too_fast(&mut self, groups: f64, rows: f64) -> bool {
+        rows <= self.lane_rows / 3.0 && self.forecast(groups, rows).is_some_and(|all| all > self.most_groups)
+    }
+
     /// Each time that the groups have doubled, returns a low estimate of how many the scan will have.
     ///
     /// If all keys are equally frequent, the rate of new ones falls in a straight line as they are found, and reaches 0
@@ -73,15 +78,13 @@ impl Limit {
             early,
             late: early.saturating_mul(late_factor),
             early_rows: early.saturating_mul(4).max(expected_rows / 4),
-            most_forecast: early,
             growth: None,
         }
     }
 
     fn is_passed(&mut self, count: usize, rows: u64) -> bool {
-        let forecast = self.growth.as_mut().and_then(|growth| growth.forecast(count as f64, rows as f64));
         count as u64 > if rows <= self.early_rows { self.early } else { self.late }
-            || forecast.is_some_and(|groups| groups > self.most_forecast as f64)
+            || self.growth.as_mut().is_some_and(|growth| growth.is_too_fast(count as f64, rows as f64))
     }
 }
 
@@ -95,17 +98,20 @@ impl GroupLimit {
         let whole = if likely_groups > most_groups {
             // The dictionaries predict too many groups, so a few are enough to show that the filter does not rule them
             // out.
-            Limit { most_forecast: most_groups, ..Limit::new(most_groups / CONFIRMING_SHARE, CONFIRMING_SHARE, rows) }
+            Limit::new(most_groups / CONFIRMING_SHARE, CONFIRMING_SHARE, rows)
         } else {
             Limit::new(most_groups, LATE_FACTOR, rows)
         };
         Self { trial: trial.map(|trial| Limit::new(trial.most_groups, LATE_TRIAL_FACTOR, rows)), whole: Some(whole) }
     }
 
-    /// Makes a lane give up as soon as its first groups show that the scan's `all_rows` will have too many.
-    pub fn with_forecast(mut self, all_rows: u64) -> Self {
+    /// Makes each of so many `lanes` give up as soon as its first groups show that `all_rows` would have to be partitioned.
+    pub fn with_forecast(mut self, grouping: Grouping, all_rows: usize, lanes: usize) -> Self {
+        let Grouping::Whole { most_groups } = grouping else { return self };
+        let (most_groups, all_rows) = (most_groups as f64, all_rows as f64);
         for limit in self.trial.iter_mut().chain(&mut self.whole) {
-            limit.growth = Some(Growth { all_rows: all_rows as f64, ..Growth::default() });
+            limit.growth =
+                Some(Growth { most_groups, lane_rows: all_rows / lanes as f64, all_rows, ..Growth::default() });
         }
         self
     }
@@ -131,8 +137,9 @@ mod tests {
 
     /// The groups at which a lane gives up a scan of `all_rows` that may have 100,000, if it does. Each key stays for three rows.
     fn given_up_at(keys: u64, all_rows: u64) -> Option<usize> {
-        let limit = GroupLimit::new(None, Grouping::Whole { most_groups: 100_000 }, all_rows, 0);
-        let (mut limit, mut groups) = (limit.with_forecast(all_rows).whole?, HashSet::new());
+        let grouping = Grouping::Whole { most_groups: 100_000 };
+        let limit = GroupLimit::new(None, grouping, all_rows, 0);
+        let (mut limit, mut groups) = (limit.with_forecast(grouping, all_rows as usize, 1).whole?, HashSet::new());
         let passed = (1..=all_rows).find(|&row| {
             groups.insert(hash_word(row as i64 / 3) % keys);
             limit.is_passed(groups.len(), row)

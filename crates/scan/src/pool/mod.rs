@@ -413,7 +413,7 @@ impl Pool {
         let mut group_limit = GroupLimit::new(limits.trial, limits.grouping, rows_per_lane, estimate.likely_groups);
         // A dashboard gains more from a partial that can be cached, and bitmaps stop growing all at once.
         if !is_restricted && !limits.priority.is_protected() && !estimate.may_have_bitmaps {
-            group_limit = group_limit.with_forecast(estimate.selected as u64);
+            group_limit = group_limit.with_forecast(limits.grouping, estimate.selected, lanes);
         }
         let plan = JobPlan {
             scan,
