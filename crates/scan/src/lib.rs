@@ -29,6 +29,7 @@ pub mod summary;
 mod vector;
 pub mod winners;
 
+pub use baton_segment::vectorized;
 pub use codec::Malformed;
 pub use error::ScanError;
 pub use evaluate::{EvaluationLimits, evaluate};

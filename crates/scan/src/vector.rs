@@ -6,8 +6,8 @@ use arrow_array::{
     cast::AsArray,
     types::{Float64Type, Int64Type, TimestampMillisecondType},
 };
-use arrow_buffer::{NullBuffer, OffsetBuffer};
-use baton_segment::{Mask, vectorized};
+use arrow_buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use baton_segment::{BLOCK, Mask, vectorized};
 use baton_types::{ColumnType, QueryError, Value};
 use std::{cmp::Ordering, ops::Range, sync::Arc};
 
@@ -128,19 +128,37 @@ impl Vector {
     /// Makes null exactly those of the first `rows` that are not `present`.
     pub fn set_nulls(&mut self, present: &Mask, rows: usize) {
         self.nulls.clear();
-        if present.count() == rows {
-            return;
+        if present.count() < rows {
+            self.set_null_bits(present.0.into_iter(), rows);
         }
+    }
+
+    /// `present` has a bit for each of so many rows.
+    fn set_null_bits(&mut self, present: impl Iterator<Item = u64>, rows: usize) {
+        /// For each byte, whether each of its bits is 0.
+        static ARE_NULL: [[bool; 8]; 256] = {
+            let (mut table, mut n) = ([[false; 8]; 256], 0);
+            while n < 256 * 8 {
+                table[n / 8][n % 8] = (n / 8) >> (n % 8) & 1 == 0;
+                n += 1;
+            }
+            table
+        };
         self.nulls.resize(rows.next_multiple_of(64), false);
+        for (nulls, word) in self.nulls.as_chunks_mut::<64>().0.iter_mut().zip(present) {
+            for (nulls, byte) in nulls.as_chunks_mut::<8>().0.iter_mut().zip(word.to_le_bytes()) {
+                *nulls = ARE_NULL[usize::from(byte)];
+            }
+        }
+        self.nulls.truncate(rows);
+    }
+
+    #[inline(always)]
+    fn map_words(&mut self, change: impl Fn(i64) -> i64) {
         vectorized(
             #[inline(always)]
-            || {
-                for (nulls, word) in self.nulls.as_chunks_mut::<64>().0.iter_mut().zip(present.0) {
-                    nulls.iter_mut().enumerate().for_each(|(bit, null)| *null = word & (1 << bit) == 0);
-                }
-            },
+            || self.words.iter_mut().for_each(|word| *word = change(*word)),
         );
-        self.nulls.truncate(rows);
     }
 
     /// The rows that are not null. The vector must not be longer than a block.
@@ -251,7 +269,8 @@ impl Vector {
             ColumnType::Long => vector.words.extend(array.as_primitive::<Int64Type>().values()),
             ColumnType::Timestamp => vector.words.extend(array.as_primitive::<TimestampMillisecondType>().values()),
             ColumnType::Double => {
-                vector.words.extend(array.as_primitive::<Float64Type>().values().iter().map(|&it| to_word(it)));
+                vector.words.extend_from_slice(array.as_primitive::<Float64Type>().values().inner().typed_data());
+                vector.map_words(|bits| to_word(f64::from_bits(bits as u64)));
             }
             ColumnType::Boolean => vector.words.extend(array.as_boolean().values().iter().map(i64::from)),
             _ => {
@@ -261,7 +280,7 @@ impl Vector {
             }
         }
         if let Some(valid) = array.nulls().filter(|valid| valid.null_count() > 0) {
-            vector.nulls.extend(valid.iter().map(|is_valid| !is_valid));
+            vector.set_null_bits(valid.inner().bit_chunks().iter_padded(), valid.len());
         }
         vector
     }
@@ -275,12 +294,18 @@ impl Vector {
     }
 
     pub fn into_arrow(mut self, kind: ColumnType) -> Result<ArrayRef, QueryError> {
-        let nulls = (!self.nulls.is_empty()).then(|| (0..self.len()).map(|row| !self.is_null(row)).collect());
-        let nulls: Option<NullBuffer> = nulls;
+        let nulls = (!self.nulls.is_empty()).then(|| {
+            self.nulls.resize(self.len(), false);
+            let words: Vec<_> = self.nulls.chunks(BLOCK).flat_map(|nulls| Mask::of(nulls, |null| !null).0).collect();
+            NullBuffer::new(BooleanBuffer::new(words.into(), 0, self.len()))
+        });
         Ok(match kind.stored() {
             ColumnType::Long => Arc::new(Int64Array::new(self.words.into(), nulls)),
             ColumnType::Timestamp => Arc::new(TimestampMillisecondArray::new(self.words.into(), nulls)),
-            ColumnType::Double => Arc::new(Float64Array::new(self.words.drain(..).map(to_double).collect(), nulls)),
+            ColumnType::Double => {
+                self.map_words(|word| to_double(word).to_bits() as i64);
+                Arc::new(Float64Array::new(Buffer::from_vec(self.words).into(), nulls))
+            }
             ColumnType::Boolean => Arc::new(BooleanArray::new(self.words.iter().map(|&it| it != 0).collect(), nulls)),
             _ => {
                 let strings = StringArray::try_new(self.offsets()?, self.bytes.into(), nulls);

@@ -1,6 +1,6 @@
 //! Runs the scalar functions inside scans, on the nodes that hold the data. See [`baton_types::functions`].
 
-use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_STRING_BYTES};
+use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_STRING_BYTES, vectorized};
 use crate::{error::classify, values};
 use baton_types::{
     ColumnType, QueryError, Value, Zone,
@@ -158,6 +158,7 @@ fn is_nested(name: &str) -> bool {
 enum Body {
     Function(Arc<ScalarUDF>),
     Cast(CastOptions<'static>),
+    Vectorized(vectorized::Body),
 }
 
 /// A scan's call with its function looked up and its literals converted, ready to be applied to batches of rows.
@@ -175,6 +176,11 @@ impl BoundCall {
         let body = match call.name.as_str() {
             Call::CAST => Body::Cast(DEFAULT_CAST_OPTIONS),
             Call::TRY_CAST => Body::Cast(CastOptions { safe: true, ..DEFAULT_CAST_OPTIONS }),
+            name if call.arguments.iter().all(|it| it.kind() == call.kind)
+                && let Some(body) = vectorized::find(name, &call.kind.arrow(), call.arguments.len()) =>
+            {
+                Body::Vectorized(body)
+            }
             name => {
                 let function =
                     super::scalar_under(name, call.zone, call.rules).or_else(|| LIBRARY.scalars.get(name).cloned());
@@ -204,6 +210,9 @@ impl BoundCall {
         let args: Vec<_> = self.literals.iter().map(argument).collect();
         match &self.body {
             Body::Cast(options) => Ok(cast_with_options(&args[0].to_array(rows)?, self.result.data_type(), options)?),
+            Body::Vectorized(body) => {
+                Ok(body(&args.into_iter().map(|it| it.into_array(rows)).collect::<Result<Vec<_>>>()?))
+            }
             Body::Function(function) => {
                 // Given only scalars, some functions return an array of one row, whatever the number of rows.
                 let is_constant = self.literals.iter().all(Option::is_some);
@@ -322,5 +331,37 @@ impl Kernel for BoundCall {
 
     fn apply(&self, columns: Vec<ArrayRef>, rows: usize) -> Result<ArrayRef, QueryError> {
         self.invoke(columns, rows).map_err(classify)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn vectorized_functions_agree_with_the_library() {
+        let longs = [i64::MIN, -1, 0, 7, i64::MAX].map(Value::Long);
+        let doubles = [f64::NEG_INFINITY, -0.5, 0.0, 2.5, 1e300, f64::INFINITY, f64::NAN].map(Value::Double);
+        let calls = [("floor", 1), ("ceil", 1), ("greatest", 2), ("least", 2), ("greatest", 3), ("least", 3)];
+        for (kind, numbers, calls) in
+            [(ColumnType::Long, &longs[..], &calls[2..]), (ColumnType::Double, &doubles, &calls)]
+        {
+            for (&(name, count), nulls) in calls.iter().flat_map(|call| (0..4).map(move |nulls| (call, nulls))) {
+                let column = |nth: usize| {
+                    let beyond = if nth < nulls { &Value::Null } else { &numbers[0] };
+                    values::array(
+                        (0..512).map(|row| Ok(numbers.get(row >> (3 * nth) & 7).unwrap_or(beyond).clone())),
+                        kind,
+                    )
+                    .unwrap()
+                };
+                let argument = Expr::Column(baton_types::Column { name: "x".into(), kind });
+                let mut bound = BoundCall::new(&Call::new(name, vec![argument; count], kind, false)).unwrap();
+                assert!(matches!(bound.body, Body::Vectorized(_)));
+                let ours = bound.invoke((0..count).map(column).collect(), 512).unwrap();
+                bound.body = Body::Function(LIBRARY.scalars[name].clone());
+                assert_eq!(&ours, &bound.invoke((0..count).map(column).collect(), 512).unwrap(), "{name} of {kind}");
+            }
+        }
     }
 }

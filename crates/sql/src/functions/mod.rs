@@ -26,6 +26,7 @@ mod text;
 pub mod time;
 mod to_char;
 mod url;
+mod vectorized;
 mod whole_columns;
 
 pub use array::array as array_text;

@@ -2,7 +2,9 @@
 //!
 //! Multiplying by a power of ten would not do: `0.285 * 100` is 28.499999999999996, and `1e300 * 1e10` is infinite.
 
+use super::vectorized::map_doubles;
 use crate::error::invalid;
+use baton_scan::vectorized;
 use datafusion::{
     arrow::{
         array::{ArrayRef, AsArray, Float64Array, Int64Array},
@@ -10,6 +12,7 @@ use datafusion::{
         datatypes::{DataType, Float64Type, Int64Type},
         error::ArrowError,
     },
+    common::ScalarValue,
     error::Result,
     logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility},
 };
@@ -17,6 +20,8 @@ use std::sync::Arc;
 
 /// Dropping this many digits leaves nothing of a long or of a double's digits, so dropping more changes nothing.
 const MAX_DROPPED_DIGITS: i64 = 20;
+/// A smaller number and a half have at most 15 digits, all of which a double keeps.
+const MAX_SCALED: f64 = 1e13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Mode {
@@ -41,33 +46,46 @@ impl Mode {
             .map_err(|_| invalid(format!("ROUND({number}, {places}) overflows a 64-bit integer; cast to DOUBLE first")))
     }
 
-    /// Rounds by multiplying by a power of ten, which is much faster than working on digits. Returns `None` if the
-    /// number is so large, or so close to a rounding boundary, that the error of the multiplication could change the
-    /// result.
-    fn far_from_an_edge(self, number: f64, places: i64) -> Option<f64> {
-        /// Below this magnitude, the rounding error of the product is far less than `MARGIN`.
-        const LARGEST: f64 = 1e11;
-        const MARGIN: f64 = 1e-3;
-        let scale = 10_i64.checked_pow(u32::try_from(places).ok()?)? as f64;
-        let round = |scaled: f64| if self == Self::TowardsZero { scaled.trunc() } else { scaled.round() };
-        let scaled = number * scale;
-        (scaled.abs() < LARGEST && round(scaled - MARGIN) == round(scaled + MARGIN)).then(|| round(scaled) / scale)
+    /// What [`Self::by_digits`] gives, without a branch. The number times the `scale` must be below [`MAX_SCALED`].
+    ///
+    /// The product only finds the nearest edge between two results. That edge has so few digits that it is shown as it is, so
+    /// comparing the number with it compares their digits.
+    #[inline(always)]
+    fn by_nearest_edge(self, number: f64, scale: f64) -> f64 {
+        let half = if self == Self::TowardsZero { 0.0 } else { 0.5 };
+        let above = (number.abs() * scale + (0.5 + half)).trunc();
+        let kept = if number.abs() >= (above - half) / scale { above } else { above - 1.0 };
+        (kept / scale).copysign(number)
+    }
+
+    fn by_digits(self, number: f64, places: i64) -> f64 {
+        let Some((digits, exponent)) = shortest_decimal(number) else { return number };
+        let kept = self.drop_digits(digits, (-exponent).saturating_sub(places));
+        format!("{kept}e{exponent}").parse().unwrap_or(number)
     }
 
     fn double(self, number: f64, places: i64) -> f64 {
-        match (self, places) {
-            (Self::HalfAwayFromZero, 0) => number.round(),
-            (Self::TowardsZero, 0) => number.trunc(),
-            _ => {
-                if let Some(rounded) = self.far_from_an_edge(number, places) {
-                    return rounded;
-                }
-                let Some((digits, exponent)) = shortest_decimal(number) else { return number };
-                let kept = self.drop_digits(digits, (-exponent).saturating_sub(places));
-                format!("{kept}e{exponent}").parse().unwrap_or(number)
-            }
+        match (self, places, scale_of(places)) {
+            (Self::HalfAwayFromZero, 0, _) => number.round(),
+            (Self::TowardsZero, 0, _) => number.trunc(),
+            (.., Some(scale)) if number.abs() * scale < MAX_SCALED => self.by_nearest_edge(number, scale),
+            _ => self.by_digits(number, places),
         }
     }
+
+    /// `None` unless vector instructions can do it.
+    fn doubles(self, numbers: &Float64Array, places: i64) -> Option<ArrayRef> {
+        let scale = scale_of(places)?;
+        let are_small = vectorized(
+            #[inline(always)]
+            move || numbers.values().iter().fold(true, |all, number| all & (number.abs() * scale < MAX_SCALED)),
+        );
+        are_small.then(|| map_doubles(numbers, move |number| self.by_nearest_edge(number, scale)))
+    }
+}
+
+fn scale_of(places: i64) -> Option<f64> {
+    Some(10_i64.checked_pow(u32::try_from(places).ok()?)? as f64)
 }
 
 /// The fewest digits that stand for `number`, and the power of ten of the last one. Infinities and NaN have none.
@@ -112,6 +130,14 @@ impl ScalarUDFImpl for Rounding {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let arguments = ColumnarValue::values_to_arrays(&call.args)?;
         let numbers = &arguments[0];
+        let same_places = match call.args.get(1) {
+            None => Some(0),
+            Some(ColumnarValue::Scalar(ScalarValue::Int64(places))) => *places,
+            Some(_) => None,
+        };
+        if let Some(rounded) = same_places.and_then(|places| self.mode.doubles(numbers.as_primitive_opt()?, places)) {
+            return Ok(ColumnarValue::Array(rounded));
+        }
         let places = match arguments.get(1) {
             Some(places) => places.as_primitive::<Int64Type>().clone(),
             None => Int64Array::from_value(0, numbers.len()),
@@ -129,5 +155,33 @@ impl ScalarUDFImpl for Rounding {
             }
         };
         Ok(ColumnarValue::Array(rounded))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    #[test]
+    fn comparing_with_an_edge_gives_what_the_digits_do() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let (halves, places) = (
+                random.random_range(0..20_000_000_000_000_i64) >> random.random_range(0..45),
+                random.random_range(0..=18),
+            );
+            let (edge, scale) =
+                (format!("{}e{}", 5 * halves, -1 - places).parse::<f64>().unwrap(), scale_of(places).unwrap());
+            for number in [edge, -edge, edge.next_up(), edge.next_down(), edge * random.random::<f64>()] {
+                for mode in [Mode::HalfAwayFromZero, Mode::TowardsZero] {
+                    assert_eq!(
+                        mode.by_nearest_edge(number, scale),
+                        mode.by_digits(number, places),
+                        "{mode:?} {number} {places}"
+                    );
+                }
+            }
+        }
     }
 }
