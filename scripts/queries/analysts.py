@@ -82,6 +82,12 @@ QUERIES = {
     "some-stores": f"SELECT category, SUM(price), COUNT(*) FROM sales WHERE store IN ({STORES}) GROUP BY 1",
     "many-skus": f"SELECT region, SUM(quantity) FROM sales WHERE sku IN ({SKUS}) GROUP BY 1",
     "audience": f"SELECT channel, COUNT(*), SUM(price) FROM sales WHERE customer IN ({CUSTOMERS}) GROUP BY 1",
+    "labels": "SELECT region || ' / ' || channel, SUM(price) FROM sales GROUP BY 1",
+    "outcomes": "SELECT CONCAT(method, ' ', CAST(status AS VARCHAR)), COUNT(*) FROM requests GROUP BY 1",
+    "sizes": "SELECT FLOOR(bytes / 100000.0) * 100000, COUNT(*) FROM requests GROUP BY 1",
+    "magnitudes": "SELECT FLOOR(LOG10(bytes)), COUNT(*) FROM requests GROUP BY 1",
+    "overhead": "SELECT pop, SUM(GREATEST(ms - origin_ms, 0)), MAX(LEAST(ms, bytes)) FROM requests GROUP BY 1",
+    "pace": "SELECT ROUND(seconds / km), COUNT(*) FROM trips GROUP BY 1",
 }
 
 

@@ -30,7 +30,8 @@ pub(super) enum ComputedKey<'a> {
 impl<'a> ComputedKey<'a> {
     pub fn bind(expr: &'a Expr, columns: Columns<'a>) -> Result<Self> {
         let memo = Memo::of(Inputs::of([expr]), columns)?;
-        if let (Expr::Case(cases, otherwise), None) = (expr, &memo) {
+        let is_looked_up = memo.as_ref().is_some_and(|memo| memo.has_one_input());
+        if let (Expr::Case(cases, otherwise), false) = (expr, is_looked_up) {
             let mut branches = Vec::with_capacity(cases.len() + 1);
             for (when, then) in cases {
                 same_kind(then, otherwise)?;

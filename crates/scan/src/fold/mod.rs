@@ -197,13 +197,13 @@ impl<'a> Outputs<'a> {
     }
 }
 
-/// If the scan returns rows with a limit, and is ordered first by a column of longs or times, returns that column and
+/// If the scan returns rows with a limit, and is ordered first by a column of numbers or times, returns that column and
 /// its order. Blocks can then be pruned by it.
 pub(crate) fn leading_column(scan: &Scan) -> Option<(&str, Order)> {
     let (Output::Rows(values), Some(top)) = (&scan.output, &scan.top) else { return None };
     let order = top.limit.and(top.order.first())?;
     match &values[order.column] {
-        Expr::Column(column) if Kind::from(column.kind) == Kind::Long => Some((&column.name, *order)),
+        Expr::Column(column) if matches!(column.kind.into(), Kind::Long | Kind::Double) => Some((&column.name, *order)),
         _ => None,
     }
 }
@@ -475,13 +475,15 @@ impl<'a> Aggregator<'a> {
         };
         *threshold = self.threshold;
         let keys = if order.descending { !self.threshold..=i64::MAX } else { i64::MIN..=self.threshold };
-        match find_column(selector.section, name, Kind::Long)? {
-            // The user chooses the threshold. Of all columns' bounds, only those of the time are no secret.
-            Some(column) if selector.has_row_filter && name != TIME => {
-                selector.restrict_blindly((name, column), keys, order.nulls_first)?;
-            }
-            Some(column) if !(order.nulls_first && column.has_nulls()) => selector.restrict((name, column), keys)?,
-            _ => {}
+        let Some(column) = find_column(selector.section, name, scan.kinds()[order.column].into())? else {
+            return Ok(true);
+        };
+        let keys = column.keys_of_words(keys);
+        // The user chooses the threshold. Of all columns' bounds, only those of the time are no secret.
+        if selector.has_row_filter && name != TIME {
+            selector.restrict_blindly((name, column), keys, order.nulls_first)?;
+        } else if !(order.nulls_first && column.has_nulls()) {
+            selector.restrict((name, column), keys)?;
         }
         Ok(true)
     }

@@ -360,6 +360,14 @@ impl Batch {
         any
     }
 
+    /// As [`Self::keys_where`], but `to` is always filled.
+    #[inline]
+    pub fn keys_or_least(&self, column: &Column, matter: impl Fn((i64, i64)) -> bool, to: &mut Vec<i64>) {
+        if !self.keys_where(column, matter, to) && self.current.len() == 1 {
+            to.fill(self.bounds(column).0);
+        }
+    }
+
     /// Each row's key less `base`, which must fit.
     pub fn codes(&self, column: &Column, base: i64, to: &mut Vec<u32>) {
         to.resize(self.len, 0);

@@ -5,6 +5,7 @@ use super::{
     arithmetic::{self, Linear},
     batch::Batch,
     call::BoundCall,
+    columns_read::is_one_bucket,
     cost::{self, RowCost},
     draw_column, find_column,
     memo::Memoized,
@@ -288,7 +289,8 @@ impl<'a> BoundExpr<'a> {
             Self::Column(column) => batch.values(column, to),
             Self::Earlier(frame, position) => frame.values(*position, batch, to),
             Self::TimeFloor(time, grain) => {
-                batch.values(time, to);
+                to.clear_text(false);
+                batch.keys_or_least(time, |bounds| !is_one_bucket(grain, bounds), &mut to.words);
                 let (mut known, mut floor) = (Interval::new(0, 0), 0);
                 for word in &mut to.words {
                     if !known.contains(*word) {

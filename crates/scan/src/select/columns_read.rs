@@ -3,8 +3,9 @@
 use crate::summary;
 use baton_segment::{Column, Section};
 use baton_types::{
-    TIME,
+    Grain, TIME,
     scan::{Expr, Filter, Output},
+    time::Period,
 };
 use smallvec::SmallVec;
 
@@ -14,6 +15,16 @@ pub(crate) struct ColumnsRead<'a> {
     names: SmallVec<[&'a str; 8]>,
     /// Whether the columns in which a summary keeps counts, and its aggregates of these columns, are read too.
     has_states: bool,
+    /// The grains by which the time is read, and whether it is also read as it is.
+    grains: SmallVec<[&'a Grain; 1]>,
+    has_plain_time: bool,
+}
+
+/// Whether all times within these bounds are plainly in one bucket. Such a block's times are never read for that grain.
+#[inline]
+pub(crate) fn is_one_bucket(grain: &Grain, (min, max): (i64, i64)) -> bool {
+    let Grain { period: Period::Fixed { length, origin }, zone: None } = *grain else { return false };
+    max.wrapping_sub(min) < length - min.wrapping_sub(origin).rem_euclid(length)
 }
 
 impl<'a> ColumnsRead<'a> {
@@ -34,17 +45,37 @@ impl<'a> ColumnsRead<'a> {
     }
 
     fn add_input(&mut self, input: &'a Expr) {
-        self.add(input.as_column().map_or(TIME, |column| &column.name));
+        match input {
+            Expr::TimeFloor(grain) if self.grains.contains(&grain) => {}
+            Expr::TimeFloor(grain) => {
+                self.grains.push(grain);
+                self.add_name(TIME);
+            }
+            _ => self.add(input.as_column().map_or(TIME, |column| &column.name)),
+        }
+    }
+
+    /// Whether the times of a block with these bounds are read.
+    pub fn reads_times(&self, bounds: (i64, i64)) -> bool {
+        self.has_plain_time || !self.grains.iter().all(|grain| is_one_bucket(grain, bounds))
     }
 
     pub fn add(&mut self, name: &'a str) {
+        self.has_plain_time |= name == TIME;
+        self.add_name(name);
+    }
+
+    /// As [`Self::add`], without a change to [`Self::reads_times`].
+    pub fn add_name(&mut self, name: &'a str) {
         if let Err(position) = self.names.binary_search(&name) {
             self.names.insert(position, name);
         }
     }
 
     pub fn extend(&mut self, other: &Self) {
-        other.names.iter().for_each(|name| self.add(name));
+        other.names.iter().for_each(|name| self.add_name(name));
+        self.grains.extend_from_slice(&other.grains);
+        self.has_plain_time |= other.has_plain_time;
         self.has_states |= other.has_states;
     }
 

@@ -157,7 +157,7 @@ impl Pattern {
 
     /// A literal that every match contains. The head is not used for this, since a sorted dictionary finds a prefix by
     /// binary search.
-    fn required_literal(&self) -> Option<&Finder<'static>> {
+    pub fn required_literal(&self) -> Option<&Finder<'static>> {
         match self.middle.first().or(self.tail.as_ref())? {
             Part::Literal(finder) if !self.ignore_case && !finder.needle().is_empty() => Some(finder),
             _ => None,

@@ -5,7 +5,7 @@
 //! of the scan gets long. After it, blocks and whole files that have no matching code are skipped.
 
 use super::{batch::Batch, cost::RowCost, like::Pattern};
-use baton_segment::{BLOCK, Column, Mask};
+use baton_segment::{BLOCK, Column, Mask, Needle};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -103,6 +103,8 @@ pub(crate) struct LikeCodes<'a> {
     has_room: bool,
     /// Made when the first row comes.
     verdicts: Option<Arc<Verdicts>>,
+    /// Made once so many values are tested at a time that it pays.
+    needle: Option<Needle>,
     /// What [`baton_segment::Dictionary::gather`] writes to.
     ends: Vec<i64>,
     bytes: Vec<u8>,
@@ -124,6 +126,7 @@ impl<'a> LikeCodes<'a> {
             candidates,
             has_room: false,
             verdicts: None,
+            needle: None,
             ends: Vec::new(),
             bytes: Vec::new(),
         }
@@ -270,6 +273,20 @@ impl<'a> LikeCodes<'a> {
 
     /// Calls `on_match` with the position of each of `codes` that matches.
     fn test(&mut self, codes: &[u32], mut on_match: impl FnMut(usize)) {
+        let dictionary = self.column.dictionary();
+        if self.needle.is_none() && codes.len() >= BLOCK / 2 {
+            self.needle = self.pattern.required_literal().and_then(|literal| dictionary.needle(literal.needle()));
+        }
+        let Some(needle) = &self.needle else { return self.decode_and_test(codes, on_match) };
+        let mut likely = Vec::new();
+        self.ends.clear();
+        self.ends.extend(codes.iter().map(|&code| i64::from(code)));
+        dictionary.search(needle, &self.ends, |position| likely.push(position));
+        let codes: Vec<_> = likely.iter().map(|&position| codes[position]).collect();
+        self.decode_and_test(&codes, |nth| on_match(likely[nth]));
+    }
+
+    fn decode_and_test(&mut self, codes: &[u32], mut on_match: impl FnMut(usize)) {
         let dictionary = self.column.dictionary();
         let chunk = dictionary.values_per_chunk();
         for (codes, first) in codes.chunks(chunk).zip((0..).step_by(chunk)) {

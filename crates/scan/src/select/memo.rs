@@ -1,6 +1,6 @@
-//! Computes an expression of a single input once for each value of that input, and not for each row.
+//! Computes an expression of few inputs once for each combination of their values, and not for each row.
 //!
-//! The input is a column of strings, a narrow range of numbers, or a bucket of time. When a batch has values that are
+//! An input is a column of strings, a narrow range of numbers, or a bucket of time. When a batch has values that are
 //! new, the expression is evaluated in the first row that has each. So it never sees a value that no selected row has,
 //! which matters both for speed and for expressions that can fail. See journal/functions.md.
 
@@ -12,10 +12,15 @@ use super::{
     slots::{SLOTS_PER_ROW, Slots, look_up_or_find},
 };
 use crate::{error::Result, partial::dictionary::UNKNOWN, vector::Vector};
+use baton_segment::vectorized;
 use baton_types::scan::Expr;
+use smallvec::SmallVec;
 
 /// Without a function, an expression of numbers is so quick that only a table in the processor's cache can beat it.
 const MAX_CHEAP_SLOTS: usize = 1 << 14;
+/// The most inputs, and the most combinations of their values if there are several.
+const MAX_INPUTS: usize = 4;
+const MAX_COMBINATIONS: usize = 1 << 17;
 /// What finding a row's entry takes at most, in nanoseconds, and the bytes of the buffers for it.
 const ROW_NANOS: usize = 20;
 const ROW_BYTES: usize = 32;
@@ -23,7 +28,7 @@ const ROW_BYTES: usize = 32;
 /// What an expression reads.
 #[derive(Default)]
 pub(crate) struct Inputs<'a> {
-    first: Option<&'a Expr>,
+    first: SmallVec<[&'a Expr; MAX_INPUTS]>,
     has_others: bool,
     has_call: bool,
 }
@@ -33,7 +38,9 @@ impl<'a> Inputs<'a> {
         let mut inputs = Self::default();
         for expr in expressions {
             expr.walk(&mut |part| match part {
-                Expr::Column(_) | Expr::TimeFloor(_) => inputs.has_others |= *inputs.first.get_or_insert(part) != part,
+                Expr::Column(_) | Expr::TimeFloor(_) if inputs.first.contains(&part) => {}
+                Expr::Column(_) | Expr::TimeFloor(_) if inputs.first.len() == MAX_INPUTS => inputs.has_others = true,
+                Expr::Column(_) | Expr::TimeFloor(_) => inputs.first.push(part),
                 Expr::Call(_) => inputs.has_call = true,
                 _ => {}
             });
@@ -44,7 +51,8 @@ impl<'a> Inputs<'a> {
 
 /// A cache with a number for each slot. What the numbers stand for is up to the caller.
 pub(crate) struct Memo<'a> {
-    slots: Slots<'a>,
+    /// Each with the number of its own slots.
+    inputs: SmallVec<[(Slots<'a>, usize); 1]>,
     count: usize,
     /// The table stays empty until enough rows have come to make it worthwhile.
     table: Vec<u32>,
@@ -56,15 +64,30 @@ pub(crate) struct Memo<'a> {
 }
 
 impl<'a> Memo<'a> {
-    /// `None` unless there is exactly one input, and it has few enough values.
+    /// `None` unless the inputs have few enough values.
     pub fn of(inputs: Inputs<'a>, columns: Columns<'a>) -> Result<Option<Box<Self>>> {
-        let Some(input) = inputs.first.filter(|_| !inputs.has_others) else { return Ok(None) };
-        let Some((slots, count)) = Slots::of(&BoundExpr::bind(input, columns)?) else { return Ok(None) };
-        if count > MAX_CHEAP_SLOTS && !inputs.has_call && !slots.are_strings() {
+        let Inputs { first, has_others: false, has_call } = inputs else { return Ok(None) };
+        let (mut inputs, mut count) = (SmallVec::<[_; 1]>::new(), 1_usize);
+        for input in first {
+            let Some((slots, own_count)) = Slots::of(&BoundExpr::bind(input, columns)?) else { return Ok(None) };
+            inputs.push((slots, own_count));
+            count = count.saturating_mul(own_count);
+        }
+        let is_costly = has_call || inputs.iter().all(|(slots, _)| slots.are_strings());
+        let is_worthwhile = match inputs.len() {
+            0 => false,
+            1 => is_costly || count <= MAX_CHEAP_SLOTS,
+            _ => is_costly && count <= MAX_COMBINATIONS,
+        };
+        if !is_worthwhile {
             return Ok(None);
         }
         let (table, wanted, keys, firsts) = Default::default();
-        Ok(Some(Box::new(Self { slots, count, table, has_room: false, rows_seen: 0, wanted, keys, firsts })))
+        Ok(Some(Box::new(Self { inputs, count, table, has_room: false, rows_seen: 0, wanted, keys, firsts })))
+    }
+
+    pub fn has_one_input(&self) -> bool {
+        self.inputs.len() == 1
     }
 
     pub fn slots(&self) -> usize {
@@ -72,11 +95,11 @@ impl<'a> Memo<'a> {
     }
 
     /// Asks for memory for the table and `more_bytes`. The memo is never used unless that is granted. `inner` adds the
-    /// cost of the expression itself, whose operands then need no tables of their own.
+    /// cost of the expression itself, whose operands need no tables of their own if it has a single input.
     pub fn add_cost(&mut self, more_bytes: usize, cost: &mut RowCost, inner: impl FnOnce(&mut RowCost)) {
         self.has_room = cost.grant_table(self.count * size_of::<u32>() + more_bytes);
         cost.add(ROW_NANOS, ROW_BYTES);
-        cost.without_tables(inner);
+        if self.inputs.len() == 1 { cost.without_tables(inner) } else { inner(cost) }
     }
 
     /// Counts a batch's rows, and returns whether it is now worthwhile to [`Self::look_up`] them.
@@ -113,7 +136,15 @@ impl<'a> Memo<'a> {
         compute: impl FnOnce(&Batch, &mut Vec<u32>) -> Result<()>,
     ) -> Result<()> {
         self.table.resize(self.count, UNKNOWN);
-        self.slots.read(batch, &mut self.keys, &mut self.wanted);
+        self.inputs[0].0.read(batch, &mut self.keys, &mut self.wanted);
+        for (slots, count) in &self.inputs[1..] {
+            slots.read(batch, &mut self.keys, numbers);
+            let (both, count) = (self.wanted.iter_mut().zip(&*numbers), *count as u32);
+            vectorized(
+                #[inline(always)]
+                move || both.for_each(|(combined, slot)| *combined = *combined * count + slot),
+            );
+        }
         look_up_or_find(&mut self.table, &self.wanted, numbers, |new, found| {
             batch.subset(new.positions, &mut self.firsts);
             compute(&self.firsts, found)

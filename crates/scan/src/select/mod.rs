@@ -230,11 +230,14 @@ impl<'a> Selector<'a> {
         let section = input.section()?;
         let time = time_column(section)?;
         let times = Predicate::any(input.intervals.iter().map(|interval| Ok(time_within(time, interval))))?;
+        let has_window = !matches!(times, Predicate::Always(_));
         let mut reads = section.is_mapped().then(Box::<Reads>::default);
         if let Some(tested) = reads.as_mut().map(|reads| &mut reads.tested.columns) {
             input.hidden.iter().map(|hidden| &*hidden.filter).chain([filter]).for_each(|it| tested.add_filter(it));
-            if !matches!(times, Predicate::Always(_)) || !input.hidden.is_empty() {
+            if !input.hidden.is_empty() {
                 tested.add(TIME);
+            } else if has_window {
+                tested.add_name(TIME);
             }
             if input.offsets.is_some() || !input.hidden.is_empty() {
                 tested.add(OFFSET);
@@ -269,6 +272,11 @@ impl<'a> Selector<'a> {
             reads,
         };
         selector.choose_index()?;
+        if let Some(reads) = &mut selector.reads {
+            // The rows that an index lists are tested whatever their blocks' bounds are.
+            reads.tested.window = selector.listings.is_empty().then_some(input.intervals.as_slice());
+            reads.selected.window = Some(&[Interval::ALL]);
+        }
         selector.predicate.add_cost(&mut selector.cost);
         Ok(selector)
     }
@@ -282,6 +290,8 @@ impl<'a> Selector<'a> {
     /// filter must be that user's row filter.
     pub fn take_simple(&mut self, conditions: &'a Filter) -> Result<Vec<&'a Filter>> {
         self.has_row_filter = true;
+        // A copy of some rows has their very times.
+        self.reads.iter_mut().for_each(|reads| reads.selected.window = None);
         if self.selects_nothing() {
             return Ok(Vec::new());
         }

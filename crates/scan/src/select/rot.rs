@@ -6,6 +6,7 @@
 use super::columns_read::ColumnsRead;
 use crate::error::Result;
 use baton_segment::{Column, Section};
+use baton_types::{Interval, TIME};
 use std::ops::Range;
 
 /// Blocks wait for their check until there are so many, so that short steps do not check the same block again and again.
@@ -15,6 +16,8 @@ const BLOCKS_AT_ONCE: usize = 32;
 #[derive(Default)]
 pub(crate) struct Unchecked<'a> {
     pub columns: ColumnsRead<'a>,
+    /// Set unless times may be read in any block. They are compared with these intervals, in the blocks that lie in none.
+    pub window: Option<&'a [Interval]>,
     blocks: Vec<usize>,
     /// Covers the blocks whose entries in the directories may have been read.
     entries: Option<Range<usize>>,
@@ -46,8 +49,20 @@ impl Unchecked<'_> {
     }
 
     fn check_with(&mut self, section: &Section, more: impl Fn(&Column) -> baton_segment::Result<()>) -> Result<()> {
-        let check = |column: &Column| column.check_blocks(&self.blocks).and_then(|()| more(column));
-        self.columns.open_in(section).try_for_each(check)?;
+        let time = section.open_column(TIME).map(Column::serial);
+        for column in self.columns.open_in(section) {
+            if let Some(window) = self.window.filter(|_| Some(column.serial()) == time) {
+                let is_read = |&block: &usize| {
+                    let (min, max) = column.block_bounds(block);
+                    self.columns.reads_times((min, max))
+                        || !window.iter().any(|it| it.contains(min) && it.contains(max))
+                };
+                column.check_blocks(&Vec::from_iter(self.blocks.iter().copied().filter(is_read)))?;
+            } else {
+                column.check_blocks(&self.blocks)?;
+            }
+            more(column)?;
+        }
         self.blocks.clear();
         Ok(())
     }

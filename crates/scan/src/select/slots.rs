@@ -105,7 +105,7 @@ impl<'a> Slots<'a> {
                     return to.fill(slot(min));
                 }
                 let times = &mut values.words;
-                batch.keys(time, times);
+                batch.keys_or_least(time, |(min, max)| slot(min) != slot(max), times);
                 vectorized(
                     #[inline(always)]
                     || to.iter_mut().zip(times).for_each(|(to, time)| *to = slot(*time)),

@@ -7,8 +7,8 @@ use crate::{
 use baton_scan::{Input, Limits, ScanError, run_here};
 use baton_segment::{Compression, Segment, Split};
 use baton_types::{
-    Column, ColumnType, FileId, TIME, Value,
-    scan::{Expr, Filter, Output, Scan},
+    Column, ColumnType, FileId, Grain, Interval, TIME, TableSpec, Value,
+    scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 use bytes::Bytes;
 use memmap2::{Mmap, MmapMut};
@@ -92,4 +92,37 @@ fn no_scan_is_misled_by_rot() {
             }
         }
     });
+}
+
+/// A block's times are neither read nor checked where its bounds settle both the window and the bucket.
+#[test]
+fn no_series_is_misled_by_rot_in_its_times() {
+    let mut draw = Draw::new(0);
+    let spec = TableSpec { sort_by: Vec::new(), indexes: vec!["small".into()], ..draw.table() };
+    let mut rows = vec![draw.file(&spec, 1).1.remove(0); 12_000];
+    for (row, nth) in rows.iter_mut().zip(0..) {
+        row.extend([
+            (TIME, Value::Long(1_800_000_000_000 + nth * 20 + nth * nth % 19)),
+            ("small", Value::Long(nth % 300)),
+        ]);
+    }
+    let whole = segment(&spec, &rows, Compression::Full, &Split::default());
+    let sound = Input { intervals: Interval::new(1_800_000_030_000, 1_800_000_200_000).into(), ..whole };
+    let (minute, small) =
+        (Expr::TimeFloor(Grain::every(60_000)), crate::row_filters::column("small", ColumnType::Long));
+    let counts = vec![Aggregate { function: Function::Rows, filter: Filter::TRUE }];
+    for output in [Output::Groups { keys: vec![minute.clone()], aggregates: counts }, Output::Rows(vec![minute])] {
+        for values in [1, 12, 200] {
+            let scan = Scan {
+                output: output.clone(),
+                ..Scan::count(Filter::In(small.clone(), (0..values).map(Value::Long).collect()))
+            };
+            for start in (0..sound.segment.bytes().len()).step_by(600) {
+                let (input, mut bytes) = mapped(&sound);
+                let right = outcome(&scan, &input).unwrap();
+                bytes[start..].iter_mut().take(600).for_each(|byte| *byte = !*byte);
+                assert!(outcome(&scan, &input).is_none_or(|it| it == right), "from byte {start}: {scan:?}");
+            }
+        }
+    }
 }

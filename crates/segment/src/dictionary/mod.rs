@@ -5,6 +5,7 @@
 //! bytes for every code, whatever its bytes are, and [`Dictionary::verify`] checks that those values are sound.
 
 mod ids;
+mod needle;
 mod pages;
 mod plain;
 mod symbols;
@@ -15,6 +16,7 @@ use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLA
 use baton_types::work_budget;
 use bytes::Bytes;
 use ids::Ids;
+pub use needle::Needle;
 use pages::Pages;
 use plain::Plain;
 use std::{
@@ -214,6 +216,20 @@ impl Dictionary {
             Encoding::Symbols(symbols) => symbols.has_longer(codes, limit),
             Encoding::Pages(pages) => pages.has_longer(codes, self.longest(), limit),
         }
+    }
+
+    /// A way to look for `literal` that is faster than decoding, if the encoding has one. Making it takes some microseconds.
+    pub fn needle(&self, literal: &[u8]) -> Option<Needle> {
+        if let Encoding::Symbols(symbols) = &self.encoding { Some(symbols.needle(literal)) } else { None }
+    }
+
+    /// Calls `visit` with the positions of all `codes` whose values contain the literal of one of its [needles](Self::needle),
+    /// and perhaps of others. It is fastest if they ascend.
+    pub fn search(&self, needle: &Needle, codes: &[i64], visit: impl FnMut(usize)) {
+        let Encoding::Symbols(symbols) = &self.encoding else { panic!("it has no needles") };
+        assert!(codes.iter().fold(0, |most, &code| most.max(code as u64)) <= self.len.into());
+        symbols.search(needle, codes, visit);
+        self.lookups().inspect(|lookups| self.note(lookups, codes));
     }
 
     /// Visits some codes and their values, in order.

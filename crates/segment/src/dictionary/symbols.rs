@@ -3,7 +3,7 @@
 //! Values come in groups. The first of a group, its *head*, is stored as it is. Each of the others is the length of the
 //! prefix that it shares with the head, and then the rest as symbols: bytes that each stand for up to eight bytes.
 
-use super::{LOOKAHEAD, append_start, clamped_value, clamped_word};
+use super::{LOOKAHEAD, Needle, append_start, clamped_value, clamped_word};
 use crate::{
     format::word,
     pack::{SLACK, pack, width_for},
@@ -116,39 +116,83 @@ impl Symbols {
                     return *code =
                         append_value((table, lengths), bytes, self.locate_or_empty(*code as u64), longest, to);
                 }
-                let [mut heads, mut prefixes, mut starts, mut counts] = [[0; LOOKAHEAD]; 4];
+                let mut room = [[0; LOOKAHEAD]; 4];
                 // A buffer of its own stays in registers.
                 let mut text = std::mem::take(to);
                 for codes in codes.chunks_mut(LOOKAHEAD) {
-                    let len = codes.len().min(LOOKAHEAD);
-                    for i in 0..len {
-                        let index = (codes[i] as usize).saturating_sub(1);
-                        let place = self.place_of_group(index);
-                        starts[i] = (place >> 16) as usize + index % GROUP * usize::from(place as u8) / 8;
-                    }
-                    starts[..len].iter().for_each(|&entry| prefetch(bytes, entry));
-                    for i in 0..len {
-                        Located { head: heads[i], prefix: prefixes[i], symbols: starts[i], symbol_count: counts[i] } =
-                            self.locate_or_empty(codes[i] as u64);
-                    }
-                    for i in 0..len {
-                        prefetch(bytes, heads[i]);
-                        prefetch(bytes, heads[i] + SLACK - 1);
-                        prefetch(bytes, starts[i] + 7);
-                    }
-                    for i in 0..len {
-                        let value = Located {
-                            head: heads[i],
-                            prefix: prefixes[i],
-                            symbols: starts[i],
-                            symbol_count: counts[i],
-                        };
-                        codes[i] = append_value((table, lengths), bytes, value, longest, &mut text);
+                    for (value, code) in self.locate_all(codes, &mut room).zip(codes) {
+                        *code = append_value((table, lengths), bytes, value, longest, &mut text);
                     }
                 }
                 *to = text;
             },
         );
+    }
+
+    pub fn needle(&self, literal: &[u8]) -> Needle {
+        let texts = self.bytes.as_chunks::<SYMBOL_BYTES>().0;
+        Needle::new(literal, |symbol| &texts[usize::from(symbol)][..self.lengths[usize::from(symbol)].into()])
+    }
+
+    pub fn search(&self, needle: &Needle, codes: &[i64], mut visit: impl FnMut(usize)) {
+        // The needle's state after each prefix of one head, as far as any has been needed.
+        let (bytes, mut head, mut states) = (&self.bytes[..], 0, vec![0]);
+        let mut room = [[0; LOOKAHEAD]; 4];
+        vectorized(
+            #[inline(always)]
+            || {
+                for (codes, first) in codes.chunks(LOOKAHEAD).zip((0..).step_by(LOOKAHEAD)) {
+                    for (value, position) in self.locate_all(codes, &mut room).zip(first..) {
+                        if std::mem::replace(&mut head, value.head) != value.head {
+                            states.truncate(1);
+                        }
+                        if let Some(more) = bytes[head..].get(states.len() - 1..value.prefix) {
+                            let mut state = states[states.len() - 1];
+                            states.extend(more.iter().map(|&byte| {
+                                state = needle.after_byte(state, byte);
+                                state
+                            }));
+                        }
+                        if needle.is_found(states[value.prefix], &bytes[value.symbols..][..value.symbol_count], ESCAPE)
+                        {
+                            visit(position);
+                        }
+                    }
+                }
+            },
+        );
+    }
+
+    /// Locates up to [`LOOKAHEAD`] values, and starts loading them.
+    #[inline(always)]
+    fn locate_all<'r>(
+        &self,
+        codes: &[i64],
+        room: &'r mut [[usize; LOOKAHEAD]; 4],
+    ) -> impl Iterator<Item = Located> + use<'r> {
+        let (bytes, [heads, prefixes, starts, counts]) = (&self.bytes[..], room);
+        let len = codes.len().min(LOOKAHEAD);
+        for i in 0..len {
+            let index = (codes[i] as usize).saturating_sub(1);
+            let place = self.place_of_group(index);
+            starts[i] = (place >> 16) as usize + index % GROUP * usize::from(place as u8) / 8;
+        }
+        starts[..len].iter().for_each(|&entry| prefetch(bytes, entry));
+        for i in 0..len {
+            Located { head: heads[i], prefix: prefixes[i], symbols: starts[i], symbol_count: counts[i] } =
+                self.locate_or_empty(codes[i] as u64);
+        }
+        for i in 0..len {
+            prefetch(bytes, heads[i]);
+            prefetch(bytes, heads[i] + SLACK - 1);
+            prefetch(bytes, starts[i] + 7);
+        }
+        (0..len).map(move |i| Located {
+            head: heads[i],
+            prefix: prefixes[i],
+            symbols: starts[i],
+            symbol_count: counts[i],
+        })
     }
 
     pub fn has_longer(&self, codes: &[u32], limit: usize) -> bool {

@@ -86,6 +86,27 @@ fn values_are_gathered_walked_and_found() {
 }
 
 #[test]
+fn a_needle_finds_the_values_that_contain_its_first_bytes() {
+    let random = &mut StdRng::seed_from_u64(4);
+    for (_, values) in columns(random).into_iter().filter(|(tag, _)| *tag == symbols::TAG) {
+        let (bytes, expanded_bytes) = encode(&values);
+        let dictionary = Dictionary::open(bytes.into(), expanded_bytes).unwrap();
+        let mut codes: Vec<_> = (1..=values.len() as i64).collect();
+        codes[..200].reverse();
+        for _ in 0..60 {
+            let value = values[random.random_range(1..values.len())].as_bytes();
+            let part = &value[random.random_range(0..value.len())..];
+            let (literal, mut found) = (&part[..part.len().min(random.random_range(1..12))], Vec::new());
+            dictionary.search(&dictionary.needle(literal).unwrap(), &codes, |position| found.push(codes[position]));
+            let first = &literal[..literal.len().min(9)];
+            let has_them =
+                |code: &&i64| values[**code as usize - 1].as_bytes().windows(first.len()).any(|it| it == first);
+            assert!(codes.iter().filter(has_them).eq(&found), "{literal:?}");
+        }
+    }
+}
+
+#[test]
 fn forged_dictionaries_are_refused_or_harmless() {
     let random = &mut StdRng::seed_from_u64(2);
     for (_, values) in columns(random).into_iter().filter(|(_, values)| values.len() >= 100) {

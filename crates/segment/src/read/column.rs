@@ -438,6 +438,15 @@ impl Column {
         }
     }
 
+    /// The keys whose [unscaled](Self::unscale) keys are among these.
+    pub fn keys_of_words(&self, words: RangeInclusive<i64>) -> RangeInclusive<i64> {
+        if self.decimals.is_none() {
+            return words;
+        }
+        let [low, high] = [words.start(), words.end()].map(|&word| Value::Double(double::value(word, None)));
+        self.keys_between(Bound::Included(&low), Bound::Included(&high))
+    }
+
     fn possible_keys(&self) -> RangeInclusive<i64> {
         match self.kind {
             Kind::String | Kind::Binary => 1..=self.dictionary.len() as i64,
