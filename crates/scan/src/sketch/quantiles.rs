@@ -33,6 +33,8 @@ const BEFORE_FIRST: i64 = -(1 << 17) - 1;
 const FINE: [u8; 2] = [1, 0];
 /// The window is placed, or placed anew, once the list has gained at least this many buckets.
 const MIN_NEW_BUCKETS: usize = 16;
+/// So many new buckets in the window count for one in the list. They may let it grow over busy buckets that are listed.
+const LISTED_WEIGHT: u32 = 4;
 /// With more new buckets, one pass over all is quicker than inserting each into the list.
 const MAX_INSERTIONS: usize = 64;
 /// A window has at most this many counters for each bucket in it, which bounds the memory that it wastes.
@@ -52,7 +54,7 @@ pub struct Quantiles {
     window: Option<Box<Window>>,
     /// The keys of the least and the greatest value. Invariant: they round to the first and the last bucket.
     ends: [i64; 2],
-    /// How many buckets have a count.
+    /// How many buckets have a count, apart from those that only wait.
     len: u32,
     dropped_bits: u32,
 }
@@ -63,8 +65,11 @@ struct Window {
     /// The counters are for buckets that lie `1 << step_bits` apart.
     step_bits: u32,
     counts: Box<[u16]>,
-    /// The window is placed anew when the list has grown to this length.
-    max_listed: usize,
+    /// Each new bucket takes from this, and the window is placed anew when nothing is left.
+    patience: u32,
+    /// Buckets beyond the window, once for each value. They wait for it to be placed anew, since a long list is slow to search.
+    #[expect(clippy::box_collection, reason = "most windows have none, and there is one for each group")]
+    waiting: Option<Box<Vec<i64>>>,
 }
 
 /// The bits of a value's magnitude, with its sign. Keys are ordered as their values.
@@ -164,9 +169,29 @@ impl Quantiles {
     pub(crate) fn count(&mut self, key: i64, times: u64, precision: Precision) {
         if times > 0 {
             self.reach([key; 2]);
-            self.count_in_bucket(key, times);
+            if times > 1 || !self.let_wait(rounded(key, self.dropped_bits)) {
+                self.count_in_bucket(key, times);
+            }
             self.limit_to(precision);
         }
+    }
+
+    /// Returns false if the bucket can be counted quickly at once.
+    fn let_wait(&mut self, bucket: i64) -> bool {
+        let Some(window) = self.window.as_mut().filter(|_| self.listed.len() > MAX_INSERTIONS) else { return false };
+        if window.counter(bucket).is_some() {
+            return false;
+        }
+        let waiting = window.waiting.get_or_insert_with(|| Box::new(Vec::with_capacity(self.len as usize)));
+        waiting.push(bucket);
+        if waiting.len() == waiting.capacity() {
+            self.rebuild(Vec::new(), self.dropped_bits);
+        }
+        true
+    }
+
+    fn waiting(&self) -> &[i64] {
+        self.window.as_ref().and_then(|window| window.waiting.as_deref()).map_or(&[], Vec::as_slice)
     }
 
     /// Forgets what a sketch of this precision does not know.
@@ -206,8 +231,14 @@ impl Quantiles {
             }
         }
         self.len += u32::from(is_new);
-        let max_listed = self.window.as_ref().map_or(MIN_NEW_BUCKETS, |window| window.max_listed);
-        if is_new && (self.listed.len() >= max_listed || is_too_many(self.len as usize, self.dropped_bits)) {
+        let has_grown = match &mut self.window {
+            Some(window) if is_new => {
+                window.patience = window.patience.saturating_sub(if rest > 0 { LISTED_WEIGHT } else { 1 });
+                window.patience == 0
+            }
+            _ => self.listed.len() >= MIN_NEW_BUCKETS,
+        };
+        if is_new && (has_grown || is_too_many(self.len as usize, self.dropped_bits)) {
             self.rebuild(Vec::new(), self.dropped_bits);
         }
     }
@@ -218,7 +249,8 @@ impl Quantiles {
         let mut all = self.buckets();
         all.extend(added);
         all.sort_by_key(|it| it.0);
-        self.dropped_bits = if is_spread(&all) { dropped_bits.max(MAX_DROPPED_FINE_BITS) } else { dropped_bits };
+        let drops_all = dropped_bits < MAX_DROPPED_FINE_BITS && is_spread(&all);
+        self.dropped_bits = if drops_all { MAX_DROPPED_FINE_BITS } else { dropped_bits };
         loop {
             all.iter_mut().for_each(|it| it.0 = rounded(it.0, self.dropped_bits));
             join_equal(&mut all);
@@ -236,20 +268,26 @@ impl Quantiles {
     /// The sketch as its values alone determine it. It learns that they are widely spread only when it is rebuilt.
     fn settled(&self) -> Cow<'_, Self> {
         let mut settled = Cow::Borrowed(self);
-        if self.dropped_bits < MAX_DROPPED_FINE_BITS && self.len as usize > MAX_SPREAD && is_spread(&self.buckets()) {
+        if !self.waiting().is_empty() {
+            settled.to_mut().rebuild(Vec::new(), self.dropped_bits);
+        } else if self.dropped_bits < MAX_DROPPED_FINE_BITS
+            && self.len as usize > MAX_SPREAD
+            && is_spread(&self.buckets())
+        {
             settled.to_mut().rebuild(Vec::new(), MAX_DROPPED_FINE_BITS);
         }
         settled
     }
 
-    /// A bucket can come twice, each time with a part of its count.
+    /// A bucket can come several times, each time with a part of its count.
     fn unsorted_buckets(&self) -> impl Iterator<Item = (i64, u64)> {
-        self.listed.iter().copied().chain(self.window.iter().flat_map(|window| window.buckets()))
+        let counted = self.listed.iter().copied().chain(self.window.iter().flat_map(|window| window.buckets()));
+        counted.chain(self.waiting().iter().map(|&bucket| (bucket, 1)))
     }
 
     /// The buckets that have a count, in order.
     fn buckets(&self) -> Vec<(i64, u64)> {
-        let mut all = Vec::with_capacity(self.len as usize);
+        let mut all = Vec::with_capacity(self.len as usize + self.waiting().len());
         self.unsorted_buckets().for_each(|bucket| all.push(bucket));
         all.sort_by_key(|it| it.0);
         join_equal(&mut all);
@@ -377,13 +415,13 @@ fn take_window(all: &mut Vec<(i64, u64)>) -> Window {
         }
     }
     // Moving takes time for every bucket, so a large sketch waits for more new ones.
-    let new_buckets = MIN_NEW_BUCKETS.max(all.len() / 8);
+    let patience = MIN_NEW_BUCKETS.max(all.len() / 8) as u32 * LISTED_WEIGHT;
     let (first, mut counts) = (all[fullest.start].0, vec![0; steps(fullest.start, fullest.end - 1) + 1]);
     for (bucket, times) in &mut all[fullest] {
         (counts[(bucket.abs_diff(first) >> step_bits) as usize], *times) = split_count(*times);
     }
     all.retain(|it| it.1 > 0);
-    Window { first, step_bits, counts: counts.into(), max_listed: all.len() + new_buckets }
+    Window { first, step_bits, counts: counts.into(), patience, waiting: None }
 }
 
 /// Reads a number of buckets, and then each with its count. `read_bucket` is given the one before.
@@ -433,7 +471,11 @@ impl Sketch for Quantiles {
     }
 
     fn heap_bytes(&self) -> usize {
-        let window = self.window.as_ref().map_or(0, |window| size_of::<Window>() + size_of_val(&*window.counts));
+        let window = self.window.as_ref().map_or(0, |window| {
+            size_of::<Window>()
+                + size_of_val(&*window.counts)
+                + window.waiting.as_ref().map_or(0, |it| it.capacity() * size_of::<i64>())
+        });
         self.listed.capacity() * size_of::<(i64, u64)>() + window
     }
 
@@ -562,6 +604,20 @@ mod tests {
         let fine = sketch_of(&values, Fine);
         assert!(fine.heap_bytes() <= 6_284);
         assert!(fine.encode().len() <= 1_925);
+    }
+
+    #[test]
+    fn buckets_that_wait_count_in_bytes_and_in_merges() {
+        let random = &mut SmallRng::seed_from_u64(5);
+        let values: Vec<_> = (0..700).map(|_| random.random_range(0.0..30.0_f64).exp2()).collect();
+        let mut once = Quantiles::default();
+        values.iter().for_each(|&value| once.add(value, Fine));
+        assert!(!once.waiting().is_empty());
+        let (mut merged, mut added) = (once.clone(), once.clone());
+        merged.merge(&once);
+        values.iter().for_each(|&value| added.add(value, Fine));
+        let twice = sketch_of(&values, Fine).encode();
+        assert!(merged.encode() == twice && added.encode() == twice);
     }
 
     /// Each value is counted as often as its density says, which gives the thin tails of very many rows.
