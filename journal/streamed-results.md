@@ -27,6 +27,9 @@ overloaded with other work, so the CPU time says more than the seconds do.
 Memory is no higher than with 10 million rows. Only binary `COPY` meets the aim for speed. Text takes twice the CPU, and one thread encodes a connection's rows.
 ADBC receives the same binary `COPY`, so the rest of its time is the client's.
 
+A broker of 8 GiB took 16 streams whose clients stopped reading, refused the next, and still answered small queries. After ten minutes each of those
+clients got an error, and 16 new streams could start.
+
 ## Joins in shares lost
 
 24b06c36 streams a join to a small table by running it once for each share of the large one. Against [joins on the servers](large-joins.md), for a table created

@@ -113,7 +113,7 @@ impl Catalog {
                 );
                 TableSpec::validate_name(&view.name).map_err(invalid)
             }
-            RelationOp::BeginTable { spec, .. } => spec.validate().map_err(invalid),
+            RelationOp::BeginTable { spec, .. } => crate::rules::check(self, &Op::CreateTable(spec.clone())),
             RelationOp::Rename { to, .. } => TableSpec::validate_name(to).map_err(invalid),
             RelationOp::Drop { .. } => Ok(()),
         }

@@ -32,6 +32,24 @@ pub async fn answer(
     service.sql(query, parameters).await
 }
 
+/// Makes an error that names a line and a column of a statement's `query` name those of the whole statement.
+fn placed_in(statement: &str, query: Option<&str>, error: ApiError) -> ApiError {
+    let moved = || {
+        let before = &statement[..statement.rfind(query?)?];
+        let (start, place) = error.message.rsplit_once("Line: ")?;
+        let (line, rest) = place.split_once(", Column: ")?;
+        let (column, end) = rest.split_at(rest.find(|it: char| !it.is_ascii_digit()).unwrap_or(rest.len()));
+        let (line, column) = (line.parse::<usize>().ok()?, column.parse::<usize>().ok()?);
+        let indent = if line == 1 { before.rsplit('\n').next()?.chars().count() } else { 0 };
+        let (line, column) = (line.checked_add(before.matches('\n').count())?, column.checked_add(indent)?);
+        Some(format!("{start}Line: {line}, Column: {column}{end}"))
+    };
+    match moved() {
+        Some(message) if error.code == Code::Syntax => ApiError { message, ..error },
+        _ => error,
+    }
+}
+
 async fn change(
     service: &Arc<Service>,
     (mut parts, body): (Parts, &[u8]),
@@ -56,7 +74,7 @@ async fn change(
             outcome => outcome,
         },
     };
-    let Changed { rows, version, stale, note } = changed?;
+    let Changed { rows, version, stale, note } = changed.map_err(|error| placed_in(whole.text, text, error))?;
     let columns: [(_, ArrayRef); 4] = [
         ("statement", Arc::new(StringArray::from(vec![change.action.tag()]))),
         ("rows", Arc::new(Int64Array::from(vec![rows as i64]))),

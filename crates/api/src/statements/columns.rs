@@ -3,14 +3,17 @@
 use super::invalid;
 use crate::ApiError;
 use arrow_array::{
-    ArrayRef, RecordBatch,
+    ArrayRef, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
     types::{Float64Type, Int64Type},
 };
 use arrow_schema::Schema;
 use baton_decode::MAX_EXACT_WHOLE;
 use baton_sql::repeated;
-use baton_types::{Column, ColumnType, TIME, TableSpec, Value, scan::Expr, shaping::DeclaredColumn};
+use baton_types::{
+    Column, ColumnType, TIME, TableSpec, Value, Zone, scan::Expr, shaping::DeclaredColumn, time::DAY,
+    time_text::parse_time,
+};
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -59,10 +62,12 @@ pub struct Mapping {
     targets: Vec<DeclaredColumn>,
     /// The columns that are left out, and whose `as` is a constant.
     constants: Vec<(DeclaredColumn, Value)>,
+    /// The zone of a time that is given as text without an offset.
+    zone: Option<Zone>,
 }
 
 impl Mapping {
-    pub fn new(result: &[Column], table: &TableSpec) -> Result<Self, ApiError> {
+    pub fn new(result: &[Column], table: &TableSpec, zone: Option<Zone>) -> Result<Self, ApiError> {
         let target = |Column { name, .. }: &Column| {
             table.columns.find(name).cloned().ok_or_else(|| invalid(format!("{} has no column {name}", table.name)))
         };
@@ -81,13 +86,13 @@ impl Mapping {
                 }
             }
         }
-        Ok(Self { targets, constants })
+        Ok(Self { targets, constants, zone })
     }
 
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
         let mut stored = Vec::new();
         for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {
-            stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to)?));
+            stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to, self.zone)?));
         }
         for (to, value) in &self.constants {
             stored.push((to.stored_name(), repeated(value, to.kind, rows.num_rows())?));
@@ -97,7 +102,7 @@ impl Mapping {
 }
 
 /// Gives the values the column's type, if that changes none of them.
-fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn) -> Result<ArrayRef, ApiError> {
+fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn, zone: Option<Zone>) -> Result<ArrayRef, ApiError> {
     let longs = || values.as_primitive::<Int64Type>();
     let is_exact = |long: i64| long.unsigned_abs() <= MAX_EXACT_WHOLE;
     match (from, to.kind) {
@@ -105,6 +110,17 @@ fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn) -> Result<A
         _ if values.null_count() == values.len() => Ok(repeated(&Value::Null, to.kind, values.len())?),
         (ColumnType::Long, ColumnType::Double) if longs().iter().flatten().all(is_exact) => {
             Ok(Arc::new(longs().unary::<_, Float64Type>(|long| long as f64)))
+        }
+        (ColumnType::String, ColumnType::Timestamp | ColumnType::Date) => {
+            let read = |text| match to.kind {
+                ColumnType::Date => parse_time(text, None).filter(|time| time % DAY == 0),
+                _ => parse_time(text, zone),
+            };
+            let unreadable =
+                |text| invalid(format!("the column {} is a {}, which '{text:.40}' is not", to.name, to.kind));
+            let time = |text| read(text).ok_or_else(|| unreadable(text));
+            let times = values.as_string::<i32>().iter().map(|text| text.map(time).transpose());
+            Ok(Arc::new(times.collect::<Result<TimestampMillisecondArray, _>>()?))
         }
         _ => Err(invalid(format!("the column {} is a {}, but the query gives a {from}; cast it", to.name, to.kind))),
     }

@@ -83,7 +83,11 @@ impl Statement<'_> {
         let quoted: Vec<_> = names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\""))).collect();
         let sql = match &quoted[..] {
             [] => query.text.to_owned(),
-            quoted => format!("SELECT * FROM ({}) AS renamed ({})", query.text, quoted.join(", ")),
+            quoted => {
+                // An error names its place in the user's own text.
+                service.run(query, |snapshot| service.engine.describe(query.text, &[], snapshot)).await?;
+                format!("SELECT * FROM (\n{}\n) AS renamed ({})", query.text, quoted.join(", "))
+            }
         };
         let description = service.run(query, |snapshot| service.engine.describe(&sql, &[], snapshot)).await?.value;
         if !description.parameters.is_empty() {

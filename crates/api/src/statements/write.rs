@@ -109,7 +109,7 @@ impl Statement<'_> {
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
         let spec =
             self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
-        let mapping = Mapping::new(&columns, &spec)?;
+        let mapping = Mapping::new(&columns, &spec, self.query.time_zone)?;
         let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
         self.load(caller, OpenLoad::begin(self.service, begin).await?, &mapping, first, rest).await
     }
@@ -119,7 +119,8 @@ impl Statement<'_> {
         // From here on, a change of the table's columns aborts the load.
         let load = OpenLoad::begin(self.service, begin).await?;
         let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
-        let mapping = Mapping::new(&columns::inserted(first.schema_ref(), &self.change.columns, spec)?, spec)?;
+        let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
+        let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
         self.load(caller, load, &mapping, first, rest).await
     }
 

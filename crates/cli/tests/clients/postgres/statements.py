@@ -127,6 +127,7 @@ class Views(Case):
             "DROP VIEW sales": "is a table",
             "DROP TABLE a": "is a view",
             "INSERT INTO a SELECT 1": "is a view",
+            'CREATE TABLE d AS SELECT 1 AS " "': "more than spaces",
             "CREATE TABLE d (x BIGINT)": "SQL can make these changes",
         }.items():
             self.refused(sql, words)
@@ -178,6 +179,23 @@ class Writes(Case):
         create("shaped", {"m": {"type": "double", "was": "n"}}, "update --yes")
         pg.execute("INSERT INTO shaped SELECT NOW(), 1.5")
         self.assertEqual(rows("SELECT m FROM shaped"), [(1.5,)])
+
+    def test_times_and_dates_may_be_text(self):
+        create("dated", {"day": "date"})
+        with psycopg.connect(PG, autocommit=True) as zoned:
+            zoned.execute("SET TIME ZONE 'Asia/Tokyo'")
+            zoned.execute("INSERT INTO dated VALUES ('2020-01-08 10:00:00', '2020-01-09'), ('2020-01-08T01:00:00Z', NULL)")
+        self.assertEqual(rows("SELECT CAST(day AS VARCHAR) FROM dated WHERE __time = '2020-01-08 01:00:00' ORDER BY 1"), [(None,), ("2020-01-09",)])
+        self.refused("INSERT INTO dated VALUES ('soon', NULL)", "which 'soon' is not")
+        self.refused("INSERT INTO dated VALUES ('2020-01-08', '2020-01-09 10:00')", "day is a date")
+
+    def test_a_syntax_error_names_its_place_in_the_whole_statement(self):
+        for sql, place in {
+            "INSERT INTO sales VALUES (1) ON CONFLICT": "Line: 1, Column: 30",
+            "CREATE VIEW v (a)\nAS SELECT 1 1": "Line: 2, Column: 13",
+            "CREATE TABLE t AS\n  SELECT 1\n 1": "Line: 3, Column: 2",
+        }.items():
+            self.assertIn(place, call("/v1/sql", {"query": sql})["message"])
 
     def test_in_a_table_with_a_key_the_last_row_wins(self):
         table = {"name": "latest", "key": ["shop"], "columns": [{"name": "shop", "type": "string"}, {"name": "note", "type": "string"}]}
