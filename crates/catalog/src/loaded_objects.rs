@@ -10,7 +10,7 @@ use crate::{
 use baton_types::{Intervals, LoadId, Version};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 /// About the memory that one object takes.
 const OBJECT_BYTES: usize = 64;
@@ -91,6 +91,29 @@ impl Table {
             load.replace.is_some() || self.loaded_among(&load.objects).into_iter().all(is_shared),
             Stale,
             "another load has loaded some of these objects meanwhile; run this one again to load the rest"
+        );
+        Ok(())
+    }
+
+    /// Refuses to undo a replacement if that would bring back the rows of objects that have been loaded again since.
+    pub(crate) fn require_no_reloaded_objects(&self, replacement: Version) -> Result<(), Refusal> {
+        let Some(undone) = self.tombstones.iter().find(|it| it.version == replacement) else { return Ok(()) };
+        let others = || self.tombstones.iter().filter(|it| it.version != replacement);
+        let time_of = |it: &LoadedObjects| {
+            Tombstone::time_left(&it.time, it.version, others()).intersect(&undone.interval.into())
+        };
+        let loads = |order| {
+            self.loaded_objects
+                .iter()
+                .filter(move |it| it.version.cmp(&replacement) == order && !time_of(it).is_empty())
+        };
+        let later = loads(Ordering::Greater).flat_map(|load| load.objects.iter().copied());
+        let later = ObjectTags(later.filter(|(_, tag)| !tag.is_marker).collect());
+        require!(
+            loads(Ordering::Less).all(|load| load.shared_with(&later).is_empty()),
+            Stale,
+            "objects whose rows it replaced have been loaded again since, and would count twice; load the rows that you \
+             want with --replace"
         );
         Ok(())
     }

@@ -145,6 +145,7 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
             Err(Refusal::NextCommit)
         }
         TableOp::FinishLoad { load, .. } => table.loads.get(load).map_or(Ok(()), |it| table.require_new_objects(it)),
+        TableOp::Rollback(version) => table.require_no_reloaded_objects(*version),
         TableOp::FinishReplay(replay) => table.check_replay(replay),
         _ => Ok(()),
     }

@@ -94,6 +94,18 @@ impl Node {
         }
     }
 
+    /// Whether only the records decide its type.
+    fn is_untyped(&self) -> bool {
+        match self {
+            Self::Field(_) => true,
+            Self::Constant(sql, _) => sql == "NULL",
+            Self::Call(name, arguments) => {
+                ["+", "nvl", "coalesce", "if"].contains(&name.as_str())
+                    && arguments.iter().rev().take(2).all(Self::is_untyped)
+            }
+        }
+    }
+
     fn sql(&self, hint: Option<ColumnType>, find: Find) -> Result<Typed> {
         let (sql, kind) = match self {
             Self::Constant(sql, kind) => (sql.clone(), *kind),
@@ -123,6 +135,11 @@ fn alike<const N: usize>(nodes: [&Node; N], hint: Option<ColumnType>, find: Find
 
 fn call(name: &str, arguments: &[Node], hint: Option<ColumnType>, find: Find) -> Result<(String, ColumnType)> {
     Ok(match (name, arguments) {
+        ("+" | "<" | "<=" | ">" | ">=", [a, b])
+            if a.is_untyped() && b.is_untyped() && alike([a, b], hint.filter(|_| name == "+"), find)?.1 == Text =>
+        {
+            return Err(format!("its {name} works on numbers or on text, whichever the records have"));
+        }
         ("&&" | "||", [a, b]) => {
             let (a, b) = (a.sql(None, find)?.condition()?, b.sql(None, find)?.condition()?);
             (format!("({a} {} {b})", if name == "&&" { "AND" } else { "OR" }), Boolean)

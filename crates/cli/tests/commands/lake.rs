@@ -137,6 +137,11 @@ fn objects_are_left_out_for_as_long_as_their_load_is_in_force() {
         (rows(cluster.command(), "SELECT COUNT(*) FROM sys.masks") == json!([[0]])).then_some(())
     });
     assert_eq!([load(&[]), load(&[])], [(25, true), (25, true)]);
+
+    let replaced = baton(&cluster, &["load", "t", &file(&cluster, "one.ndjson", events(0..1)), "--replace", "all"]);
+    assert_eq!(load(&[]), (36, false));
+    let rollback = ["table", "rollback", "t", replaced.trim().rsplit(' ').next().unwrap(), "--yes"];
+    refused(cluster.command(), &rollback, &["would count twice"]);
 }
 
 #[test]

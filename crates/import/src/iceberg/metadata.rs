@@ -18,6 +18,10 @@ pub(super) struct TableMetadata {
     current_snapshot_id: Option<i64>,
     #[serde(default)]
     snapshots: Vec<SnapshotMetadata>,
+    #[serde(default)]
+    snapshot_log: Vec<Value>,
+    /// It counts the snapshots ever made, from version 2 on.
+    last_sequence_number: Option<i64>,
     current_schema_id: Option<i64>,
     #[serde(default)]
     schemas: Vec<Value>,
@@ -69,7 +73,7 @@ impl TableMetadata {
     }
 
     pub fn name(&self) -> String {
-        format!("iceberg:{}", self.table_uuid.as_ref().unwrap_or(&self.location))
+        format!("iceberg:{}", self.location)
     }
 
     pub fn keeps_metadata_in_its_folder(&self) -> bool {
@@ -80,18 +84,19 @@ impl TableMetadata {
         self.snapshots.iter().find(|it| Some(it.snapshot_id) == self.current_snapshot_id).context("it has no rows")
     }
 
-    /// Names the newest snapshot up to this one that did more than append, or that has expired and so may have.
+    /// A text that stays the same for as long as the table is only appended to.
     pub fn lineage(&self, snapshot: &SnapshotMetadata) -> String {
-        let appends = self.snapshots.iter().filter(|it| it.summary["operation"] == "append");
-        let mut parents: BTreeMap<_, _> = appends.map(|it| (it.snapshot_id, it.parent_snapshot_id)).collect();
-        let mut id = snapshot.snapshot_id;
-        loop {
-            match parents.remove(&id) {
-                Some(Some(parent)) => id = parent,
-                Some(None) => return "only appends".into(),
-                None => return format!("appends after {id}"),
-            }
+        let all_appends = self.snapshots.iter().filter(|it| it.summary["operation"] == "append");
+        let mut parents: BTreeMap<_, _> = all_appends.map(|it| (it.snapshot_id, it.parent_snapshot_id)).collect();
+        // The base is the newest ancestor that did more than append, or that has expired and so may have.
+        let (mut base, mut appends) = (Some(snapshot.snapshot_id), 0);
+        while let Some(parent) = base.and_then(|id| parents.remove(&id)) {
+            (base, appends) = (parent, appends + 1);
         }
+        // A rollback leaves no trace among the ancestors. It shows as a step of the log, or as a snapshot, beside them.
+        let other_steps = self.snapshot_log.len() as i64 - appends;
+        let other_snapshots = self.last_sequence_number.filter(|_| self.format_version > 1).map(|all| all - appends);
+        serde_json::json!([self.table_uuid, base, other_steps, other_snapshots]).to_string()
     }
 
     pub fn columns(&self) -> anyhow::Result<Vec<IcebergColumn>> {

@@ -124,6 +124,25 @@ assert (inferred["name"], [it["name"] for it in inferred["columns"]]) == ("days"
 shutil.copy(first, BUCKET / "days/metadata/00001-of-a-dropped-table.metadata.json")
 refused(table, "do not tell which version is current")
 
+# Rows that were loaded may have left the table although all its snapshots are appends.
+for version in "1", "2":
+    table = create(f"undone{version}", **{"format-version": version})
+    table.append(batch(range(10)))
+    good = table.current_snapshot().snapshot_id
+    check(table, 10)
+    table.append(batch(range(10, 20)))
+    check(table, 20)
+    table.manage_snapshots().rollback_to_snapshot(good).commit()
+    refused(table, "load it with --replace")
+    table.append(batch(range(20, 25)))
+    refused(table, "load it with --replace")
+    check(table, 15, *EVERYTHING)
+CATALOG.drop_table("lake.undone2")
+shutil.rmtree(BUCKET / "undone2")
+table = CATALOG.create_table("lake.undone2", SCHEMA, location=table.location())
+table.append(batch(range(10)))
+refused(table, "load it with --replace")
+
 # Columns go by their ids, and in files without ids by the name mapping.
 table = create("changed", **{"format-version": "1"})
 refused(table, "it has no rows")
