@@ -46,6 +46,9 @@ Strings are the largest part: a column of 60 countries is spelled out, copied an
 - **Asking how large a scan is costs nothing.** With a `LIKE`, TPC-H's query 13 ran its filter four times. Probes are now remembered, and leave costly conditions out.
 - **A small share of memory is enough for idle workers.** Most were started again for each query. They now stay in whatever tasks leave.
 - **A sum of counts is a count.** `ROLLUP` over no rows has a total, whose sum of no parts was null. The generator of joins found that in its first 200 queries.
+- **Forcing small tables onto the servers tests every choice.** It skipped those for small inputs, and one was wrong: of two small sides, only one became whole, so an outer
+  join's rows counted once for each task. Reading found it. Forced queries now have the same choices at lower limits, and an assertion guards the rule.
+- **Walking an outline needs little stack.** A generated query of nested subqueries overflowed that of a broker, in an unoptimised build. The walk now has its own.
 
 ## Left alone
 

@@ -12,6 +12,8 @@ QUERIES = [
     f"SELECT kind, SUM(id - before), MAX(n) FROM (SELECT *, LAG(id) OVER ({BY_USER}) AS before, RANK() OVER ({BY_USER}) AS n FROM events) t GROUP BY 1",
     f"""SELECT label, COUNT(*), SUM(spent) FROM (SELECT id, SUM(cents) OVER ({BY_USER}) AS spent FROM orders) o
         JOIN events e ON e.id = o.id JOIN kinds USING (kind) GROUP BY ROLLUP (label)""",
+    # The side that is kept has fewer rows, and the other has few once it is narrowed.
+    "SELECT COUNT(*), COUNT(e.id) FROM (SELECT __time FROM orders WHERE id < 55000) o LEFT JOIN events e ON e.__time = o.__time",
     # Which rows tie is left open, so this is right only if each stage reads one outcome of the stage before.
     """SELECT COUNT(*), COUNT(DISTINCT id), SUM(n) FROM (SELECT id, n, MAX(id) OVER (PARTITION BY n % 1000) AS last
         FROM (SELECT id, ROW_NUMBER() OVER (PARTITION BY id % 500) AS n FROM events) a) b WHERE last >= id""",

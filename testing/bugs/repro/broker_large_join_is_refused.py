@@ -39,6 +39,10 @@ def main():
         digests = [oracle.execute(f"SELECT COUNT(*), SUM(hash(id, kind, cents)) FROM {it}").fetchall() for it in (repr(file), f"({joined})")]
         promised(digests[0] == digests[1], f"the export has other rows: {digests}")
 
+        chain = "SELECT COUNT(*) FROM kinds k0" + "".join(f" LEFT JOIN kinds k{n + 1} ON k{n + 1}.kind = k{n}.kind" for n in range(120))
+        status, reply = cluster.sql(chain, partitioned=True, join_rewrites=False, timeout_ms=110_000)
+        promised(status == 200 and reply["rows"] == [[6]], f"a deep plan gives {reply}")
+
         token = user(cluster, "tenant", "events", ["read"], "kind <> 'k2'")
         cluster.cli("user", "grant", "tenant", "orders", "read", "--where", "cents > 100")
         own = "WITH events AS (FROM main.events WHERE kind <> 'k2'), orders AS (FROM main.orders WHERE cents > 100) "

@@ -51,6 +51,14 @@ struct Fragment<'a> {
     inputs: Vec<Cut>,
 }
 
+/// Driving recurses once for each level of the plan, and so does making lost rows again. A thread that serves requests has too
+/// little stack for [`outline::MAX_DEPTH`] levels. Only the pages that are touched take memory.
+async fn with_deep_stack<T>(work: impl Future<Output = T>) -> T {
+    const STACK_BYTES: usize = 64 << 20;
+    let mut work = std::pin::pin!(work);
+    std::future::poll_fn(|context| stacker::grow(STACK_BYTES, || work.as_mut().poll(context))).await
+}
+
 impl Engine {
     /// Sends a result that has turned out [too large](result_too_large) to hold.
     pub(crate) async fn stream_from_servers(
@@ -81,7 +89,7 @@ impl Engine {
                 return Ok(None);
             };
             let driver = Driver::new(&outline, &origin, (&**snapshot, stages), probes, is_costly);
-            match (driver.run(delivery).await, outline.next_attempt) {
+            match (with_deep_stack(driver.run(delivery)).await, outline.next_attempt) {
                 (Ok(rows), _) => return Ok(Some(rows)),
                 (Err(Stop::GroupingIsFutile), _) => statement.options.join_rewrites = false,
                 (Err(Stop::Failed(QueryError::Invalid(_))), Some(next)) => attempt = next,

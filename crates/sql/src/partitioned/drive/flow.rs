@@ -140,8 +140,16 @@ impl Step<'_> {
         keys.filter(is_known).unwrap_or_default()
     }
 
+    /// Whether each input that every task gets whole may be repeated like that.
+    fn may_combine(&self, inputs: &[Flow]) -> bool {
+        let may_repeat = |side: usize| matches!(&self.node.operator, Operator::Join(join) if join.may_repeat[side]);
+        inputs.iter().all(Flow::is_single)
+            || (0..inputs.len()).all(|side| !inputs[side].is_single() || may_repeat(side))
+    }
+
     /// Puts the operator above its `inputs`, which must be divided so that it can run on each task's rows alone.
     pub fn over(&self, inputs: Vec<Flow>) -> Flow {
+        assert!(self.may_combine(&inputs), "some rows would count once for each task");
         let stored = match (&self.node.operator, &inputs[..]) {
             (Operator::Project, [input]) if input.stored_rows().is_some() => {
                 Stored::Projected(self.node.copies[0].iter().map(|it| input.stored_column((*it)?)).collect())

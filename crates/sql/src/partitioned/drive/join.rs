@@ -49,8 +49,11 @@ impl Driver<'_> {
         if join.keys.is_empty() && stored.rows > 1 && large.is_single() {
             large = self.moved(large, Split::default()).await?;
         }
-        if repeats(rows[second]) || self.is_small(&small) && self.is_small(&large) {
+        if repeats(rows[second]) {
             return Ok(in_order(small.into_single(), large));
+        }
+        if self.is_small(&small) && self.is_small(&large) {
+            return Ok(in_order(small.into_single(), large.into_single()));
         }
         // Narrowing may have left very little of the large side.
         let has_shrunk = large.stored_rows().is_some_and(|it| is_worth_repeating(it, stored.rows as f64));

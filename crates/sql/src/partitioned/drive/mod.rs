@@ -30,6 +30,8 @@ use tokio::time::Instant;
 
 /// One task is quicker for so few rows than a further stage would be.
 const FEW_ROWS: u64 = 1 << 16;
+/// A costly query's limits are so many times lower. They are not zero, so that small tables reach every choice that large ones do.
+const COSTLY_SCALE: u64 = 1 << 11;
 
 /// Why a query's stages were not run to their end.
 pub enum Stop {
@@ -145,8 +147,13 @@ impl<'a> Driver<'a> {
         Ok(Flow::of_partitions(flow.output, self.run_stage(flow, split, u64::MAX).await?, split))
     }
 
+    /// A limit on what counts as small.
+    fn scaled(&self, limit: u64) -> u64 {
+        if self.is_costly { limit / COSTLY_SCALE } else { limit }
+    }
+
     fn is_small(&self, flow: &Flow) -> bool {
-        !self.is_costly && !flow.may_grow && flow.input_rows() <= FEW_ROWS
+        !flow.may_grow && flow.input_rows() <= self.scaled(FEW_ROWS)
     }
 
     /// Brings all rows into one task.

@@ -1,7 +1,7 @@
 //! Reads the sources of an outline: the small ones as any query does, and the large ones into partitions.
 
 use super::{
-    Demand, Driver, Result, Stop,
+    Demand, Driver, FEW_ROWS, Result, Stop,
     estimate::{Estimate, GROUPS_PER_ROW, KEPT_BY_FILTER},
     flow::Flow,
 };
@@ -20,7 +20,7 @@ use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 
 /// Rows that a broker has read go to each server with its request, so only this many bytes of them do.
-const MAX_INLINE_BYTES: usize = 4 << 20;
+const MAX_INLINE_BYTES: u64 = 4 << 20;
 /// A scan of more rows than this would mostly pass that limit.
 const MAX_INLINE_ROWS: u64 = 1 << 15;
 const CONCURRENT_SCANS: usize = 4;
@@ -68,6 +68,10 @@ impl Driver<'_> {
         stream::iter(surveys).buffered(CONCURRENT_SCANS).try_collect().await
     }
 
+    fn fits_inline(&self, rows: &RecordBatch) -> bool {
+        execute::bytes(rows) as u64 <= MAX_INLINE_BYTES && rows.num_rows() as u64 <= self.scaled(FEW_ROWS)
+    }
+
     fn inline(&self, rows: &RecordBatch, share: f64) -> Result<Source> {
         let estimate = Estimate { rows: rows.num_rows() as f64, share };
         Ok(Source { estimate, read_rows: 0, columns: rows.num_columns(), inline: Some(self.stages.inline(rows)?) })
@@ -89,9 +93,9 @@ impl Driver<'_> {
             return Ok(self.inline(&self.snapshot.scan(scan).await?, share)?);
         }
         let read_rows = selected.or(all).unwrap_or(0);
-        if !self.is_costly && (scan.is_divisible() || read_rows <= MAX_INLINE_ROWS) {
+        if scan.is_divisible() || read_rows <= self.scaled(MAX_INLINE_ROWS) {
             match self.probes.scan_if_few_groups(scan, self.snapshot).await {
-                Ok(Some(rows)) if execute::bytes(&rows) <= MAX_INLINE_BYTES => return Ok(self.inline(&rows, share)?),
+                Ok(Some(rows)) if self.fits_inline(&rows) => return Ok(self.inline(&rows, share)?),
                 Ok(_) | Err(QueryError::TooLarge(_)) => {}
                 Err(error) => return Err(error.into()),
             }

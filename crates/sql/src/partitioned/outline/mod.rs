@@ -10,6 +10,9 @@ use crate::plan::Attempt;
 use baton_types::{ColumnType, TableScan};
 use serde::{Deserialize, Serialize};
 
+/// A plan with more levels of operators has no outline, and stays on the broker.
+pub const MAX_DEPTH: usize = 400;
+
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
     /// Each comes after its inputs and subqueries, which it names by their places here. The last gives the result.

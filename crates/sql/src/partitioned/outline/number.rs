@@ -83,7 +83,11 @@ impl Numbered {
         let mut numbered =
             Self { outline, operators: Vec::new(), computed_keys: Vec::new(), row_bytes: plan.row_bytes };
         numbered.add(&plan.logical, true, bound)?;
-        (plan.mode != Mode::Explain && plan.can_be_shared).then_some(numbered)
+        let mut depths = Vec::new();
+        for node in &numbered.outline.nodes {
+            depths.push(1 + node.inputs.iter().chain(&node.subqueries).map(|it| depths[*it]).max().unwrap_or(0));
+        }
+        (plan.mode != Mode::Explain && plan.can_be_shared && depths.pop()? <= super::MAX_DEPTH).then_some(numbered)
     }
 
     /// Two processes that have the same fingerprint mean the same by each cut.
