@@ -78,6 +78,7 @@ The aim of 4 is missed. Each step by itself, in CPU ms, the best of four in runs
 - **That a forecast always pays.** Near the limit it came when half the work was done, and it sent top-Ns of 100,000 groups through a sample for nothing. Both cost up to half as much
   again. It now counts only in a thread's first third of rows, and only against the limit for partitions.
 - **That the runs differed only by noise.** On a busy machine the broker hedged partitioned scans, since it expected the speed of a plain one. It now waits six times as long for their rows.
+- **That smaller runs can only help.** An export sizes its shares by the runs, so one with a long, repeated key was refused. Such keys are now written in full, and a share that is too large is halved.
 
 ## What is left
 

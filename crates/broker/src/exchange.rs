@@ -195,11 +195,17 @@ impl GroupBy<'_> {
         let bytes: u64 = runs.iter().map(|kept| kept.bytes).sum();
         let broker = self.reader.broker;
         let share_bytes = SHARE_BYTES.min(broker.node_bytes as u64 / 16).min(broker.merging.limit() / 32);
-        let width = (PARTITIONS as u64 * share_bytes / bytes.max(1)).clamp(1, PARTITIONS as u64) as usize;
+        let mut width = (PARTITIONS as u64 * share_bytes / bytes.max(1)).clamp(1, PARTITIONS as u64) as usize;
         while unsent.start < unsent.end {
             let share = unsent.start..unsent.end.min(unsent.start + width);
-            _ = to.send(self.finish(&runs, share.clone()).await?).await;
-            unsent.start = share.end;
+            match self.finish(&runs, share.clone()).await {
+                // Runs are more compact than a result, by a factor that is not known beforehand.
+                Err(Failure::Query(QueryError::TooLarge(_))) if share.len() > 1 => width = share.len() / 2,
+                rows => {
+                    _ = to.send(rows?).await;
+                    unsent.start = share.end;
+                }
+            }
         }
         Ok(())
     }

@@ -17,8 +17,21 @@ def row(n):
     return visitor, None if n % 13 == 0 else (n * n % 11 - 5) * 1_000_000_000_000_003, 0 if n % 9 else n % 5
 
 
+def export_groups_with_a_repeated_key(cluster):
+    """Partitions may keep such a key once, so that the result is far larger than they are."""
+    groups, file = 400_000, cluster.dir + "/notes.csv"
+    cluster.create("notes", {"id": "long"}, tuning="off")
+    cluster.load("notes", [{"__time": n, "id": n} for n in range(groups)])
+    for note, count in [("n" * 38, groups), ("n" * 400, 140_000)]:
+        sql = f"SELECT id, CASE WHEN id % 2 = 0 THEN '{note}0' ELSE '{note}1' END AS note FROM notes WHERE id < {count} GROUP BY 1, 2"
+        done = cluster.cli("export", sql, file, check=False)
+        is_right = done.returncode == 0 and sorted(open(file).readlines()[1:]) == sorted(f"{n},{note}{n % 2}\n" for n in range(count))
+        promised(is_right, f"an export with notes of {len(note)} bytes failed, or has other groups: {done.stderr}")
+
+
 def main():
-    with Cluster("--threads", "2") as cluster:
+    with Cluster("--threads", "2", "--node-memory", "16MiB") as cluster:
+        export_groups_with_a_repeated_key(cluster)
         rows = [row(n) for n in range(ROWS)]
         cluster.create("t", {"__time": {"type": "timestamp", "format": "epoch_ms"}, "visitor": "string", "page": "long", "team": "long"}, replicas=1, tuning="off")
         lines = (f"{n % 8 * 40 * DAY + n},{visitor or ''},{'' if page is None else page},{team}\n" for n, (visitor, page, team) in enumerate(rows))

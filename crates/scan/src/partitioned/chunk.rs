@@ -16,6 +16,9 @@ use baton_segment::{Column, vectorized};
 use baton_types::scan::{Aggregate, ChunkForm, Expr};
 use std::{hint::select_unpredictable, ops::Range, sync::Arc};
 
+/// Listing a repeated string once may save only this much for each group. A broker judges the size of a result by its runs.
+const MAX_SAVED_BYTES: usize = 40;
+
 /// One key of each of a run's groups.
 pub(crate) enum RunKey<'a> {
     Words(Vector),
@@ -107,7 +110,14 @@ impl<'a> RunKey<'a> {
                 if !may_repeat {
                     return KeyColumn::plain(strings.spell(&sorted));
                 }
-                KeyColumn { values: strings.spell(&replace_by_ids(&mut sorted, ranges)), ids: Some(sorted) }
+                let values = strings.spell(&replace_by_ids(&mut sorted, ranges));
+                let all_bytes = || sorted.iter().map(|&id| values.text(id as usize).len()).sum::<usize>();
+                if values.longest() > MAX_SAVED_BYTES
+                    && all_bytes() > values.bytes.len() + MAX_SAVED_BYTES * sorted.len()
+                {
+                    return KeyColumn::plain(Strings::Listed(&values).spell(&sorted));
+                }
+                KeyColumn { values, ids: Some(sorted) }
             }
         }
     }
