@@ -5,6 +5,7 @@ This is a check, not one bug: it exits with 0 if SC4 of ../PROMISES.md held. A v
 many. A team's visitors do not, since one team has most rows.
 """
 import collections
+import pathlib
 
 from harness import *
 
@@ -25,7 +26,7 @@ def export_groups_with_a_repeated_key(cluster):
     for note, count in [("n" * 38, groups), ("n" * 400, 140_000)]:
         sql = f"SELECT id, CASE WHEN id % 2 = 0 THEN '{note}0' ELSE '{note}1' END AS note FROM notes WHERE id < {count} GROUP BY 1, 2"
         done = cluster.cli("export", sql, file, check=False)
-        is_right = done.returncode == 0 and sorted(open(file).readlines()[1:]) == sorted(f"{n},{note}{n % 2}\n" for n in range(count))
+        is_right = done.returncode == 0 and sorted(pathlib.Path(file).read_text().splitlines()[1:]) == sorted(f"{n},{note}{n % 2}" for n in range(count))
         promised(is_right, f"an export with notes of {len(note)} bytes failed, or has other groups: {done.stderr}")
 
 
