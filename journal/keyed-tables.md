@@ -11,30 +11,59 @@ at most 1.5 times those of a plain table.
 [testing/models/keyed_tables.py](../testing/models/keyed_tables.py) has seven rules, and checks both designs below against one key's history, in all 146508 states of four changes with compactions, erasures
 and forgotten deletions. Each rule is needed. It has no replacements, no summaries, and no deletion without a version.
 
-- **The rank must be stored.** Compaction drops `__offset` and reorders files. A checkpoint does not know its commit's version, so the tail entry must record it, and merges and seals must write it into a hidden column.
-- **An erasure cannot be a tombstone with a condition.** That would uncover an older row which does not match. It must find the winners that match, and save deletions of their ranks.
-- **Time prunes nothing until the winner is known,** since a key's rows can have any `__time`.
-- **Kafka's record without a value has its key's newest version,** which only the second design knows when it is saved.
+## Two designs
 
-## Choosing the winner when reading
+**Marking dead rows when writing.** A *resolver* has an index from each key to its version, file and row. It reads each round of checkpoints, and commits a file of the rows that died.
+**Choosing the winner when reading.** A server applies the changes since a base, and keeps masks. [The manual](../docs/concepts/keys.md) describes it.
 
-Files are cut into ranges of the key's hash, and sorted by it. Each range has a *base* with one row for each key, and newer *deltas*. A piece of a plan is a whole range, so one node must hold its base, its deltas and its share of every tail.
-That node looks the deltas' keys up in the base, which gives each file a mask, and caches the masks by version. A new checkpoint costs only its own look-ups.
+Only the second was built whole. Of the first, commit 82dd49bf has the resolver alone, at its cheapest: long keys, and nothing decoded or committed. So its figures are lower bounds.
+All figures here are from a busy machine, with 200,000 changes a second, of which each tenfold range of keys gets as many.
 
-- Files: `catalog/src/{plan,choose,timeline}.rs` (pieces by range), `coordinator/src/placement` and `upkeep` (ranges stay together, and are folded), `ingest/src/seal.rs` (cut by range), `broker/src/route.rs`, and a new `scan/src/winners.rs`.
-- For it: ingestion stays independent for each partition, and no new state has to survive a crash.
-- Against it: every holder of a range needs every tail, and each replica repeats the look-ups. A node that takes over is slow until it has its masks.
+| | When writing, 20 million keys | When writing, 100 million | When reading, 20 million |
+|---|---|---|---|
+| Index | 572 MiB | 2,861 MiB | About 50 bytes for each key changed since the last fold, so for at most a sixth of the keys and the tails |
+| A second's changes | 16 ms, always | 13 to 20 ms | 30 ms on the first query after a commit, and nothing without queries |
+| Takeover | 1.5 s, in which no change shows | 9.1 s | The deltas alone, at about 130 ns each. After a load of all keys, 2.6 s |
+| Further writes | 240 KB a second, and a second commit | 270 KB | None |
+| Scans | The same masks | | |
 
-## Marking dead rows when writing
+Writing wins on the time for each change, and would let any server read any file. It lost because its memory follows the keys, "saved" would no longer mean "visible", and every seal
+and compaction would have to carry marks over. When reading, the answer is a function of the version, so no cache, takeover or race can change it.
 
-One *resolver* for each range of hashes has an index from key to rank, file and row. It reads each round of checkpoints, and commits a file of the rows that died. Queries pin the last resolved round, and scan any file
-anywhere with its mask. The dead rows are also what summaries and cached results must subtract.
+## What the first sketch got wrong
 
-- Files: `catalog/src/tail.rs` (an offset `resolved`), a new `catalog/src/dead_rows.rs`, `history.rs` (a compaction carries marks over), `corrections.rs`, a new `server/src/resolve`, `scan/src/select` (a mask beside the tombstones), and `broker/src/freshness`.
-- For it: plans, placement and mirrors stay as they are, and a scan costs one more bit a row.
-- Against it: about 32 bytes a key, which is 3.2 GB for the aim and must be rebuilt at a takeover. A change takes a second commit to show, and "saved" no longer means "visible". Every seal and compaction renumbers rows.
+- **The rank need not be stored.** A fold takes in a whole prefix of the commits, tails included, so a base needs only its version. The catalog keeps each checkpoint's version until then.
+  That also gives a record without a value its meaning, which the sketch thought only a resolver could.
+- **An erasure can be a tombstone with a condition,** if it is a step of that history and not a mask over files.
+- **Files need not be cut by range.** Sorting them by bucket is enough, so ingesters know nothing of ranges.
+- **Forgetting takes two folds.** If a job dropped an old deletion, a row that was saved while it ran, and was outranked, would show at its commit.
 
-## What to build first
+## Making it fast
 
-Both need `key`, `version` and `deleted` in `types/src/table.rs`, the rank, the key's hash from `decode/src/ids.rs`, and a scan that takes a mask. With a single range, the first design then serves dimensions of a few million keys, and is
-the reference for the second. Compare them on a scan just after a change, on a takeover, and on the bytes that a change writes.
+`scripts/time-keys`, with 20 million keys, on two servers of four threads. Medians, in ms:
+
+| | First query after the load | First query after a commit | Sum, CPU (plain) | Group-by, CPU (plain) |
+|---|---|---|---|---|
+| One table of keys, and changes in the order of saving | 4,200 | 96 | 28 (13.6) | 139 (103) |
+| A table for each bucket, and a bucket at a time | 2,600 | 44 | | |
+| The scan's fused sums, which came at the same time | | | 22.5 (14.2) | 115 (89) |
+
+So a group-by takes 1.3 times a plain table's, and a bare sum 1.6 times, or 1.75 in a run of 70 s, which misses the aim. With a fifth of the changes the sum still takes 1.55 times, so the cost is in
+the mask and not in the deltas. The likely cause is that `Batch::select` lists the rows of every block that is not whole. With the machine overloaded, the first query took 8.7 s, and the worst later one 4 s, as did the plain table's.
+
+The roofline for applying a change is a keyed hash and about three cache misses, so 60 ns, and we are at several times that. Sorting and the search in the base take most.
+
+A change of a dimension showed in a joined query over 5 million rows after 0.5 to 0.95 s with 5,000 keys, and 0.5 to 1.4 s with 2 million, of which the query took 0.3 s.
+
+## Refreshes and summaries
+
+A broker cannot subtract, since it does not know which rows have lost. A server can: it keeps each panel's partial with the masks that it counts, and scans the difference of the masks.
+That takes 20 ms of CPU time where the scan takes 115. The aim, three times a plain table's refresh, is missed: at the plain scan's rate, a second's rows would take 1 ms. The rows that
+lose are scattered, so nearly every block is read and checked.
+
+Stored summaries were not built. They would have to subtract all the rows that have lost since the last fold, which touch every block too, so they would gain less than this cache does.
+
+## What the checks found
+
+Five planted bugs were each caught by the simulation within 31 seeds. It also found that an export waited for a thread once for each file, that a copy which was released during a scan failed it,
+and that a fold of over 128 deletions overran a buffer. An independent check on a cluster found Kafka keys that were misread, and so deleted another key: a Protobuf key of another message, and a binary long.
