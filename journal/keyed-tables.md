@@ -66,4 +66,5 @@ Stored summaries were not built. They would have to subtract all the rows that h
 ## What the checks found
 
 Five planted bugs were each caught by the simulation within 31 seeds. It also found that an export waited for a thread once for each file, that a copy which was released during a scan failed it,
-and that a fold of over 128 deletions overran a buffer. An independent check on a cluster found Kafka keys that were misread, and so deleted another key: a Protobuf key of another message, and a binary long.
+and that a fold of over 128 deletions overran a buffer. One seed of several hundred gave a wrong answer: deletions were dated by the table's clock, which
+goes back with all wall clocks, so they were forgotten when it came forward again. They now age by measured time alone. An independent check on a cluster found Kafka keys that were misread, and so deleted another key: a Protobuf key of another message, and a binary long.

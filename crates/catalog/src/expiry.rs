@@ -235,7 +235,7 @@ impl Table {
 
     pub(crate) fn start_clock(&mut self, wall: Millis, step: &mut Step) -> Result<(), Refusal> {
         let clock = self.expiry.stopped_clock.map_or(PacedClock::starting_at(wall), |it| it.restarted_at(wall));
-        self.replace_clock(clock, step)
+        self.replace_clock(clock, step).map(|()| self.note_changed_keys(step.version))
     }
 
     /// An operator says that it is `now` or later. A slip of theirs cannot take the clock beyond the leader's own.

@@ -21,7 +21,7 @@ pub const WITHOUT_VALUE: i64 = -1;
 pub type Buckets = Range<u16>;
 pub const ALL_BUCKETS: Buckets = 0..4_096;
 
-/// The columns of a file of deletions, beside [`BUCKET`] and the time at which each was folded. It has the ids of the keys
+/// The columns of a file of deletions, beside [`BUCKET`] and, as `__time`, the table's age when each was folded. It has the ids of the keys
 /// and not their values, since those may have been erased.
 pub mod deletions {
     pub const ID_HIGH: &str = "__id_high";

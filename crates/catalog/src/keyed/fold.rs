@@ -13,7 +13,7 @@ use baton_types::{
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
-/// A deletion outranks older versions of its key for this long. Seven days are promised, and one more allows for clocks.
+/// A deletion outranks older versions of its key for this long. Seven days are promised, and one more allows for late ticks.
 const DELETIONS_KEPT: Millis = 8 * DAY;
 
 /// The state of some buckets' keys as of `read_at`. It takes the place of their bases.
@@ -40,7 +40,7 @@ impl Table {
         let Fold { read_at, buckets, rows, deletions } = fold;
         require!(!buckets.is_empty() && buckets.end <= ALL_BUCKETS.end, Invalid, "there are no such buckets");
         step.admit(rows.iter().chain(&deletions))?;
-        let now = self.expiry.clock.map_or(Millis::MIN, |clock| clock.irreversible_now().min(step.at));
+        let now = self.keyed_mut().age;
         let files = |all: &[SegmentMeta]| all.iter().map(|it| it.file).collect();
         let new = Base {
             as_of: read_at,
@@ -151,5 +151,31 @@ impl Table {
             let fenced = tail.cut..fence_of(&tombstone.fence, partition);
             tail.entries_in(&fenced).iter().any(|entry| !entry.files.is_empty())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Catalog, Draft, Op, TableOp};
+    use baton_types::TableSpec;
+
+    #[test]
+    fn deletions_age_by_measured_time_whatever_the_wall_clocks_say() {
+        let columns = r#"[{"name": "k", "type": "long"}, {"name": "v", "type": "long"}]"#;
+        let spec = format!(r#"{{"name": "t", "key": ["k"], "version": "v", "columns": {columns}}}"#);
+        let mut draft = Draft::new(&Catalog::default(), 0, 0);
+        draft.add([Op::CreateTable(TableSpec::from_json(&spec).unwrap().into()), Op::StartClocks(0)]).unwrap();
+        for (elapsed, wall, forgets_the_first) in [(1, -365 * DAY, false), (7 * DAY, 365 * DAY, false), (DAY, 0, true)]
+        {
+            let catalog = draft.catalog().clone();
+            let table = catalog.table("t").unwrap();
+            let tick = table.expiry.tick(table.expiry.clock.unwrap().advanced(elapsed, wall), DAY);
+            let fold = Fold { read_at: catalog.version, buckets: ALL_BUCKETS, rows: Vec::new(), deletions: Vec::new() };
+            draft = Draft::new(&catalog, wall, 0);
+            draft.add([TableOp::Tick(tick), TableOp::Fold(fold)].map(|op| Op::Table(table.id, op))).unwrap();
+            let base = draft.catalog().table("t").unwrap().bases().next().unwrap();
+            assert_eq!(base.forgets_before > 0, forgets_the_first);
+        }
     }
 }

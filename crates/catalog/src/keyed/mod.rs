@@ -13,7 +13,7 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Interval, Offset, Partition, Version,
+    Interval, Millis, Offset, Partition, Version,
     dedupe::IdKey,
     keyed::{ALL_BUCKETS, Base},
 };
@@ -31,6 +31,8 @@ pub struct Keyed {
     /// Files cannot hold that, since they are written before their commit.
     #[serde(deserialize_with = "crate::codec::map")]
     commits: OrdMap<(Partition, Offset), Version>,
+    /// The time that has been measured since the table was created. Deletions age by it, so no wrong clock can forget one.
+    pub age: Millis,
     /// See [`baton_types::keyed::History`].
     changed_at: Version,
     revised_at: Version,
@@ -38,8 +40,8 @@ pub struct Keyed {
 
 impl Keyed {
     pub(crate) fn new(secret: IdKey) -> Self {
-        let (commits, changed_at, revised_at) = Default::default();
-        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, changed_at, revised_at }
+        let (commits, age, changed_at, revised_at) = Default::default();
+        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, age, changed_at, revised_at }
     }
 }
 
@@ -101,15 +103,25 @@ impl Table {
             Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } => op,
             Stop { .. } | Skip { .. } | ChangeIds { .. } | AdvanceRerouting { .. } => op,
         };
+        let measured = |table: &Self| table.expiry.clock.map_or(0, crate::PacedClock::measured);
+        let before_tick = matches!(op, Tick(_)).then(|| measured(self));
         self.perform_on_files(op, step)?;
+        let elapsed = before_tick.map_or(0, |before| measured(self).saturating_sub(before).max(0));
+        self.keyed_mut().age = self.keyed_mut().age.saturating_add(elapsed);
         if self.replaced_at() == step.version {
             self.keyed_mut().revised_at = step.version;
         }
-        // A change may take a row out of any time, so no cache may take it for an append.
-        if self.changes.rewrite_all_time(step.version) {
-            self.keyed_mut().changed_at = step.version;
-        }
+        self.note_changed_keys(step.version);
         Ok(())
+    }
+
+    /// With a key, a change may take a row out of any time, so no cache may take it for an append.
+    pub(crate) fn note_changed_keys(&mut self, version: Version) {
+        if let Some(keyed) = &mut self.keyed
+            && self.changes.rewrite_all_time(version)
+        {
+            keyed.changed_at = version;
+        }
     }
 
     /// Why a table with a key refuses replays.

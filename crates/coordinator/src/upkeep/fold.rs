@@ -25,8 +25,8 @@ pub(crate) fn is_lockable(table: &Table, lock: FileId) -> bool {
 }
 
 pub(super) fn due(context: &UpkeepContext, history: History, busy: &BTreeSet<FileId>) -> Vec<UpkeepTask> {
-    let (&UpkeepContext { table, now, policy, .. }, history) = (context, Arc::new(history));
-    let now = table.expiry.clock.map_or(now, |clock| clock.reversible_now().max(now));
+    let (&UpkeepContext { table, policy, .. }, history) = (context, Arc::new(history));
+    let now = table.keyed.as_ref().map_or(0, |keyed| keyed.age);
     let decoded_bytes = table.timeline.iter().map(|segment| segment.file.decoded_bytes).sum();
     let file_rows = policy.file.rows_like(table.timeline.rows(), decoded_bytes);
     let mut tasks = Vec::new();
