@@ -43,7 +43,8 @@ A table keeps 25 bytes for each object, by load, with the load's time. Time for 
 it would have to be tracked row by row. Expiry does not end a load: a folder that is loaded daily would offer its oldest objects again, and fail as too old.
 
 Names and ETags are not enough for Iceberg, where a compaction puts loaded rows into new files. So the table is a *marker* among the objects, whose tag is its last
-snapshot that was not an append.
+snapshot that was not an append. That first version missed a rollback, and a table that was made anew in the same folder. The tag now also has the table's UUID, and counts
+the snapshots and the steps of the log that are no such appends.
 
 ## Why not the `iceberg` crate
 

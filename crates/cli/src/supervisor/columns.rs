@@ -97,9 +97,12 @@ pub fn convert(schema: &mut Value, fields: Fields, notes: &mut Vec<String>) -> (
         None
     });
     let guessed = table.columns.iter().filter(|it| !it.stored && it.sql.is_none());
-    notes.extend(
-        guessed.map(|it| format!("a spec has no types for inputs, so check that {} is a {}", it.name, it.kind)),
-    );
+    notes.extend(guessed.map(|ConvertedColumn { name, kind, .. }| match kind {
+        ColumnType::Double => format!(
+            "make {name} a long if its values are whole, since Druid then divides and prints them without a fraction"
+        ),
+        _ => format!("a spec has no types for inputs, so check that {name} is a {kind}"),
+    }));
     (table.columns, condition)
 }
 

@@ -72,8 +72,11 @@ fn what_is_not_carried_over_is_named() {
     }
     assert!(!notes.contains("changeit") && !notes.contains("correct the table file"), "{notes}");
     assert!(!table.to_string().contains("owner"), "{table}");
+    assert!(notes.contains("make status a long if its values are whole"), "{notes}");
 
     let mut spec = supervisor();
+    spec["spec"]["dataSchema"]["transformSpec"]["transforms"][3]["expression"] = "domain + first_cat".into();
+    assert!(convert(&spec).1.contains("the column owner; its + works on numbers or on text"));
     spec["spec"]["dataSchema"]["transformSpec"]["filter"] =
         json!({"type": "javascript", "dimension": "a", "function": ""});
     assert!(convert(&spec).1.contains("not carried over: transformSpec.filter"));

@@ -246,6 +246,11 @@ impl Input {
         // Iceberg goes by the ids in Parquet's own schema, which the Arrow schema beside it may lack.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(self.iceberg.is_some());
         let footer = ArrowReaderMetadata::load(&self.source, options);
+        if let Err(parquet::errors::ParquetError::External(unread)) = &footer
+            && self.source.object_version().is_some()
+        {
+            bail!("{unread}");
+        }
         int96::in_microseconds(footer.context("it is not a whole Parquet file; write it again")?)
     }
 
