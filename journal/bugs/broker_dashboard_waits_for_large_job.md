@@ -13,7 +13,10 @@ Two ways to do that were worked out, and not built. A worker could write its hea
 again; any slip there would be a silently wrong answer, where today there is an error. Or a long job's heap could be a mapped file from the start; then a full
 disk would kill the worker, and the kernel would write it back all the time. Both would put rows on the broker's disk, where no erasure looks.
 
-**Fix.** Jobs of many rows have left the broker ([large-joins](../large-joins.md)). Between stages their rows wait on the servers, which spill them, and
+**Fix.** A long query's heavy jobs have left the broker ([large-joins](../large-joins.md)). Between stages their rows wait on the servers, which spill them, and
 giving way costs a long query one task and not its whole job.
 
-**Test.** The script. Its control now also accepts a job that runs on the server.
+**What remains.** The lane is unchanged. So the wait can still happen before an upgrade is finished, with `"partitioned": false`, for a query that reads
+`INFORMATION_SCHEMA` or is estimated, and for one that the servers have refused.
+
+**Test.** The script. Its control now also accepts a job that runs on the server. So it no longer reaches the lane's rule, which only unit tests now do.

@@ -239,7 +239,7 @@ impl Engine {
         let steps = reading.query.cost.within(results.iter(), OPERATOR_STEPS);
         match (&self.processes, steps.and_then(|(steps, _)| Reservation::new(steps as usize).ok())) {
             (Some(processes), None) => {
-                processes.run(statement, &prefetched(scans().map(Some), fetched), snapshot).await
+                processes.run(statement, &prefetched(scans().map(Some), fetched), snapshot, &Gate::open()).await
             }
             (_, _working_memory) => {
                 let (reading, schema) = (reading.clone(), bound.plan.schema.clone());
@@ -399,7 +399,7 @@ impl Engine {
             Err(QueryError::Invalid(_)) => Default::default(),
             fetched => fetched?,
         };
-        processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot).await
+        processes.run(statement, &prefetched(scans.iter().map(Some), fetched), snapshot, gate).await
     }
 
     /// Plans the statement again and runs that plan. Also gives the attempt to make if this one fails.
@@ -513,7 +513,7 @@ impl Engine {
         };
         match self.run_directly(plan, &fetched).await? {
             Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
-            None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot)).await,
+            None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot, gate)).await,
         }
     }
 
@@ -548,6 +548,7 @@ impl Engine {
         bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
         fetched: Vec<Fetched>,
         snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
     ) -> Result<Rows, QueryError> {
         let Some(processes) = &self.processes else { return self.operators(bound, &fetched, None, snapshot).await };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
@@ -562,7 +563,7 @@ impl Engine {
             }
         }
         let prefetched = prefetched((0..scans.len()).map(|place| bound.scan(place)), fetched);
-        Box::pin(processes.run(statement, &prefetched, snapshot)).await
+        Box::pin(processes.run(statement, &prefetched, snapshot, gate)).await
     }
 
     /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.

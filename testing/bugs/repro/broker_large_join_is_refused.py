@@ -21,7 +21,23 @@ def running_workers(cluster):
     return [pid for pid in workers if ") R " in subprocess.getoutput(f"cat /proc/{pid}/task/*/stat")]
 
 
+def has_counted(url, metric):
+    return re.search(f"^{metric}.* [1-9]", urllib.request.urlopen(url + "/metrics").read().decode(), re.MULTILINE)
+
+
+def a_long_query_keeps_out_of_the_heavy_lane():
+    sql = "SELECT COUNT(*), MAX(LENGTH(s)) FROM (SELECT MAX(REPEAT(kind, 150)) OVER () AS s FROM events) t"
+    with Cluster("--servers", "1", "--threads", "2", "--query-memory", "192MiB") as cluster:
+        load(cluster, 100_000)
+        cluster.rows(sql)
+        need(not has_counted(cluster.url, "baton_broker_stages_total"), "an ordinary query leaves the broker too")
+        path = "/v1/queries/" + cluster.call("/v1/queries", {"query": sql})[1]["id"]
+        need(until(lambda: cluster.call(path)[1]["state"] == "done", 100), "the long query does not end")
+        promised(has_counted(cluster.url, "baton_broker_stages_total"), "a long query's heavy job stays on the broker")
+
+
 def main():
+    a_long_query_keeps_out_of_the_heavy_lane()
     with Cluster("--servers", "2", "--threads", "2", *SMALL, token=ADMIN) as cluster:
         oracle = load(cluster, 1_500_000)
 
@@ -31,8 +47,7 @@ def main():
 
         for sql in QUERIES:
             check(sql, sql)
-        metrics = urllib.request.urlopen(cluster.role("server")[0]["url"] + "/metrics").read().decode()
-        need(re.search("^baton_scan_spilled_bytes_total.* [1-9]", metrics, re.MULTILINE), "nothing was spilled")
+        need(has_counted(cluster.role("server")[0]["url"], "baton_scan_spilled_bytes_total"), "nothing was spilled")
 
         joined, file = "SELECT e.id, e.kind, o.cents FROM events e LEFT JOIN orders o USING (id)", f"{cluster.dir}/joined.parquet"
         cluster.cli("export", joined, file)

@@ -19,7 +19,9 @@ pub(crate) use protocol::Recording;
 pub use worker::serve;
 
 use crate::{
-    Description, Limits, Rows, Statement, error, execute, partitioned::outline::Outline, pg_catalog, plan,
+    Description, Limits, Rows, Statement, error, execute,
+    partitioned::{gate::Gate, outline::Outline},
+    pg_catalog, plan,
     refusal::Diagnosis,
 };
 use baton_types::{
@@ -189,8 +191,9 @@ impl Pool {
         statement: &Statement<'_>,
         prefetched: &[Prefetched<'_>],
         snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
     ) -> Result<Rows, QueryError> {
-        match self.perform(Task::Run(statement.borrowed()), prefetched, Some(snapshot)).await? {
+        match self.perform_or_leave(Task::Run(statement.borrowed()), prefetched, Some(snapshot), gate).await? {
             (Outcome::Ran(accuracy), Some(rows)) => protocol::unpack(accuracy, rows),
             _ => Err(unexpected()),
         }
@@ -260,6 +263,17 @@ impl Pool {
         prefetched: &[Prefetched<'_>],
         snapshot: Option<&Arc<dyn Snapshot>>,
     ) -> Result<(Outcome, Option<Rows>), QueryError> {
+        self.perform_or_leave(task, prefetched, snapshot, &Gate::open()).await
+    }
+
+    /// As [`Self::perform`], but a long query goes to the servers rather than to the heavy lane, if `gate` lets it.
+    async fn perform_or_leave(
+        &self,
+        task: Task<'_>,
+        prefetched: &[Prefetched<'_>],
+        snapshot: Option<&Arc<dyn Snapshot>>,
+        gate: &Gate,
+    ) -> Result<(Outcome, Option<Rows>), QueryError> {
         let input_bytes: usize = prefetched.iter().flat_map(|(_, rows)| rows).map(execute::bytes).sum();
         let mut is_heavy = input_bytes > self.light.memory_limit / 2;
         let mut applicant = Applicant::default();
@@ -267,6 +281,9 @@ impl Pool {
             let JobClass { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
             applicant.is_long = is_heavy && snapshot.is_some_and(|snapshot| snapshot.is_long());
+            if applicant.is_long {
+                gate.close().await;
+            }
             let slot = lane.enter(applicant).await;
             let job = Job { task: task.clone(), now, memory_limit: *memory_limit, query_memory: self.query_memory };
             let started = Instant::now();
