@@ -132,3 +132,8 @@ Two tests of the simulation failed at dfc6888. 22d6da0 had loosened them, a seco
 - **Seed 849901, a query past its deadline of 2 s.** It had waited 1.2 s for a version within its `max_lag` of 1 s, and its cold rows took over a second. With a quarter of its timeout to wait
   it would have been refused as stale, which the checker allows. It now gets that refusal, with the reason, where it was told to narrow itself. **It is no faster:** only the error is another.
 - **No answer with both cells and a deletion in 100 seeds.** A client now erases some of a panel's rows between its refreshes. The first 50 seeds of the three ranges have 22, 30 and 5 such answers.
+
+## Sums of doubles in a released partial
+
+Since 9f50077, the test of released partials in `cli/tests/formats` lets `SUM` and `AVG` of doubles differ by 1e-14 of their value, where it asked for the same bits. That is weaker.
+[Sums in one pass](fused-aggregates.md) add in another order, and a second reader found the reason sound. Every other aggregate must still be equal.

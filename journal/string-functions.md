@@ -1,6 +1,16 @@
 # Lengths, regular expressions, and groups in no order
 
 ClickBench's queries 18, 28 and 29 took two to ten times ClickHouse's CPU. Each stands for a class.
+These are ms on 10 million rows and 8 EPYC cores. The span includes the work on group tables.
+
+| Query | dfc6888 | 6321047 | ClickHouse |
+|---|---|---|---|
+| 18 | 134 | 5.2 | 66 |
+| 28 | 126 | 17 | 22 |
+| 29 | 4,955 | 1,706 | 308 |
+| All 43, in the median of three runs | 7,200 | 3,300 | 2,800 |
+
+In the geometric mean, Baton took 0.84, 0.89 and 0.83 of ClickHouse's time before, and 0.66, 0.65 and 0.64 after. The aim is 0.25.
 
 ## A limit without an order (18)
 
@@ -21,3 +31,8 @@ Noting where values lie took a fifth of any `LIKE` too. A run of codes is now no
 
 An optional `www.` keeps a pattern from the library's one-pass engine, and its backtracker takes a step for each byte. Most patterns repeat only classes of characters,
 so `sql/src/functions/simple_pattern.rs` passes over each run in one loop. It gives up after eight steps a byte, and the library then decides.
+
+## Without a measured gain
+
+- `LIKE '%x%'` now searches a dictionary's symbols without decoding them (`segment/src/dictionary/needle.rs`). Query 21 took 80 ms before and 78 after.
+- Queries that differ only in a long `IN` list share a plan (`sql/src/long_lists.rs`). That was not timed: our benchmarks send `cache: false`, which turns off the cache of plans too.
