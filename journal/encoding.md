@@ -23,7 +23,7 @@ The figures are nanoseconds an event in single profiles, and move by a tenth fro
 | Change | Before | After |
 |---|--:|--:|
 | Sorted dictionaries are merged in pairs, by 15 bytes of each value and without a branch. They were hashed and sorted again (`segment/src/rows/runs.rs`) | about 550 | about 250 |
-| Neighbouring keys are joined in vectors before they are packed (`write/block.rs`) | about 270 | about 140 |
+| Neighbouring keys are joined in vectors before they are packed (`write/block.rs`) | about 270 | about 160 |
 | Time goes into the sort's one word, a few sorted runs are merged, and an index is sorted by counting (`write/sort.rs`, `index.rs`) | about 340 | about 240 |
 | A fetched file has its checksums checked, and not its indexes against their columns. Only an upload could have those wrong | about 250 | about 30 |
 | A value's first 32 bytes are four words. As two `u128` they were stored in halves and loaded whole, which stalls (`rows/words.rs`) | 470 | 260 |
