@@ -108,3 +108,4 @@ so a table now keeps its key for good.
 
 - The simulation damages no file of ids. `input_repeated_events_count_twice.py` removes them all, before and after their handoff.
 - A rerouting looks each id up in every partition. With hundreds of partitions and millions of events a second, that needs a filter of each ingester's ids first.
+- A rerouting ends by the coordinator's wall clock. If all clocks leap forward during one, it ends early, and only the sample reports the repeats that follow.

@@ -128,6 +128,7 @@ pub const KEYED_SEEDS: Range<u64> = 9_000_000..10_000_000;
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
 pub const MAX_STALE: Duration = ms(8_000);
+pub const REROUTING_GRACE: Millis = 10 * SECOND;
 
 /// The first of a month, at midnight.
 const MONTH_START: Millis = 1_798_761_600_000;
@@ -281,7 +282,7 @@ impl Scenario {
             rollback_window: dice.duration(3_000, 30_000),
             expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
-            rerouting_grace: ms(10_000),
+            rerouting_grace: ms(REROUTING_GRACE as u64),
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)
         };

@@ -5,11 +5,11 @@ use crate::{
     clients::samples::keeps,
     cluster::Cluster,
     outages::Outages,
-    scenario::{Fault, MAX_STALE},
+    scenario::{Fault, MAX_STALE, REROUTING_GRACE},
     world::ms,
 };
 use baton_catalog::{Catalog, Commit, Op, TableOp};
-use baton_types::{Interval, Intervals, Level, Offset, Partition, QueryError, Version};
+use baton_types::{Interval, Intervals, Level, Millis, Offset, Partition, QueryError, Version};
 use std::{collections::BTreeMap, time::Duration};
 
 const EXACTLY_ONCE: &str = "promise 1: every saved event counts exactly once";
@@ -79,6 +79,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             ("repeats of other partitions dropped", model.repeats.dropped_for_another_partition),
         ]);
     }
+    reroutings_last_long_enough(&commits)?;
     skips_only_what_was_lost(cluster, &history, &commits)?;
     misses_nothing_after_a_divergence(cluster, &history, &model)?;
     requests_happen_once(cluster, &history, &commits)
@@ -257,6 +258,34 @@ fn beyond<'a>(
         let records = log.iter().enumerate().filter(move |(_, logged)| logged.offset >= read && !logged.is_lost);
         records.map(move |(index, logged)| (partition, index, logged))
     })
+}
+
+/// The model of repeats takes from the commits when a rerouting ends and which ids it lets expire. Neither may be early.
+fn reroutings_last_long_enough(commits: &[Commit]) -> Result<(), Violation> {
+    let (mut shortest, mut now, mut expired_before) = (Millis::MAX, 0, 0);
+    for (commit, op) in commits.iter().flat_map(|commit| commit.ops.iter().map(move |op| (commit, op))) {
+        // A clock may have jumped back since the coordinator looked at it.
+        now = commit.at.max(now);
+        match op {
+            Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) => {
+                shortest = spec.dedupe.as_ref().map_or(shortest, |dedupe| dedupe.within.0.min(shortest));
+            }
+            Op::Table(_, TableOp::AdvanceRerouting { since, from: None }) => {
+                let lasted = now - since;
+                ensure!(lasted - REROUTING_GRACE >= shortest, EXACTLY_ONCE, "a rerouting lasted {lasted} ms");
+            }
+            Op::Table(_, TableOp::AdvanceRerouting { from: Some(from), .. }) => {
+                ensure!(now - from >= shortest, EXACTLY_ONCE, "a rerouting let ids expire after {} ms", now - from);
+                expired_before = expired_before.max(*from);
+            }
+            Op::Table(_, TableOp::Checkpoint(checkpoint)) => {
+                let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
+                ensure!(from <= expired_before, EXACTLY_ONCE, "commit {} ignored ids before {from}", commit.version);
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// A skip passes over what retention has deleted, or goes back in a log that has diverged.
