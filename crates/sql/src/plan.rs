@@ -405,14 +405,13 @@ impl Planner {
             }
             tree = kept;
         };
-        let joined = crate::lookup_calls::plan(logical)?;
+        let joined = crate::lookup_calls::plan(first_rows::distinct_on_as_window(logical)?)?;
         let (is_plain, logical) = (is_plain && !joined.transformed, joined.data);
         Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })
     }
 
     /// Checks a plan and resolves its types. Also gives the columns of the result as a client is shown them.
     fn analyze(&self, plan: LogicalPlan, zone: Option<Zone>, dialect: Dialect) -> Result<(LogicalPlan, SchemaRef)> {
-        let plan = first_rows::distinct_on_as_window(plan)?;
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         literals::refuse_quoted_numbers(&plan)?;

@@ -157,6 +157,10 @@ fn a_lookup_reads_the_present_rows_of_a_table_with_a_key() {
             "SELECT n, LOOKUP(s, 'Names') FROM (SELECT * FROM t ORDER BY n DESC LIMIT 4)",
             json!([[6, "x"], [5, null], [4, "y"], [3, "x"]]),
         ),
+        (
+            "SELECT DISTINCT ON (LOOKUP(s, 'Names')) LOOKUP(s, 'Names'), n FROM t ORDER BY 1, n DESC",
+            json!([[null, 5], ["x", 6], ["y", 4]]),
+        ),
         ("SELECT COUNT(*) FROM t WHERE n IN (SELECT LOOKUP(n, 'sizes') FROM t)", json!([[1]])),
         ("SELECT name, LOOKUP(n, 'sizes') FROM named WHERE n = 1", json!([["y", 10]])),
     ];
