@@ -83,16 +83,26 @@ impl Engine {
     ) -> Result<Option<Rows>, QueryError> {
         let (Some(processes), Some(stages)) = (&self.processes, snapshot.stages()) else { return Ok(None) };
         let (mut statement, mut attempt) = (statement.borrowed(), Attempt::Shortcuts);
+        let mut earlier = None;
         loop {
-            let Some((outline, origin)) = processes.outline(&statement, attempt, known.is_exact, snapshot).await?
-            else {
-                return Ok(None);
+            // As on the broker, a later attempt that cannot be planned is passed over.
+            let (outline, origin) = match processes.outline(&statement, attempt, known.is_exact, snapshot).await {
+                Ok(Some(outlined)) => outlined,
+                Ok(None) => return Ok(None),
+                Err(QueryError::Unsupported(_)) if attempt == Attempt::Guarded => {
+                    attempt = Attempt::PerOuterRow;
+                    continue;
+                }
+                Err(refusal @ QueryError::Unsupported(_)) => return Err(earlier.unwrap_or(refusal)),
+                Err(error) => return Err(error),
             };
             let driver = Driver::new(&outline, &origin, (&**snapshot, stages), probes, is_costly);
             match (with_deep_stack(driver.run(delivery)).await, outline.next_attempt) {
                 (Ok(rows), _) => return Ok(Some(rows)),
                 (Err(Stop::GroupingIsFutile), _) => statement.options.join_rewrites = false,
-                (Err(Stop::Failed(QueryError::Invalid(_))), Some(next)) => attempt = next,
+                (Err(Stop::Failed(error @ QueryError::Invalid(_))), Some(next)) => {
+                    (attempt, earlier) = (next, Some(error))
+                }
                 (Err(Stop::Failed(error)), _) => return Err(error),
             }
         }
