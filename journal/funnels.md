@@ -48,3 +48,15 @@ Computing a funnel's bits once for each value of a column, together with prefetc
 Reading three packed columns takes about 3 ns a row, and a row's one cache miss about 5 ns if misses overlap. `latest` took about 150 ns a row on that machine, where two
 `MAX` by the same key took 45. What is left is spread thin: a fifth for the comparison's miss, and another for spelling each row's string and packing it.
 Not tried: keeping dictionary codes until a table is written, and skipping the other columns of rows that lose.
+
+## Measured
+
+`scripts/time-relational --rows 20000000` on 8 cores of a quiet machine, in ms, three times:
+
+| Query | Baton | DuckDB | Before |
+|---|---|---|---|
+| `funnel` | 256 to 317 | 2,386 to 2,479 | Refused |
+| `exit-page` | 281 to 304 | 776 to 845 | Refused |
+| `latest` | 100 to 105 | 98 to 107 | 3,445 to 4,109 |
+
+So `latest` misses the aim. In one run of 50 million rows, the three took 0.13, 0.37 and 0.73 of DuckDB's time.
