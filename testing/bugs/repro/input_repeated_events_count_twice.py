@@ -5,7 +5,7 @@ Promises: DD1 to DD9.
 Cause: only offsets were counted once.
 Right: with `dedupe`, it counts once, whatever happens between the two.
 """
-from datetime import datetime
+import datetime
 from glob import glob
 
 from _durable import *
@@ -201,7 +201,7 @@ def restored():
         logged = [send(c, events(1, 300))]
         need(update(c, table, source={"partitions": 2})[0] == 200, "no update")
         logged.append(send(c, events(1, 300)))
-        first, second = (datetime.fromisoformat(it["logged_at"]) for it in logged)
+        first, second = (datetime.datetime.fromisoformat(it["logged_at"]) for it in logged)
         need((second - first).total_seconds() < 6, "the repeats were sent too late")
         time.sleep(6.1)
         send(c, events(301, 300))
