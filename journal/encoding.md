@@ -13,6 +13,7 @@ three times, on 32 hyperthreads with a load of about 70:
 | dfc6888 | 4.01, 3.72, 3.63 | 1.29, 1.22, 1.05 | 5.46, 5.08, 4.82 |
 | 9635143 | 3.09, 2.87, 2.79 | 0.94, 0.91, 0.77 | **4.19, 3.93, 3.70** |
 
+On a quiet machine, with 8 cores for each, dfc6888 took 5.11, 5.49 and 5.22 µs, and 6321047 took 4.38, 3.84 and 3.88.
 The servers' figure includes the same hours' [faster aggregates](aggregate-kernels.md). `baton load` takes 1.8 to 2.1 s of CPU for 5 million rows of Parquet, where it took 2.5, and 2.4 to 2.7 s for 2 million of NDJSON, where it took 3.3 to 3.4.
 Files have the same bytes as before, so queries read what they read before.
 
