@@ -60,6 +60,15 @@ CPU ms: the median of three, and the worst. DuckDB checked Baton's answers. They
 | The 15 of `scripts/time-groups` | 0.96 | 1.6 | 0.6 | 1.15 |
 | The 8 reports of `traces` and `shop` | 2.0 | 2.6 | 1.0 | 1.6 |
 
+On 8 cores of a quiet EPYC, `scripts/time-groups` (8 million rows) gave these medians of three, for dfc6888a and 6321047c. The latter has other changes to scans too.
+
+| Query | CPU ms | Latency | Query | CPU ms | Latency |
+|---|---|---|---|---|---|
+| pairs | 2,510 → 630 (at worst 690) | 337 → 98 | addresses | 800 → 550 (620) | 125 → 93 |
+| reach | 1,240 → 410 (480) | 183 → 68 | viewers | 400 → 300 | 72 → 68 |
+| scanners | 1,010 → 510 (660) | 162 → 111 | habits | 410 → 370 | 67 → 67 |
+| hosts | 840 → 430 (530) | 118 → 75 | emails | **150 → 190** | 112 → 42 |
+
 The aim of 4 is missed. Each step by itself, in CPU ms, the best of four in runs of their own:
 
 | | pairs | Users by country | audience | sittings | hosts | scanners |

@@ -336,6 +336,11 @@ impl<'a> Aggregator<'a> {
             + self.partitioner.as_ref().map_or(0, Partitioner::heap_bytes)
     }
 
+    /// See [`Partial::shrink_beyond`].
+    pub fn shrink_to_its_limit(&mut self) {
+        self.partial.shrink_beyond(self.memory_bytes);
+    }
+
     pub fn end(mut self) -> Result<(Partial, Stats)> {
         self.end_runs()?;
         self.split_rows(true)?;

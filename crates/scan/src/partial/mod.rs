@@ -151,6 +151,17 @@ impl Partial {
         mine.subtract(theirs).map(|groups| Self(Body::Groups(groups)))
     }
 
+    /// If its rows take more than `bytes`, gives up their spare capacity, so that it cannot decide whether they are refused.
+    pub(crate) fn shrink_beyond(&mut self, bytes: usize) {
+        if let (true, Body::Rows(rows)) = (self.heap_bytes() > bytes, &mut self.0) {
+            for column in &mut rows.columns {
+                column.words.shrink_to_fit();
+                column.bytes.shrink_to_fit();
+                column.nulls.shrink_to_fit();
+            }
+        }
+    }
+
     /// A copy without hash indexes or spare capacity. The next merge builds the indexes again.
     pub fn lean(&self) -> Self {
         let Body::Groups(Groups { keys, rows, states, ceilings }) = &self.0 else { return self.clone() };

@@ -174,6 +174,7 @@ impl ReduceJob {
         while let Some(claimed) = partition {
             reducer.reduce(runs, claimed, &mut monitor).await?;
             if !self.limits.is_partitioned() {
+                reducer.next.shrink_to_its_limit();
                 self.limits.check(reducer.next.partial_bytes())?;
             }
             partition = self.claim(&mut claiming);
@@ -194,6 +195,7 @@ impl ReduceJob {
             drop(shared);
             monitor.bytes += its_bytes;
             mine.absorb(next, other);
+            mine.shrink_beyond(self.limits.memory_bytes);
             (mine, _) = conclude(next, (mine, Stats::default()), self.limits)?;
         }
     }
