@@ -19,4 +19,4 @@ giving way costs a long query one task and not its whole job.
 **What remains.** The lane is unchanged. So the wait can still happen before an upgrade is finished, with `"partitioned": false`, for a query that reads
 `INFORMATION_SCHEMA` or is estimated, and for one that the servers have refused.
 
-**Test.** The script. Its control now also accepts a job that runs on the server. So it no longer reaches the lane's rule, which only unit tests now do.
+**Test.** The script. Its control now also accepts a job that runs on the server. So it no longer reaches the lane's rule, which the scripts of the two earlier bugs still do.

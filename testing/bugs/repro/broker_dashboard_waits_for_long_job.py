@@ -10,6 +10,8 @@ from harness import *
 
 DASHBOARD = "SELECT MAX(r), MAX(s) FROM (SELECT SUM(v) OVER () AS r, SUM(w) OVER () AS s FROM t)"
 LONG = "SELECT COUNT(*) FROM (SELECT v FROM t WHERE v < 20000) a JOIN t b ON (a.v * b.v) % 7 = b.w"
+# The lane is the broker's, and queries of so many rows would leave it for the servers.
+ON_BROKER = {"partitioned": False}
 
 
 def main():
@@ -17,16 +19,16 @@ def main():
         cluster.create("t", {"v": "long", "w": "long"}, replicas=1, tuning="off")
         cluster.load("t", [{"__time": n, "v": n, "w": 1} for n in range(1_900_000)])
         started = time.time()
-        cluster.rows(DASHBOARD)
+        cluster.rows(DASHBOARD, **ON_BROKER)
         alone = time.time() - started
-        path = "/v1/queries/" + cluster.call("/v1/queries", {"query": LONG})[1]["id"]
+        path = "/v1/queries/" + cluster.call("/v1/queries", {"query": LONG, **ON_BROKER})[1]["id"]
         # The first dashboard kills the job after this long, so its next run is twice as long.
         time.sleep(12)
-        cluster.rows(DASHBOARD, cache=False)
+        cluster.rows(DASHBOARD, cache=False, **ON_BROKER)
         time.sleep(2)
         need(cluster.call(path)[1]["state"] == "running", f"the asynchronous query has ended: {cluster.call(path)[1]}")
         limit = 3 * alone + 5
-        status, reply = cluster.sql(DASHBOARD, cache=False, timeout_ms=int(limit * 1000))
+        status, reply = cluster.sql(DASHBOARD, cache=False, timeout_ms=int(limit * 1000), **ON_BROKER)
         promised(status == 200, f"a query of {alone:.1f} s with a timeout of {limit:.0f} s gets {status} beside one asynchronous query: {reply}")
 
 
