@@ -40,6 +40,20 @@ they are good to about a third, and latencies meant nothing. Each is the median 
 **The roofline.** A row of `visits` has 26 bytes, and is written and read about six times: split, sent, piped, decoded, sorted and grouped. At 10 GB/s for a core, that is 30 ns. It takes 270.
 Strings are the largest part: a column of 60 countries is spelled out, copied and hashed for every row. Dictionary codes that hold across files would remove that. They were not built.
 
+## Against the aims
+
+At 6321047c, on 8 cores of a quiet EPYC machine whose other cores ran other benchmarks. Each script ran once, and every answer was DuckDB's.
+
+| | Aim | Measured |
+|---|---|---|
+| `scripts/time-relational --rows 50000000 --runs 2` | None refused; half of DuckDB's time, and none over 1.5 times | None refused; **0.71** of its time, and 0.62 of its CPU time. **`two-stars` 1.68**, `join-funnel` 1.42, `first-touch` 1.20, and the others at most 1.00 |
+| A panel beside those queries (`--panel`) | p99 under 100 ms | 17 ms |
+| `scripts/time-tpch --scale 10 --runs 1` | All 22 right | All right, in 1.33 times DuckDB's time. Query 12 took 3,040 ms against 99, query 9 1,468, and the others at most 713 |
+| 500 million rows | As for 50 million | **Not run** |
+| From 2 servers to 8 | 3 times as fast | **Not run** |
+
+A broker keeps look-up tables whatever `cache` says, and the timed runs follow a first one. That flatters `no-order` and TPC-H's query 4.
+
 ## Wrong guesses
 
 - **A scan that nodes must partition has many groups.** It may have few groups with many distinct values. Such a star join went to the servers, and took twice as long.
