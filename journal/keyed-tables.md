@@ -66,5 +66,8 @@ Stored summaries were not built. They would have to subtract all the rows that h
 ## What the checks found
 
 Five planted bugs were each caught by the simulation within 31 seeds. It also found that an export waited for a thread once for each file, that a copy which was released during a scan failed it,
-and that a fold of over 128 deletions overran a buffer. One seed of several hundred gave a wrong answer: deletions were dated by the table's clock, which
+and that a fold of over 128 deletions overran a buffer. Seven seeds of about a thousand gave a wrong answer: deletions were dated by the table's clock, which
 goes back with all wall clocks, so they were forgotten when it came forward again. They now age by measured time alone. An independent check on a cluster found Kafka keys that were misread, and so deleted another key: a Protobuf key of another message, and a binary long.
+
+One failure is open, in 1 of 400 further seeds (9001362): a query of 84 pieces took 10 s, and its files were deleted meanwhile, so it ended in an error. Each replay waits for memory and for a thread,
+however small it is, and the seed passes if small ones run on the calling thread. Nothing has been measured with 100 million keys.
