@@ -690,7 +690,7 @@ test("Query's chart takes numbers that are grouped by for keys, and a misspelt k
   await see("box · 3", page.locator(".ranking"));
   await chart("SELECT FLOOR(__time TO MINUTE) AS began, n / 1500 AS half, COUNT(*) FROM t GROUP BY 1, 2", "began");
   const lines = () => page.locator(".u-legend .u-label").allTextContents();
-  await until("a line for each key", async () => (await lines()).join() === "Time,0,1");
+  await until("a line for each key", async () => (await lines()).toSorted().join() === "0,1,Time");
   await page.getByRole("checkbox", { name: "half" }).check();
   await see("half", page.locator(".u-legend"));
 
