@@ -150,6 +150,6 @@ async fn long_misses_take_turns_for_a_bounded_time_and_refreshes_pass() {
     let began = join_all((0..=2_000).map(|nth| machine.door.pace(&query, nth < 2_000, slow()))).await;
     let mut began: Vec<_> = began.into_iter().map(Result::unwrap).collect();
     assert_eq!(began.pop(), Some(Duration::ZERO));
-    assert_eq!(began.iter().filter(|it| **it < MISSES.longest_turn).count(), MISSES.least_turns);
-    assert!(began.iter().all(|it| *it <= MISSES.longest_wait + MISSES.longest_turn), "{:?}", began.iter().max());
+    assert_eq!(began.iter().filter(|it| **it < MISSES.longest_turn).count(), 16);
+    assert!(began.iter().all(|it| *it <= ms(1_000)), "{:?}", began.iter().max());
 }
