@@ -26,6 +26,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const OVERLAP: Duration = Duration::from_secs(3);
 /// A base is dropped sooner if its table's queries have done without it for this long, as they do after a fold.
 const PASSED_OVER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replay of at most this many rows runs on the calling thread, so that it never waits behind large ones.
+const QUICK_ROWS: usize = 8_192;
+/// Opening a file of changes takes about as long as applying this many.
+const ROWS_PER_FILE: usize = 32;
 /// The most winners that are kept of one base.
 const MAX_RECENT: usize = 16;
 /// Fetched files, partials and the replays under way each get the cache's memory divided by this. The bases get the rest.
@@ -103,12 +107,12 @@ impl WinnerCache {
         let changes = history.changes_after(&Base { as_of: applied.unwrap_or(base.as_of), ..base.clone() });
         let from = if applied.is_some() { "cache" } else { "base" };
         metrics::counter!("baton_server_replayed_changes_total", "from" => from).increment(changes);
-        let memory = self.replay_memory.reserve(changes * Replay::BYTES_PER_CHANGE).await;
-        let thread = self.threads.clone().acquire_owned().await;
+        let base_rows: usize = base.files().map(|file| open[&file].sections()[0].rows()).sum();
+        let is_quick =
+            base_rows + history.changes_after(base) as usize + ROWS_PER_FILE * history.deltas.len() <= QUICK_ROWS;
         let (base, history, open, now) = (base.clone(), history.clone(), open.clone(), Instant::now());
         // The work is kept even if its query is cancelled, or a slow replay could be started over and over.
         let advance = move || {
-            let _until_done = (memory, thread);
             let replay = kept.replay.take_if(|it| it.can_reach(&history));
             let replay = replay.map_or_else(|| Replay::new(&base, &history.rules, &open), Ok)?;
             let (replay, winners) = replay.advance(&history, &open)?;
@@ -117,7 +121,17 @@ impl WinnerCache {
             kept.recent.push((winners.clone(), now));
             Ok(winners)
         };
-        let winners = self.env.compute(move || contained(advance)).await;
+        let winners = if is_quick {
+            contained(advance)
+        } else {
+            let memory = self.replay_memory.reserve(changes * Replay::BYTES_PER_CHANGE).await;
+            let thread = self.threads.clone().acquire_owned().await;
+            let with_both = move || {
+                let _until_done = (memory, thread);
+                contained(advance)
+            };
+            self.env.compute(with_both).await
+        };
         self.trim();
         winners
     }
