@@ -69,5 +69,5 @@ Five planted bugs were each caught by the simulation within 31 seeds. It also fo
 and that a fold of over 128 deletions overran a buffer. Seven seeds of about a thousand gave a wrong answer: deletions were dated by the table's clock, which
 goes back with all wall clocks, so they were forgotten when it came forward again. They now age by measured time alone. An independent check on a cluster found Kafka keys that were misread, and so deleted another key: a Protobuf key of another message, and a binary long.
 
-One failure is open, in 1 of 400 further seeds (9001362): a query of 84 pieces took 10 s, and its files were deleted meanwhile, so it ended in an error. Each replay waits for memory and for a thread,
-however small it is, and the seed passes if small ones run on the calling thread. Nothing has been measured with 100 million keys.
+One of 400 further seeds failed (9001362): a query of 84 pieces took 10 s, and its files were deleted meanwhile, so it ended in an error. Each replay waited for memory and for a thread,
+however small it was. The seed passes now that small ones run on the calling thread. Nothing has been measured with 100 million keys.

@@ -117,13 +117,12 @@ A second reader compared them. These are weaker than before:
 
 | Check | How | What would restore it |
 |---|---|---|
-| The door's tests, which replace the throttle's | They do not pin how many misses run at once, or how long one waits | Send 2,000 long misses through `Door::pace` |
+| The door's tests, which replace the throttle's | 16 misses at once are pinned again. But the last of 2,000 long ones may wait 1 s, where the throttle let it go after 0.5 | A bound on the wait in the door |
 | The simulation's promise 6 | An answer is held against the versions that were witnessed, acknowledged or answered from, and not against the head. That follows [the new rule](pinning.md) | The head, for queries that did not poll |
 | The scan generator's distinct counts | Pairs get a third of their cases, and bitmaps the rest | Run both forms |
 | `secure_files_are_cut_at_hidden_values.py` | It first waits for the rewrite. Before that, the leak is a known issue without a test | Its earlier form, as an open bug |
 | The simulation's old seeds | One more draw has changed their runs | Derive that choice from the seed |
-| `import/tests/loads.rs` | A failed preview can pass for a rejected row | Unwrap it |
-| The OpenAPI schema of an append's reply | It requires no field | A schema for each form |
+| `import/tests/loads.rs` | A failed preview can pass for a rejected row, now only for small numbers as times and for bad arrays | Pin which of the two each case is |
 
 Two tests of the simulation failed at dfc6888. 22d6da0 had loosened them, a second reader judged both weaker, and they were restored. They pass since these changes:
 
