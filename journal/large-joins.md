@@ -68,5 +68,6 @@ A broker keeps look-up tables whatever `cache` says, and the timed runs follow a
 
 - Joins are made in the order in which they are written, and a `WITH` query that is used twice is computed twice.
 - A hot key's rows are on one core. Spreading them, and repeating their partners, would mend that for joins.
+- TPC-H's query 12 runs nearly on one core. The likely cause is the broker's look-up table of all 15 million orders, where stages would drop most of them in the scan.
 - A slow server is waited for. Tasks are assigned once, by size.
 - The simulation runs no SQL, so stages meet faults only on real processes, in `promise_large_joins.py`. In its first run, 400 answers were right and none failed during 11 kills and 9 pauses, which met 33 stages.
