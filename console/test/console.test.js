@@ -688,7 +688,9 @@ test("Query's chart takes numbers that are grouped by for keys, and a misspelt k
   await open("query");
   await chart("SELECT shape, n % 4 AS rest, COUNT(*) AS events FROM t GROUP BY ALL", "shape");
   await see("box · 3", page.locator(".ranking"));
-  await chart("SELECT FLOOR(__time TO MINUTE) AS began, n / 1500 AS half, COUNT(*) FROM t GROUP BY 1, 2", "began");
+  // Earlier tests have added rows without `n`.
+  const halves = "n / 1500 AS half, COUNT(*) FROM t WHERE n IS NOT NULL GROUP BY 1, 2";
+  await chart(`SELECT FLOOR(__time TO MINUTE) AS began, ${halves}`, "began");
   const lines = () => page.locator(".u-legend .u-label").allTextContents();
   await until("a line for each key", async () => (await lines()).toSorted().join() === "0,1,Time");
   await page.getByRole("checkbox", { name: "half" }).check();
