@@ -136,3 +136,14 @@ Two tests of the simulation failed at dfc6888. 22d6da0 had loosened them, a seco
 
 Since 9f50077, the test of released partials in `cli/tests/formats` lets `SUM` and `AVG` of doubles differ by 1e-14 of their value, where it asked for the same bits. That is weaker.
 [Sums in one pass](fused-aggregates.md) add in another order, and a second reader found the reason sound. Every other aggregate must still be equal.
+
+## Further checks that changed from dfc6888 to 13f8c3c
+
+A second reader found these weaker too. None has been restored.
+
+| Check | How | What would restore it |
+|---|---|---|
+| `broker_dashboard_waits_for_large_job.py` | A job on a server now meets its precondition, so it misses the broker's lane. The wait remains there: with `partitioned: false`, for estimates, and during an upgrade | A variant with `partitioned: false`, as an open bug |
+| The scan generator's partitions | The form that is used beside older nodes gets a quarter of the seeds, and no test of spilling | Run both forms |
+| A server's check of a fetched or scrubbed file | It checks only checksums. Damage still fails it, but not an index or a filter that Baton itself wrote wrongly | Verify the whole file at least once, and test `verify_checksums` by itself |
+| The console's test of a chart by numbers | It takes two lines of equal size in either order | An order for ties |
