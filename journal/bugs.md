@@ -243,3 +243,25 @@ of 96 after. Partitions still do not queue for room, which would be the fair way
 
 **That seed does not give the same run each time**, which is a fault of its own and is not fixed. Other seeds with mirrors may not either. We suspect the order in which tokio wakes several
 tasks that wait on one `watch` channel, as brokers now do for a partition's next checkpoint. The test that runs are repeatable covers only the seeds 0 to 11.
+
+## How far the fuzzers ran
+
+| Target | What is done with an input | Inputs in 10 minutes | Accepted |
+|---|---|--:|--:|
+| `segment` | A checkpoint, raw file or summary is opened, scanned, described, verified and merged | 617,000 | 36% |
+| `partial` | Decoded, merged both ways, and finished | 4,896,000 | 25% |
+| `commit` | Decoded and applied; then planned over, after each of the later commits of a history with every op | 959,000 | 51% |
+| `snapshot` | Decoded; then the same | 1,598,000 in the last 6.5 | 49% |
+| `event` | Parsed between valid events, written and verified | 2,033,000 | 20% |
+| `table` | Validated, stored and read back; its rows and summaries are written | 1,020,000 | 10% |
+| `sql` | Planned and run over a segment, with and without the plan cache and estimates | 217,000 | 27% |
+| `native` | Sent to a cluster. A 500, a broken reply or a dead broker is a failure; its memory is not capped | 367,000 | 20% |
+
+Each ran as one process on a busy machine, and got about half a core. `snapshot` found a fault after 3.5 minutes, and ran
+6.5 more after the fix. The journal lists [what they found](bugs.md#found-by-fuzzing).
+
+The targets `json`, `avro` and `protobuf` decode a mutated record between valid ones, for a table that explodes, computes and
+filters. They check that the outcome for one record never depends on its neighbours. Each ran for an hour with `--seed 1` and found
+nothing, in 22, 13 and 35 million inputs, of which about a third were accepted. The hour was repeated after the decoders had been
+made faster, with the same result. `schema` compiles a mutated Avro or Protobuf schema and reads records by it. It found
+[one that took minutes](decoders.md#what-hostile-input-found).

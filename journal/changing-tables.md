@@ -40,3 +40,30 @@ Each checkpoint with a rejected event adds a file, so 64 partitions with one bad
 gigabyte takes about a thousand entries.
 
 A first version let a merge or a replay drop a file that deep storage did not have. A bucket that is briefly unreachable under a wrong mount looks the same, so such files now stay until their time is up.
+
+## When a replay holds an event back
+
+- **An event is held back** for a later replay, and the command says why, if one of its rows lies in:
+  - the interval of a replacement that is under way, or that covers the event and can still be undone;
+  - the interval of a replacement that was under way when the upgrade to 0.3.1 was finished, if the event is from before that;
+  - time that has expired, but by a clock that may be ahead;
+  - a later deletion or replacement that may cover it, though the table has read the event in several ways since, as after a new `from`,
+    `format` or `as`. A row is stored only if it is spared by the present definition, and by every one from its rejection to the deletion.
+    It is left out only if it is covered by the present definition and by the one that rejected it. If you made the change after the
+    deletion, undo it for the time of the replay.
+    - A value that could not be read counts as the first later definition reads it. That definition must not change the other values that
+      go into the same comparison or `as`, and must keep the text of an `as` that needed the value. Until there is one, the event is held
+      back. So mend an operand first, and replace its `as` in a later update.
+    - A column that was added after the rejection is null by the earlier definitions, as it is in the rows that they stored.
+    - The elements of an exploded event are judged one by one. After a change of `explode`, all its former and present rows must agree.
+    - If more than 100 such changes or additions of columns, or 4 MiB of definitions, have followed, the event can only be discarded;
+  - the interval of a later deletion that may cover the row, and cannot be applied exactly any more. Such events can only be
+    discarded. If a column of the condition has since been dropped or widened, or if more than 1,000 deletions have followed, the rows
+    that cannot match are still replayed. For a widened number, a list or a range of values tells which. After 4 MiB of later
+    conditions, all rows of the interval are held back. So are those in and between the oldest replacements, after 1,000 deletions.
+- An empty record of Kafka that was rejected before the upgrade to 0.3.1 was finished is never replayed, since it may be a tombstone.
+- A batch is refused and tried again if a deletion or a replacement of its time comes while it is being read. If `__time` has been
+  read in several ways since the rejection, one of any time does that.
+- Deletions and replacements from before the upgrade to 0.3.1 was finished cannot be applied. A replay is refused if the table still
+  knows of one. If the table cannot rule one out, the replay needs `--yes`, and it is for you to repeat them afterwards.
+- An event from before that upgrade was finished is judged as if the definition at the finish had rejected it.

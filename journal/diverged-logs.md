@@ -91,3 +91,25 @@ It is one run a row, at about 2,000 events/s and a load average of 70 to 90. Eve
 Before, the wait lasted as long as the outage. Now the long waits follow Kafka's own timeout: an event that a leader acknowledged just before
 it died cannot be read until there is another. `cargo run --release -p baton-testkit --example broker_outages -- target/release/baton kill`
 repeats a row. For the last two, set `broker.session.timeout.ms` to 9000 and the heartbeat to 2000 in `testkit/src/kafka.rs`.
+
+## Why each unseen loss cannot be seen
+
+- **Events that the log loses before any of them is saved.** In the built-in log, that takes a copy of its disk that was made
+  since its last start.
+- **A divergence that Kafka's retention has erased.** For this, the log must have been filled again, and then trimmed to exactly the
+  saved offset. With one record more, that record is compared, and with one less, the partition stops. Kafka trims its list of
+  leader epochs along with the records, so that list does not help either. An idle topic whose records have expired looks just the
+  same after any restart of its broker, so the partition reads on without an alarm. But if its next record has a new leader epoch,
+  the status notes the time as the partition's `unverified_at`. If Kafka had no unclean election and lost no writes before that
+  time, nothing was missed.
+- **New events that Kafka's compaction removed before they were read,** with or without a divergence. Later events with the same
+  keys are read.
+- **A divergence that looks like compaction.** For this, Kafka must have used a leader epoch twice, the offset of the last saved record
+  must now belong to a transaction marker or an aborted record, and the new events before it must have timestamps no later than those
+  that were read. Those new events can be missed.
+- **Changes that no digest covers, behind records that were all written again identically,** with the same offsets, bytes,
+  timestamps and leader epoch. That takes a restored disk, and a producer that sets its own timestamps. A digest proves nothing once
+  the number of its records has changed, as it does by compaction, or when the retention has taken some of them. There, a
+  change is seen only if it reaches a landmark, as any run of a 127th of the retained log does.
+- **New events before the table's `start`,** if the partition has no landmarks there, and Kafka diverged without a new leader epoch
+  and was filled again. They are taken with the first events that an ingester reads. The status warns of this at such a stop.

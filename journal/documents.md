@@ -30,3 +30,15 @@ without optimisation. The tutorial takes about 5 s.
 Only the tutorial's commands are run. After the rewrite we checked that the numbers and code spans of the old pages were still in
 the new ones, and that every flag was in the help of the binary, but only once. Tests keep the settings, the OpenAPI description,
 the alerts and the Grafana dashboard true. The numbers in `scripts/draw-charts` are copied from the measurements.
+
+## Cutting them by more than half
+
+Each fix had added a sentence, and the pages had reached 95,000 words. The changelog alone had 8,100, and listed bugs. The steps of a
+restore stood among the proofs of why a wrong copy is refused. We rewrote every page, with one test for each sentence: does a user
+act on it?
+
+- Steps, limits and the meaning of SQL stayed. Thresholds and mechanisms that only explain the code went to their pages here.
+- Messages that need an operator went into one runbook. The pages that error messages name link to it in their first lines.
+- The first draft had 35,000 words, and had cut too much: it had lost SQL's rules for conversions and dates, which decide
+  answers and which tests cite. Those went back in.
+- Merging pages would have saved few words, and over a hundred comments and messages name them, so all kept their paths.

@@ -76,3 +76,23 @@ own rows, and sums only of columns with a declared weight, would tell nothing. T
   estimated like any other, with bounds that were wrong by a factor of eight: it is the one column that is not independent of the sample. Both were found by hand.
 - **The catalog takes the ranges out of a file's description**, to keep them only once. An ingester knew its own checkpoint by comparing whole descriptions, so it
   took each for a rival's, paused, and read again. Answers stayed right, so neither the tests nor the simulation noticed. ebedc5a fixed it, with a test.
+
+## The formulas as built
+
+- **Counts and sums.** The variance is `V` = Σ `u (u − 1) x²`. A sample that has missed the large rows understates it, so the upper
+  end lies `z²M/2 + z √(V + z²M²/4)` above the estimate, where `M` is the most that `u x` can be for any row. The lower end is the
+  same with the most that `−u x` can be, and is not below the number of kept rows for a count, or below 0 for a sum without negative
+  values.
+- **`M`** comes from the least and greatest value that each column of the table has ever had, which the catalog keeps, rounded
+  outwards by at most an eighth. For a weighted column it is at most the scale times 2^level. **One huge value therefore widens the
+  bounds of every sum of its column, even after it is deleted, until that column has a weight.**
+- **Averages, and ratios of two counts or sums,** use Fieller's method: the ratios `r` for which the bounds on the sum of `x − r y`
+  hold zero. With fewer than about six kept rows they are one total's bounds over the other's. An average's stay within its column's
+  range.
+- **Quantiles** lie between two quantiles of the sample, whose ranks follow from the binomial distribution, widened by the sketch's 0.8%.
+- **Distinct counts** are counts of values, with the sketch's standard error of 1.15% added.
+- **Other expressions** get every value that their inputs' bounds allow.
+- **The winners of a top-N** have partly won by luck. For a row that stands `g` deviations clear of the first row left out, `z` is
+  `(8.8 + g²) / 2g`, at most 6, for `g` up to 3. It is then 3 until `g` is 4.5, and 2.25 beyond. That holds for all of the row's cells.
+- **An unseen group** has at most 20.8 `M`. A larger one goes unseen less than once in a billion times.
+- **A row is certain** if its low end is above the high end, at `z` = 6, of any group whose estimate is no more than the first loser's.

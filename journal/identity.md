@@ -8,7 +8,7 @@ A fresh backup of etcd, started on the live bucket to rehearse a restore, did th
 ## The decision
 
 One record, with a random cluster id and the address of the catalog, is kept in deep storage, in the catalog and in each node's folder
-([docs/guides/catalog.md](../docs/guides/catalog.md#whose-storage-is-it)). A pure function compares them when a node starts, and roles get deep storage only behind a guard. So no
+([the messages](../docs/guides/runbook.md#a-node-refuses-to-start)). A pure function compares them when a node starts, and roles get deep storage only behind a guard. So no
 role knows of identities, and the state machine is unchanged. The price is that the simulation, which starts roles directly, does not cover this. Tests with
 real processes, etcd and S3 do.
 
@@ -56,3 +56,53 @@ A full etcd showed only as "no coordinator commits", forbidden deletions nowhere
 existed, but only in retry loops that logged them. Now the replica and the guard keep their last failure, and status shows it. The worst cases are those in which
 no coordinator *can* lead, since leading takes a commit, so a broker that finds no leader asks every coordinator for its problems. It does not ask them all the time,
 because one paused standby would then delay every status and every scrape.
+
+## Each check, and what escapes it
+
+Every node reads the owner record again every 2 s, and before each deletion. If the record is gone, the node writes nothing until it
+is back. If another catalog has taken over, the node exits.
+
+If deep storage is a directory, a node also looks before and after each write whether `cluster/owners` is the very folder that it
+found at its start, by its inode. So **while a mount is lost, nothing is written or committed,** and no file counts as missing. The
+node goes on when the mount is back. If you replace the directory by a copy, restart the nodes. The file system must keep inode
+numbers stable, as local ones and NFS do.
+
+A node that starts has a coordinator write an empty file under `probe/`, and exits if it cannot see that file: one of the two is on
+a copy of deep storage. It also refuses a `--dir` whose folder `data` is or holds a deep storage.
+
+A copy of etcd can have the same id as the original, if it was made from a copied disk, or with the same token and addresses. To
+tell them apart, each coordinator increments a counter under `PREFIX/pulses/` every 2 s, even in an idle cluster. It then notes this
+*pulse* in deep storage, under `cluster/pulses/`. An etcd that lacks a noted pulse is an old copy. No node starts on it, and
+coordinators that are running on it delete nothing and exit.
+
+It works the other way too. etcd records the last pulse that has reached deep storage, under `PREFIX/last-pulse/`, and no coordinator
+or broker starts on a deep storage that lacks it. If that pulse came through another `--deep-storage` path than its own, a
+coordinator first waits 4 s for the next, since its own may be a fresh copy.
+
+A copy that was made after the last pulse, and lacks no client's change, cannot be told from the original. That happens if the
+cluster was stopped, or could not write to deep storage. Whichever of the two a coordinator runs on first then becomes the original,
+and the other is refused from that moment. If both start at once, both may stop, and `baton catalog take-over` decides.
+
+**A catalog that has lost a confirmed change is refused,** in etcd and in files. Before a client hears that its change is made, the
+coordinator notes the version under `confirmations/`, both in deep storage and in its own `--dir`. One of the two is enough, so that
+changes can be made while deep storage is full or down. A broker that answers a repeated request notes it likewise. Standbys and brokers copy the note to their own `--dir` within 0.1 s, or 5 s from a
+bucket. No coordinator or broker starts on a catalog that ends before a note, or on a deep storage whose notes end before its copy, until
+`baton catalog take-over` accepts the loss. Commits that no client waited for are not noted: if only checkpoints are lost, their
+events are read again from the log.
+
+A node with an empty `--dir` cannot tell an old copy of both deep storage and the catalog. So a node that can, and is refused, leaves a
+file `N.lost` among that copy's notes. Running coordinators and brokers then exit within seconds, and none starts there until a takeover.
+A node leaves no such file if it last ran at a `--deep-storage` where this one has never been, which `cluster/locations/` tells. So a node
+that comes from a rehearsal on a copy is refused alone, unless that copy had the original's path. If you move deep storage, remove it from
+its old location.
+
+## Deletions that race a takeover
+
+A deletion that was already on its way can still arrive, because no store can make a deletion depend on another file. So a
+coordinator announces each batch of deletions in `cluster/deleting/` before it reads the owner record, and step 4 copies the
+announced files to `cluster/spare/`. If a file is gone, nodes read its spare copy, which is later deleted along with the file. If
+you replace deep storage in step 2, and are not sure that every former coordinator has ended, carry `cluster/deleting/` over.
+
+Two kinds of deletion escape this protection, which is why you stop all nodes first. One is made while deep storage refuses all
+writes, when deleting is the only way to make room. The other is a request that the store carries out after it has already answered
+a repeat of it.

@@ -45,3 +45,13 @@ have threads for each broker, so that a dead one cannot hold up the others.
 - Partitions that began together seal together, so one minute in ten has over 20 objects a second.
 - Brokers and coordinators remember each table's last 16,384 changes. They grew by about 100 MiB in 20 minutes here, and would go on for two hours.
 - Rejected events are still a sample: the first 256 bytes of up to 100 for each checkpoint.
+
+## The emulators of Azure and Google
+
+- **Azure** was run once by hand against Azurite. The tests of a store pass, and a cluster with its catalog there ingested, sealed,
+  answered and deleted garbage.
+- **Google Cloud Storage** was run once by hand against fake-gcs-server 1.56.1. That emulator refuses the plain uploads that
+  Google's XML API takes, so a proxy marked each as a signed upload, and added an `ETag` to replies. With etcd and
+  `GOOGLE_DISABLE_BULK_DELETE=true`, a cluster then worked as on Azure. The emulator ignores conditional writes, so the tests of a
+  store stop there, and a new cluster refused to keep its catalog in it. Conditional writes and batched deletions are therefore
+  untested.

@@ -82,3 +82,18 @@ queries within 978 ms.
   They would pass it by about a tenth if all were full at once, which no run has come near.
 - Connections' own buffers are not counted.
 - Druid's native queries are translated, and their replies built, in the broker. Those are bounded by counts, not by a process.
+
+## The slow lane of jobs
+
+- **A step of a job** may hold `job-memory` for 2 s of CPU time, plus 5 µs for each row and 20 ns for each byte of its inputs.
+- **A step that needs longer** starts again in its server's *slow lane*, and counts in `baton_server_slow_job_steps_total`. The lane's
+  steps have half as much memory as `job-memory`, on top of it, so no other steps wait for them. Half of that is for jobs that purge deleted
+  rows, and half for the rest. A step that needs more has its half alone.
+- **The slow lane takes four jobs,** or one for every two threads. A further one fails, which the table's status shows, and is tried
+  again after two minutes. So costly jobs never take all of a server's places, however many tables have them. The last of the lane's
+  places is only for a purge.
+- **A summary is given up** for its segments if it takes ten times as long there, or if its job has run for 10 minutes. The server
+  logs a warning, and queries read the rows below it. Deletions, roll-ups, copies and samples go on until the job's timeout of an
+  hour, and are then tried again.
+- **A job that has run for 10 s** keeps its place on a server from no table that has no job running.
+- **A job ends** within about a second after its table, or all its segments, have been dropped.

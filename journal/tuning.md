@@ -68,3 +68,19 @@ It did nothing for `buyer = ? OR seller = ?`, an eighth of the queries, nor for 
 - Compression counts in proportion when sort keys are compared. That gave `traces` the key `tenant, trace_id`, under which a short window reads all of a tenant's rows in its bucket. We have not compared it with `tenant` alone.
 - A table that has never been queried gets no sort key.
 - A level of a filtered summary is kept if it is small beside all rows, even where it hardly shrinks the rows that it holds.
+
+## The thresholds against changing back and forth
+
+All the waits below are multiples of `--tuning-patience`, which is a minute by default.
+
+- Scans must have gone on for a minute before anything is built for them, or for three minutes if the table has been tuned before.
+- A tuned table changes again only if that saves 12% of the cost of all its scans. For the next seven minutes, 1.5% is enough. A new
+  sort key must save a further 15%.
+- A choice is displaced only by one that saves twice as much for its bytes. After a displacement or a new sort key, neither happens
+  again for five minutes. That pause doubles whenever it is needed again soon, up to a day.
+- A user who asks a hundred times as much as another counts only ten times as much.
+- A choice that no scan needs is dropped after three times as long as it was in use, but at least 15 minutes and at most four days.
+  While the table gets no queries at all, nothing is dropped.
+- Once a choice is built, tuning looks at the scans whose CPU time it should at least have halved. If they still take nine tenths of
+  their earlier time, the choice is dropped, and is not made again for a day. The same happens to a summary of which the servers
+  kept no level. A sort key is not checked in this way.

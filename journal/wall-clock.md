@@ -29,3 +29,23 @@ commits. **A new use belongs here, and must not decide a deletion.**
 | `api/src/http/long_queries.rs`, `takeover.rs` | Which queries count as running, and the time left to one that is taken over | A refusal, or a query that times out |
 | `api/src/service.rs`, `http/cluster.rs` | Times in `sys.queries` and the status | Wrong times |
 | `cli` | Certificates' validity, the demo's events, logs and traces | Nodes refuse each other's certificates |
+
+## The speeds of the paced clock
+
+| | Its greatest speed | If the wall clock is ahead for 3 s, it is early by | It makes up an hour's outage in |
+|---|---|---|---|
+| For hiding rows | Twice the measured time | 3 s | An hour |
+| For deleting rows, and for `too_old` | 1.01 times the measured time | 30 ms | 100 hours |
+
+Hiding is that fast only about an outage that the leading coordinator's machine has measured. On Linux, a machine does so even while it
+is suspended or its coordinator is stopped, from readings in the coordinator's `--dir`. An outage of over a day also needs a table that
+keeps getting rows of the present, whose time is within two minutes of the wall clock.
+
+About any other time, hiding is as slow as deleting, since the producers' clocks may have leapt too. It is fast again once all rows that
+were dated before that time have expired, if it is five minutes behind and the table keeps getting rows of the present. Those rows are
+dated by the same clock that they age by, so none goes early even if that clock is wrong. Only clocks that have all been ahead for longer
+than the retention can hide an event of the true time, if it is the first in that long.
+
+The paced clock is never ahead of the wall clock. So when wrong clocks are put right, rows that were hidden early come back by
+themselves. Clocks would have to be wrong for 100 undo periods in a row before a stored row was deleted early. While clocks are
+behind, rows that are hidden but not yet deleted may show again.
