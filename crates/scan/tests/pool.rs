@@ -283,6 +283,12 @@ fn a_result_asks_for_memory_before_it_repeats_a_string() {
 /// The pool's memory holds a tenth of the groups, and a thread's table not even one partition of them.
 #[tokio::test]
 async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_is_full() {
+    for form in [ChunkForm::Columns, ChunkForm::ColumnsButLast, ChunkForm::Joined] {
+        spill_groups(form).await;
+    }
+}
+
+async fn spill_groups(form: ChunkForm) {
     let functions = [Function::Rows, Function::Max(text(200))];
     let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
     let output = Output::Groups { keys: vec![column("name"), column("id")], aggregates };
@@ -292,7 +298,7 @@ async fn groups_that_fill_the_memory_go_to_disk_and_are_refused_only_when_that_i
     let aggregates = functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into();
     let totals = Scan { output: Output::Groups { keys: Vec::new(), aggregates }, ..Scan::clone(&scan) };
     let plan = ExchangePlan::new(&scan, &[Arc::new(totals)]).unwrap();
-    let grouping = Grouping::Partitioned { table_groups: 1 << 18, form: ChunkForm::Columns };
+    let grouping = Grouping::Partitioned { table_groups: 1 << 18, form };
     let limits = Limits { grouping, ..Limits::default() };
     let (all, inputs) = (std::slice::from_ref(&(0..PARTITIONS)), [&INPUTS[..3], &INPUTS[..1]].concat());
 

@@ -55,12 +55,22 @@ pub struct Draw {
     span: i64,
     /// The columns that expressions may read.
     pub columns: Vec<Column>,
+    /// Whether sets and chunks have only the forms that are used beside nodes of the last release.
+    pub has_released_forms: bool,
 }
 
 impl Draw {
     pub fn new(seed: u64) -> Self {
         let columns = COLUMNS.map(|(name, kind)| Column { name: name.into(), kind }).into();
-        Self { rng: SmallRng::seed_from_u64(seed), span: [HOUR, 9 * DAY, 400 * DAY][seed as usize % 3], columns }
+        let span = [HOUR, 9 * DAY, 400 * DAY][seed as usize % 3];
+        Self { rng: SmallRng::seed_from_u64(seed), span, columns, has_released_forms: false }
+    }
+
+    pub fn count_distinct(&self, value: Expr) -> Function {
+        match self.has_released_forms {
+            true => Function::CountDistinct(value, SetForm::Pairs),
+            false => Function::count_distinct(value),
+        }
     }
 
     pub fn below(&mut self, end: usize) -> usize {
@@ -235,7 +245,10 @@ impl Draw {
             3 => Function::Avg(number),
             4 => Function::Min(any),
             5 => Function::Max(any),
-            6 => Function::CountDistinct(any, self.pick(&[SetForm::Pairs, SetForm::Bitmaps, SetForm::Bitmaps])),
+            6 => {
+                let form = self.pick(&[SetForm::Pairs, SetForm::Bitmaps, SetForm::Bitmaps]);
+                Function::CountDistinct(any, if self.has_released_forms { SetForm::Pairs } else { form })
+            }
             7 => Function::ApproxDistinct(any),
             8 => Function::Moments(number, self.pick(&OF_VALUES)),
             9 => Function::Comoments(

@@ -36,6 +36,17 @@ fn for_each_seed(test: impl Fn(u64) + Sync) {
     });
 }
 
+/// Runs each seed twice: with any form of sets and chunks, and with those that are used beside nodes of the last release.
+fn for_each_seed_and_form(test: impl Fn(u64, Draw) + Sync) {
+    for_each_seed(|seed| {
+        for has_released_forms in [false, true] {
+            let mut draw = Draw::new(seed);
+            draw.has_released_forms = has_released_forms;
+            test(seed, draw);
+        }
+    });
+}
+
 fn lines(batch: &RecordBatch) -> Vec<Vec<Value>> {
     let value = |array: &dyn Array, row| match array.data_type() {
         _ if array.is_null(row) => Value::Null,
@@ -149,8 +160,8 @@ fn sampled_scans_agree_with_the_reference() {
 #[test]
 fn raw_rows_agree_with_the_reference() {
     let pool = Pool::new(3, 1 << 30);
-    for_each_seed(|seed| {
-        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    for_each_seed_and_form(|seed, mut draw| {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         for round in 0..80 {
@@ -261,8 +272,7 @@ fn suits(scan: &Scan, level: Level, window: Interval) -> bool {
 
 #[test]
 fn summaries_agree_with_their_rows() {
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|seed, mut draw| {
         let (spec, (definition, level)) = (draw.table(), draw.summary());
         let files = files(&mut draw, &spec);
         let rows: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
@@ -289,8 +299,7 @@ fn summaries_agree_with_their_rows() {
 /// The summary is made of one scan's own expressions. It must answer that scan, and variations on it, as raw rows do.
 #[test]
 fn computed_and_filtered_summaries_agree_with_their_rows() {
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|seed, mut draw| {
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         let rows: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
@@ -319,8 +328,7 @@ fn computed_and_filtered_summaries_agree_with_their_rows() {
 /// Even with its checksum made to fit, a changed partial is refused or is usable, and nothing panics.
 #[test]
 fn damaged_partials_are_refused() {
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|_, mut draw| {
         let spec = draw.table();
         let (input, _) = draw.file(&spec, 20);
         for _ in 0..40 {

@@ -2,7 +2,7 @@
 
 use crate::{
     draw::Draw,
-    files, for_each_seed, lines,
+    files, for_each_seed_and_form, lines,
     reference::number,
     run_apart,
     sieve::{assert_same_winners, sharpen},
@@ -39,14 +39,17 @@ fn stage(draw: &mut Draw, scan: &Scan) -> Scan {
         let top = Top { order: (0..2).map(order).collect(), limit: Some(draw.pick(&[1, 7, 300])) };
         return Scan { filter, output: Output::Rows(columns), top: Some(top), sieve: None };
     }
-    let functions = [Function::count_distinct(third.clone()), Function::Rows, Function::Max(third)];
+    let functions = [draw.count_distinct(third.clone()), Function::Rows, Function::Max(third)];
     let aggregates =
         functions.into_iter().take(1 + draw.below(3)).map(|function| Aggregate { function, filter: Filter::TRUE });
     let output = Output::Groups { aggregates: aggregates.collect(), keys: vec![second; draw.below(2)] };
     Scan { filter, output, top: None, sieve: None }
 }
 
-fn form_for(seed: u64) -> ChunkForm {
+fn form_for(seed: u64, draw: &Draw) -> ChunkForm {
+    if draw.has_released_forms {
+        return ChunkForm::Joined;
+    }
     [ChunkForm::Columns, ChunkForm::ColumnsButLast, ChunkForm::Columns, ChunkForm::Joined][seed as usize % 4]
 }
 
@@ -68,8 +71,8 @@ fn partitions_agree_under_a_row_filter() {
 fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
     let pools = [Pool::inline(), Pool::new(3, 1 << 30)];
     let compared = AtomicUsize::new(0);
-    for_each_seed(|seed| {
-        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    for_each_seed_and_form(|seed, mut draw| {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         for _ in 0..30 {
@@ -89,7 +92,8 @@ fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
             let Ok(whole) = whole else { continue };
 
             let (plan, pool) = (ExchangePlan::new(&scan, &stages).unwrap(), &pools[draw.below(pools.len())]);
-            let grouping = Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]), form: form_for(seed) };
+            let grouping =
+                Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]), form: form_for(seed, &draw) };
             let (limits, middle) = (Limits { grouping, ..Limits::default() }, 1 + draw.below(PARTITIONS - 1));
             let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
             let context = format!("seed {seed}: {scan:?} then {stages:?}");
@@ -119,8 +123,8 @@ fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
 #[test]
 fn partitioned_top_ns_have_the_same_winners_and_sums() {
     let compared = AtomicUsize::new(0);
-    for_each_seed(|seed| {
-        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    for_each_seed_and_form(|seed, mut draw| {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let spec = draw.table();
         let inputs: Vec<_> = files(&mut draw, &spec).into_iter().map(|file| file.0).collect();
         for _ in 0..40 {
@@ -130,7 +134,7 @@ fn partitioned_top_ns_have_the_same_winners_and_sums() {
             let whole =
                 run_here(&scan, &inputs, Limits::default()).map_err(Into::into).and_then(|it| it.0.finish(&scan));
             let (Some(plan), Ok(whole)) = (ExchangePlan::new(&scan, &[]), whole) else { continue };
-            let grouping = Grouping::Partitioned { table_groups: 100, form: form_for(seed) };
+            let grouping = Grouping::Partitioned { table_groups: 100, form: form_for(seed, &draw) };
             let limits = Limits { grouping, ..Limits::default() };
             let halves = [0..PARTITIONS / 2, PARTITIONS / 2..PARTITIONS];
             let mut merged = Partial::empty(&plan.last);

@@ -2,7 +2,7 @@
 
 use crate::{
     draw::{Draw, segment},
-    for_each_seed, lines,
+    for_each_seed_and_form, lines,
 };
 use baton_scan::{Input, Limits, ScanError, run_here};
 use baton_segment::{Compression, Segment, Split};
@@ -36,8 +36,7 @@ pub fn outcome(scan: &Scan, input: &Input) -> Option<Result<Vec<Vec<Value>>, Str
 
 #[test]
 fn no_scan_is_misled_by_rot() {
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|seed, mut draw| {
         let spec = draw.table();
         // With so many rows there are indexes and Bloom filters, and these names make each kind of dictionary.
         let (_, mut rows) = draw.file(&spec, if seed % 4 == 0 { 70_000 } else { 5_000 });

@@ -3,7 +3,7 @@
 use crate::{
     check,
     draw::{Draw, segment},
-    files, for_each_seed, is_visible, lines,
+    files, for_each_seed, for_each_seed_and_form, is_visible, lines,
     reference::{self, Row},
     run_apart, suits, summarise,
 };
@@ -36,8 +36,8 @@ fn row_filter(draw: &mut Draw) -> Filter {
 #[test]
 fn restricted_scans_agree_with_the_reference() {
     let pool = Pool::new(3, 1 << 30);
-    for_each_seed(|seed| {
-        let (mut draw, runtime) = (Draw::new(seed), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    for_each_seed_and_form(|seed, mut draw| {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         let all: Vec<_> = files.iter().flat_map(|file| &file.1).collect();
@@ -159,8 +159,7 @@ fn probe(draw: &mut Draw, guess: Filter) -> Filter {
 
 #[test]
 fn files_that_differ_only_in_hidden_rows_give_the_same_replies() {
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|seed, mut draw| {
         let (spec, row_filter) = (draw.table(), row_filter(&mut draw));
         let is_own = |row: &Row| reference::holds(&row_filter, row).unwrap();
         let most = draw.pick(&[3, 60, 1_500]);

@@ -1,6 +1,6 @@
 //! Whatever sieve a top-N goes through, a result that is called exact is the result.
 
-use crate::{draw::Draw, files, for_each_seed, lines, reference::number, run_apart, summarise};
+use crate::{draw::Draw, files, for_each_seed, for_each_seed_and_form, lines, reference::number, run_apart, summarise};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray};
 use baton_scan::{
     Input, Limits, Partial, Pool,
@@ -71,8 +71,8 @@ fn try_sieves(draw: &mut Draw, pool: &Pool, scan: &Scan, inputs: &[Input], tally
 #[test]
 fn sifted_scans_agree_with_whole_ones() {
     let (pools, of_rows, of_summaries) = ([Pool::inline(), Pool::new(3, 1 << 30)], Tally::default(), Tally::default());
-    for_each_seed(|seed| {
-        let (mut draw, pool) = (Draw::new(seed), &pools[seed as usize % 2]);
+    for_each_seed_and_form(|seed, mut draw| {
+        let pool = &pools[seed as usize % 2];
         let spec = draw.table();
         let inputs: Vec<_> = files(&mut draw, &spec).into_iter().map(|file| file.0).collect();
         for _ in 0..40 {
@@ -115,8 +115,7 @@ fn sifted_scans_agree_with_whole_ones() {
 #[test]
 fn sifted_scans_agree_under_a_row_filter() {
     let (pool, tally) = (Pool::new(3, 1 << 30), Tally::default());
-    for_each_seed(|seed| {
-        let mut draw = Draw::new(seed);
+    for_each_seed_and_form(|_, mut draw| {
         let spec = draw.table();
         let inputs: Vec<_> = files(&mut draw, &spec).into_iter().map(|file| file.0).collect();
         for _ in 0..20 {
@@ -176,7 +175,7 @@ pub fn sharpen(draw: &mut Draw, scan: &mut Scan) {
     let (name, numbers) =
         (column(("name", ColumnType::String)), [("small", ColumnType::Long), ("ratio", ColumnType::Double)]);
     let function = draw.pick(&[Function::Rows, Function::Sum(column(numbers[0])), Function::Sum(column(numbers[1]))]);
-    let function = draw.pick(&[function.clone(), function, Function::count_distinct(name.clone())]);
+    let function = draw.pick(&[function.clone(), function, draw.count_distinct(name.clone())]);
     keys.extend(Some(name).filter(|_| draw.below(2) == 0));
     let filter = aggregates.first().map_or(Filter::TRUE, |it| it.filter.clone());
     let column = keys.len() + aggregates.len();
