@@ -8,7 +8,7 @@ could look into. The aim was Druid's functions, with filters and groups on a fre
 1. **New kinds of column in files and scans:** offsets and a child column for arrays, and a tree of columns for JSON. Not built. Every kernel, partial, summary, sample and memory bound would
    have needed a further case.
 2. **Strings of canonical text** (chosen). Equal values have equal bytes, so dictionaries, grouping, summaries, erasure and cold reads work unchanged, and a function runs once for each distinct value.
-   Only SQL's type checking knows of arrays (`sql/src/nested`). DataFusion's own array functions are not used: they take Arrow's lists, which no scan has, and their results have no bound.
+   Only SQL's type checking knows of arrays (`sql/src/typing/nested`). DataFusion's own array functions are not used: they take Arrow's lists, which no scan has, and their results have no bound.
 
 Text alone is too slow for JSON: a filter that parses 20 million different documents takes 1,139 ms, against 3.1 ms on a declared column. So each file also stores its frequent paths as hidden
 *path columns*. Each holds exactly what `JSON_VALUE` gives, and a node rewrites a scan for each file to use those that the file has. So files need not agree on paths or types, the catalog knows nothing of them,

@@ -26,7 +26,7 @@ See [pushdown.md](pushdown.md#what-went-wrong).
 
 Our generated tests compare a query with and without pushdown, so they cannot see a fault in DataFusion's own planning. We asked DuckDB and a
 cluster some 1,700 generated queries, and 360 written ones aimed at nulls, subqueries, joins and windows. No scan was wrong, but these were, without a word.
-The remedies are in `sql/src/pitfalls.rs`, and the tests in `sql/tests/sql/cases`. After them, 8,000 more generated queries, over summaries, tails, deletions and
+The remedies are in `sql/src/optimizer/pitfalls.rs`, and the tests in `sql/tests/sql/cases`. After them, 8,000 more generated queries, over summaries, tails, deletions and
 time zones, gave no difference. The comparing scripts were throwaways, and are not in the repository.
 
 - **A condition above a total emptied it instead of removing it**, if it named no column. `SELECT 'all', COUNT(*) ... UNION ALL ...`, filtered by

@@ -6,7 +6,7 @@ below it, paid that again. The aims, with dependencies built, were 90 s for a ch
 ## What was changed
 
 - **Two walks instead of 21.** sqlparser's walk of its syntax tree is generic over the visitor, so each of 21 visitors instantiated all of it.
-  They now go behind trait objects, and share one walk that reads and one that changes (`crates/sql/src/walk.rs`).
+  They now go behind trait objects, and share one walk that reads and one that changes (`crates/sql/src/parse/walk.rs`).
 - **DataFusion is compiled once.** Only a dev-dependency turned on a feature of `chrono-tz`, so a `cargo build` after the tests compiled DataFusion a
   second time. `scripts/check-features` catches any such difference.
 - **A new worktree takes built dependencies along** (`scripts/worktree`). In a cold `--all-targets` build of 0cc2578 on a busy machine with 32 cores,
@@ -17,7 +17,7 @@ below it, paid that again. The aims, with dependencies built, were 90 s for a ch
 ## The result
 
 These are times of `cargo build --release --locked --bin baton --timings` on 32 virtual cores (AMD EPYC) that ran nothing else. The commits took turns.
-Each change adds one to a constant, and gave another binary: `MAX_RELATIONS` in `crates/sql/src/bounds.rs`, or `MAX_TOPICS` in `crates/types/src/source.rs`.
+Each change adds one to a constant, and gave another binary: `MAX_RELATIONS` in `crates/sql/src/parse/bounds.rs`, or `MAX_TOPICS` in `crates/types/src/source.rs`.
 
 | Seconds | 0cc2578 | 55912e7 | Aim |
 |---|---|---|---|

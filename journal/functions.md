@@ -72,7 +72,7 @@ runaways with a deadline of 10 s, a `COUNT(DISTINCT)` took 9.6 s. Now a step who
 
 `FLOOR(EXTRACT(EPOCH FROM __time) / 3600) * 3600` is not quite `TIME_FLOOR`, since a division of longs rounds up before 1970. Where the query
 says `FLOOR`, we now round down, as PostgreSQL does, whose tools write this. Where it does not, the plan keeps two scans, and
-binding takes the coarse one if the window starts after 1970 (`sql/src/buckets.rs`). Either way the key stays as written and only reads a
+binding takes the coarse one if the window starts after 1970 (`sql/src/pushdown/buckets.rs`). Either way the key stays as written and only reads a
 coarser time, so `ORDER BY` is still pushed down and nothing is grouped twice.
 
 ## Two later findings

@@ -15,7 +15,7 @@ Only the third was built. The others were dropped on paper.
 2. **A hint beside the scan**: DataFusion's own condition and order, compiled and applied to each share. That serves any expression, but needs
    a matcher for the shapes above a scan, and would run a client's expressions outside the engine's deep stacks and memory pool.
 3. **The scan as a stream.** The plan stays as it is. If a scan of groups is too large, its table is a channel, and each finished share of the keys is sent
-   through it (`sql/src/shares.rs`, `split::stream`). The operators keep what they keep, within `--query-memory`.
+   through it (`sql/src/run/shares.rs`, `split::stream`). The operators keep what they keep, within `--query-memory`.
 
 The third knows nothing of `HAVING`. So it cannot get nulls wrong, a query that fits takes the same path as before, and other shapes come free:
 an order by a computed value, a histogram of counts, a key such as `SUBSTRING(name, 1, 2)`. A `LIMIT` without an order stops the passes early.
@@ -40,7 +40,7 @@ A server peaked at 682 MiB, and the broker at 259 MiB, or 957 MiB for the refusa
 histogram were those that NumPy gave. The generated SQL tests now ask every query in shares too, and the end-to-end tests compare some with SQLite.
 
 **A wrong guess.** We took it that DataFusion's pool bounds whatever its operators keep. Sorts, joins and aggregates were refused cleanly, but a window
-reserves nothing: `SUM(s) OVER ()` took the broker to 2,723 MiB. Its input is now counted (`sql/src/windows.rs`), and that query is refused at 764 MiB.
+reserves nothing: `SUM(s) OVER ()` took the broker to 2,723 MiB. Its input is now counted (`sql/src/run/windows.rs`), and that query is refused at 764 MiB.
 
 ## Waiting for a turn
 

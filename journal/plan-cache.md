@@ -14,7 +14,7 @@ of tenants.
 | A planner of our own for simple queries | Not built. Two planners that must agree on types and nulls |
 | **Plan the text with typed placeholders where the literals were** | Chosen. The planner cannot depend on a value that it never saw |
 
-So the key is itself SQL (`crates/sql/src/shape.rs`), and it is the key that gets planned. What is left to trust is that
+So the key is itself SQL (`crates/sql/src/parse/shape.rs`), and it is the key that gets planned. What is left to trust is that
 a small lexer finds literals where the parser does; it gives up on prefixed strings, nested comments and the like.
 Literals and placeholders then go through the same code to become a filter and intervals (`template.rs`). `NOW()` and a
 client's parameters are placeholders too, and `TIME_PARSE('...')` or `NOW() - INTERVAL '1' HOUR` is evaluated when the

@@ -14,7 +14,7 @@ accumulators of windows and the input of every operator check that count and the
 We had hoped that the allocator alone would cover unaudited code. It cannot: a Rust allocator may not unwind, and a failed allocation
 aborts the process. It can only count, and somebody else must check.
 
-**A process that can be killed** (`sql/src/process`). A worker is the same binary. It runs the whole engine over a snapshot that asks the
+**A process that can be killed** (`sql/src/run/process`). A worker is the same binary. It runs the whole engine over a snapshot that asks the
 broker for tables and scans. The broker kills it when the query ends, and its allocator exits the process at the job's limit.
 
 `scripts/measure-runaways hostile BINARY` sends one query with a deadline of 1 s to a broker with 1 GiB. It gives the peak anonymous
@@ -39,8 +39,8 @@ there is no place for a check. Each could be mended singly, and there would be a
 A trip to a worker costs about 0.3 ms, and a repeated dashboard query costs under 0.2 ms in all. So work that is known to be small stays:
 
 - **Planning.** A worker plans each new shape first. If that took under 25 ms of CPU, the broker plans it too and caches the plan
-  (`sql/src/rehearsed.rs`). We first meant to judge a text by its tokens, but a parser that backtracks gives no bound that we could defend.
-- **Operators.** `sql/src/cost.rs` bounds a plan's cost from its inputs' rows and longest strings. It lists what it knows, so a new
+  (`sql/src/plan/rehearsed.rs`). We first meant to judge a text by its tokens, but a parser that backtracks gives no bound that we could defend.
+- **Operators.** `sql/src/plan/cost.rs` bounds a plan's cost from its inputs' rows and longest strings. It lists what it knows, so a new
   function or operator goes to a worker until somebody adds it.
 - **Our functions** charge a budget of steps (`types/src/work_budget.rs`) while a plan is made or bound. Over it, a worker takes the query.
 
@@ -63,7 +63,7 @@ a millisecond more.
 ## Who waits for a worker
 
 Nobody knows beforehand which job is hostile. Jobs that have run least go first, and a job that has run far longer than one that waits is
-killed and queued again with twice the turn (`sql/src/process/lane.rs`). Scans are read before a worker is taken, so a slow data node holds none.
+killed and queued again with twice the turn (`sql/src/run/process/lane.rs`). Scans are read before a worker is taken, so a slow data node holds none.
 
 `testing/audit/run --hostile --seed 3 --seconds 60 --attackers 24 --event-mb 1` had brokers at 767 MiB of their 1,024 at most, `/health` within 106 ms, and ordinary
 queries within 978 ms.

@@ -8,7 +8,7 @@ choose and build its operators, made a runtime and a task context, and went to a
 |---|---|
 | Cache DataFusion's physical plan, and reset it for each query | Not built. A reset makes every operator anew, each registers its metrics and memory again, and a join hashes a dimension of 40,000 rows every time |
 | Cache the final rows, for as long as the scans' results are the same | Not built. It would win the benchmark below, whose panels repeat many times a second. A real panel is asked every 30 s, and by then its rows have changed |
-| **Compile the logical plan once into steps over whole batches** | Chosen (`sql/src/direct`) |
+| **Compile the logical plan once into steps over whole batches** | Chosen (`sql/src/run/direct`) |
 
 The steps keep DataFusion's expressions, accumulators, grouping and window functions. Only the join, the sort and the plumbing are ours.
 

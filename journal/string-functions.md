@@ -35,4 +35,4 @@ so `sql/src/functions/simple_pattern.rs` passes over each run in one loop. It gi
 ## Without a measured gain
 
 - `LIKE '%x%'` now searches a dictionary's symbols without decoding them (`segment/src/dictionary/needle.rs`). Query 21 took 80 ms before and 78 after.
-- Queries that differ only in a long `IN` list share a plan (`sql/src/long_lists.rs`). That was not timed: our benchmarks send `cache: false`, which turns off the cache of plans too.
+- Queries that differ only in a long `IN` list share a plan (`sql/src/pushdown/long_lists.rs`). That was not timed: our benchmarks send `cache: false`, which turns off the cache of plans too.

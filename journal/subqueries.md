@@ -10,7 +10,7 @@ for each row of the subquery. `NOT IN` and `EXISTS` did the same. `ANY` and `ALL
    its `WHERE`, or for `ANY` and `ALL`.
 2. Swap the join's sides, so that the hash table is of the subquery. Not built: every row of the subquery would still travel to the broker,
    and DataFusion has no swapped form of the join that gives `IN` its three values.
-3. **Chosen:** once all these forms have become semi, anti or mark joins, group the join's right input by its keys (`sql/src/subqueries.rs`).
+3. **Chosen:** once all these forms have become semi, anti or mark joins, group the join's right input by its keys (`sql/src/optimizer/subqueries.rs`).
    One rule covers them all. Null is a group like any other, so DataFusion's handling of nulls is untouched, and the group-by is pushed
    down like any other, so it can be answered from summaries. One further comparison, as in `i.cost > o.cost` or `> ALL`, is made with the
    group's `MIN` or `MAX`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a call directly under an operator was known to be JSON. Any other was a plain string, which is cut to a long beside a long.
 
-**Fix.** `sql/src/nested/json_text.rs` follows a string back to its call. Comparisons and casts then read it as they read the call. Arithmetic has its
+**Fix.** `sql/src/typing/nested/json_text.rs` follows a string back to its call. Comparisons and casts then read it as they read the call. Arithmetic has its
 type by then, so beside a long it fails on a fraction, and whole numbers keep all their digits.
 
 **Test.** The script, and `crates/sql/tests/sql/cases/nested.txt`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a literal could stand in for a JSON value, and outer references were not followed.
 
-**Fix.** In `sql/src/nested/json_text.rs`, any number can stand in, and the outer columns that come from JSON are listed before the plan is lowered.
+**Fix.** In `sql/src/typing/nested/json_text.rs`, any number can stand in, and the outer columns that come from JSON are listed before the plan is lowered.
 A `CASE` or `COALESCE` that is written in a product is read as a double, and so gives the right answer. Other arithmetic with a long fails on a
 fraction, since a double would round the ids and times that are added or divided.
 

@@ -6,7 +6,7 @@
 
 **Cause.** JSON is stored as canonical text, which keeps a double apart from an integer, and was compared and grouped as that text.
 
-**Fix.** Nothing that is stored changes. `sql/src/nested/equality.rs` makes comparisons, joins, set operations, groups, distinct counts, orders,
+**Fix.** Nothing that is stored changes. `sql/src/typing/nested/equality.rs` makes comparisons, joins, set operations, groups, distinct counts, orders,
 windows and searches in arrays use `json_equality_key`, which writes each whole number in the shorter of its two spellings.
 
 - A group shows the least text of its rows. Showing the key would have changed what `JSON_VALUE` gives above a `DISTINCT`.

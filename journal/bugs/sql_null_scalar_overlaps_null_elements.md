@@ -6,7 +6,7 @@
 
 **Cause.** That fix knew only a null that is written out. Any other scalar was an array of one.
 
-**Fix.** `sql/src/nested/lower.rs` makes `&&`, `@>` and `<@` null where a scalar operand is. That replaces the case for a written null.
+**Fix.** `sql/src/typing/nested/lower.rs` makes `&&`, `@>` and `<@` null where a scalar operand is. That replaces the case for a written null.
 
 **Test.** The script, and `upgrade_casts_of_dates_keep_their_meaning` for what 0.3.0 stored.
 

@@ -4,7 +4,7 @@
 
 **Found by** a review of the fix for `sql_least_drops_time_in_a_string`.
 
-**Cause.** `crates/sql/src/exact.rs` made the operators and `IN` exact for such a literal, but not `NULLIF`.
+**Cause.** `crates/sql/src/optimizer/exact.rs` made the operators and `IN` exact for such a literal, but not `NULLIF`.
 
 **Fix.** `NULLIF` compares a written time as `=` does, whichever argument it is.
 

@@ -4,7 +4,7 @@
 
 **Found by** a tester of the grammar.
 
-**Cause.** `is_date` in `crates/sql/src/nested/dates.rs` followed a column through aggregates, but not through windows or subqueries.
+**Cause.** `is_date` in `crates/sql/src/typing/nested/dates.rs` followed a column through aggregates, but not through windows or subqueries.
 
 **Fix.** It follows those too, the outer row of a subquery, and whatever picks among dates and nulls, such as `CASE`, `COALESCE` and `LATEST_BY`.
 A pick between a date and a literal stays a time, since the literal need not be a midnight.

@@ -6,7 +6,7 @@
 
 **Cause.** Under the first cast the string was no literal any more, and so counted as an array of one.
 
-**Fix.** `crates/sql/src/nested/syntax.rs` leaves out the casts to text of such a string, or of a parameter, under a cast to an array. Stored conditions keep their meaning.
+**Fix.** `crates/sql/src/typing/nested/syntax.rs` leaves out the casts to text of such a string, or of a parameter, under a cast to an array. Stored conditions keep their meaning.
 
 **Test.** `testing/bugs/cases/sql_text_cast_to_array_matches_nothing.yaml`.
 

@@ -4,7 +4,7 @@
 
 **Found by** an attack on the fix for `sql_comments_do_not_nest`.
 
-**Cause.** `crates/sql/src/parse.rs` refused such a comment in the dialects of earlier releases too. So none gave the stored definition.
+**Cause.** `crates/sql/src/parse/mod.rs` refused such a comment in the dialects of earlier releases too. So none gave the stored definition.
 
 **Fix.** An earlier release's dialect takes any comment.
 

@@ -2,31 +2,37 @@
 //!
 //! | Place | What runs there | What bounds it |
 //! |---|---|---|
-//! | The caller's thread | Binding a cached plan; [operators](crate::direct) on a few thousand rows | A [`work_budget`] |
-//! | The engine's threads | Planning what a worker process has planned quickly; operators on tens of thousands | The same; the plan's [`Cost`](crate::cost::Cost) |
+//! | The caller's thread | Binding a cached plan; [operators](crate::run::direct) on a few thousand rows | A [`work_budget`] |
+//! | The engine's threads | Planning what a worker process has planned quickly; operators on tens of thousands | The same; the plan's [`Cost`](crate::plan::cost::Cost) |
 //! | A worker process | Everything else | It is killed |
 //!
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 use crate::{
     Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
-    cache::{BoundPlan, PlanCache},
-    catalog::{PlanSource, SourceKind},
-    direct::{KeyIndexes, Run},
+    definitions::summary::Quotations,
     error,
     estimate::{self, Decision, Reading},
-    execute::{self, Input},
-    explain,
     optimizer::physical::MaxJoinRows,
     parse::Mode,
-    partitioned::gate::{Gate, Known},
-    pg_catalog,
-    plan::{Attempt, QueryPlan},
-    process::{self, Prefetched},
-    refusal,
-    rehearsed::{Purpose, Rehearsed},
-    summary::Quotations,
-    workers::Workers,
+    plan::{
+        Attempt, QueryPlan,
+        cache::{BoundPlan, PlanCache},
+        explain,
+        rehearsed::{Purpose, Rehearsed},
+    },
+    resolve::{
+        catalog::{PlanSource, SourceKind},
+        pg_catalog,
+    },
+    run::{
+        direct::{KeyIndexes, Run},
+        execute::{self, Input},
+        partitioned::gate::{Gate, Known},
+        process::{self, Prefetched},
+        refusal,
+        workers::Workers,
+    },
 };
 use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec,
@@ -69,7 +75,7 @@ pub struct Engine {
 /// The result of reading one of a plan's sources.
 enum Fetched {
     Whole(RecordBatch),
-    /// The scan's result is too large to fetch at once, so it must be read in [shares](crate::shares).
+    /// The scan's result is too large to fetch at once, so it must be read in [shares](crate::run::shares).
     TooLarge(QueryError),
 }
 
@@ -136,7 +142,7 @@ impl Engine {
         }
     }
 
-    /// [`Self::run`], without what [follows a refusal](crate::refusal).
+    /// [`Self::run`], without what [follows a refusal](crate::run::refusal).
     pub(crate) async fn run_as_planned(
         &self,
         sql: &str,
@@ -290,7 +296,7 @@ impl Engine {
     /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
     /// filter.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
+        crate::run::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
     }
 
     /// [`Self::filter`] for a client's text, within the limits of a query.
@@ -303,7 +309,7 @@ impl Engine {
 
     /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
     pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::workers::with_deep_stack(|| crate::claims::compile(&self.plans.planner, text, table))
+        crate::run::workers::with_deep_stack(|| crate::definitions::claims::compile(&self.plans.planner, text, table))
     }
 
     /// [`Self::row_filter`] for a client's text, within the limits of a query.
@@ -316,7 +322,7 @@ impl Engine {
 
     /// An expression over one of the table's rows, as a scan would compute it.
     pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
-        crate::workers::with_deep_stack(|| self.plans.planner.value(text, table))
+        crate::run::workers::with_deep_stack(|| self.plans.planner.value(text, table))
     }
 
     /// [`Self::value`] for a client's text, within the limits of a query.
@@ -332,7 +338,7 @@ impl Engine {
         &self,
         statement: &Statement<'_>,
         snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Option<crate::stream::StreamPlan>, QueryError> {
+    ) -> Result<Option<crate::run::stream::StreamPlan>, QueryError> {
         if let Some(processes) = &self.processes {
             return processes.stream_plan(statement, snapshot).await;
         }
@@ -341,7 +347,7 @@ impl Engine {
     }
 
     /// Plans a statement that the plan cache could not serve. If the engine has worker processes, the statement is
-    /// planned here only after one of them has planned it quickly: see [`crate::rehearsed`].
+    /// planned here only after one of them has planned it quickly: see [`crate::plan::rehearsed`].
     async fn prepare(&self, statement: &Statement<'_>, snapshot: &Arc<dyn Snapshot>) -> Result<Prepared, QueryError> {
         let plan_here = |steps| {
             let (plans, statement, snapshot) = (self.plans.clone(), statement.to_static(), snapshot.clone());
@@ -501,7 +507,7 @@ impl Engine {
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
         } else if !bound.rewritten.is_empty() {
-            let reading = crate::joins::Reading::new(self, bound, snapshot, gate);
+            let reading = crate::optimizer::joins::Reading::new(self, bound, snapshot, gate);
             if let Some(rows) = self.join_rows_if_faster(&reading, statement, snapshot).await? {
                 return Ok(rows);
             }
@@ -517,7 +523,7 @@ impl Engine {
         }
     }
 
-    /// Runs the plan's [direct](crate::direct) form: on the caller's thread, and from where its budget ends on one of the engine's.
+    /// Runs the plan's [direct](crate::run::direct) form: on the caller's thread, and from where its budget ends on one of the engine's.
     /// Gives `None` if DataFusion's operators must do it. They also decide about errors, since under a `LIMIT` they may not
     /// get to the row that fails.
     async fn run_directly(

@@ -1,79 +1,51 @@
 //! SQL over a [`Snapshot`](baton_types::Snapshot). docs/reference/sql.md is the language's reference.
 //!
 //! ```text
-//! text ─ shape ─► plan cache ── hit ──────────────────────────────────────────┐
-//!                    │ miss                                                   ▼
-//!                    └► parse ─ rewrite ─ typing ─ optimizer ─ pushdown ─► plan ─ bind ─► scans ─ execute ─► rows
+//! text ─ shape ─► plan cache ── hit ────────────────────────────────────────────────────┐
+//!                    │ miss                                                             ▼
+//!                    └► parse ─ rewrite ─ resolve ─ typing ─ optimizer ─ pushdown ─► plan ─ bind ─► scans ─ run ─► rows
 //! ```
 //!
-//! A plan is a few scan [`template`]s, and whatever must be computed from their results. Most often that is nothing.
-//! [`engine`] says which of these steps run in a worker [`process`], where they can be stopped.
-//! A query that allows an [`estimate`] may read samples in place of its scans.
+//! Each stage is a folder:
+//!
+//! 1. [`parse`] makes a syntax tree of the text, and refuses what is too large or is not in the language.
+//! 2. [`rewrite`] turns our dialect, which is Druid's, into a tree that DataFusion can plan.
+//! 3. [`resolve`] finds the table, view or column that each name means.
+//! 4. [`typing`] gives each expression its SQL type, and writes out every conversion.
+//! 5. [`optimizer`] rewrites the plan, so that it reads and joins less.
+//! 6. [`pushdown`] turns each table access, with as much as it can of the operators above, into the template of a scan.
+//! 7. [`run`] computes the rows from the results of the scans. Most often there is nothing left to compute.
+//!
+//! [`plan`] takes a query through the first six, and caches the outcome. [`engine`] is the way in, and decides which steps
+//! run in a worker [`process`], where they can be stopped.
+//!
+//! Beside the stages stand the [`functions`] that a query may call, the [`estimate`]s that read samples in place of scans,
+//! and the [`definitions`] that table files and grants write in SQL.
 
-mod aggregate_names;
-mod bounds;
-mod buckets;
-mod cache;
-mod catalog;
-mod claims;
-mod cost;
-mod direct;
+mod definitions;
 mod engine;
 mod error;
 mod estimate;
-mod exact;
-mod execute;
-mod explain;
-mod first_rows;
-mod formulas;
-mod from_clause;
 mod functions;
-mod grammar;
-mod implied_time;
-mod information;
-mod input_names;
-mod joins;
-mod long_lists;
-mod lookup_calls;
-mod nested;
 mod optimizer;
 mod parse;
-mod partitioned;
-pub mod pg_catalog;
-mod pitfalls;
 mod plan;
-pub mod process;
 mod pushdown;
-mod refusal;
-mod rehearsed;
-mod relations;
+mod resolve;
 mod rewrite;
-mod series_joins;
-mod shape;
-mod shares;
-mod stream;
-mod subqueries;
-mod summary;
-mod syntax;
-mod template;
+mod run;
 mod typing;
-mod values;
-mod views;
-mod walk;
-mod windows;
-mod workers;
 
-pub use claims::bind_claims;
+pub use definitions::{claims::bind_claims, formulas::MAX_FORMULA_BYTES};
 pub use engine::Engine;
 pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
-pub use formulas::MAX_FORMULA_BYTES;
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::{install_functions, scan_function_names},
 };
-pub use nested::lists::with_arrow_types;
-pub use refusal::ESTIMATE_ADVICE;
-pub use values::repeated;
+pub use resolve::pg_catalog;
+pub use run::{process, refusal::ESTIMATE_ADVICE};
+pub use typing::{nested::lists::with_arrow_types, values::repeated};
 
 use baton_types::{ColumnType, Millis, Value, Zone, ZoneRules};
 use datafusion::arrow::{
@@ -82,6 +54,7 @@ use datafusion::arrow::{
     datatypes::{FieldRef, Schema, SchemaRef},
     error::ArrowError,
 };
+use run::execute;
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, sync::Arc};
 
@@ -110,11 +83,11 @@ pub struct Options {
     pub plan_cache: bool,
     // Turning this off makes a join read every row of each side, which is far slower and may be refused. It is for checking
     // that a rewrite changes no answer. See journal/joins.md.
-    /// Whether [joins may be rewritten](joins).
+    /// Whether [joins may be rewritten](optimizer::joins).
     pub join_rewrites: bool,
     // `true` runs even a few rows in stages, which takes some tens of milliseconds more. `false` keeps all operators on one core
     // of the broker, where they may be refused. Both are for checking that the place changes no answer. See journal/large-joins.md.
-    /// Whether joins, windows and aggregates run [on the servers](partitioned). `None` leaves that to the sizes of the scans.
+    /// Whether joins, windows and aggregates run [on the servers](run::partitioned). `None` leaves that to the sizes of the scans.
     pub partitioned: Option<bool>,
     // This saves CPU time on large scans: at a budget of 20 million rows, an analyst's query took 17.3 ms instead of
     // 22.8 on `adx`, and 26.6 instead of 156 on `shop`. It is off because answers are exact unless the client asks

@@ -1,9 +1,9 @@
 # MIN or MAX over the constants of a UNION ALL counts branches that have no rows, so a funnel's MAX(step) is always its last step.
 #
 # Promise: README, "It is never silently wrong". The reply says "exact": true.
-# Cause: crates/sql/src/plan.rs:129 keeps all of DataFusion's physical rules. AggregateStatistics answers an aggregate from its input's
+# Cause: crates/sql/src/plan/mod.rs:129 keeps all of DataFusion's physical rules. AggregateStatistics answers an aggregate from its input's
 # statistics. A projected constant has an exact minimum, maximum and distinct count even over no rows, and a union merges those. Scans are
-# tables in memory by then (crates/sql/src/execute.rs:128), so their statistics are exact.
+# tables in memory by then (crates/sql/src/run/execute.rs:128), so their statistics are exact.
 # Right: the rows given here. Leaving that rule out would do it; it saves next to nothing above scans that have run already.
 
 - include: _shop

@@ -3,7 +3,7 @@
 # Promise: README, "It is never silently wrong"; docs/reference/sql.md, a query may use WITH, joins, GROUP BY and ORDER BY.
 # Cause: DataFusion's `aggregate_functional_dependencies` (datafusion-common, functional_dependencies.rs:518-526). If a key of a GROUP BY was
 # unique in some subquery below a join, it claims that this key determines all the result's columns, other keys included, and often that it is
-# unique. Three of the rules of crates/sql/src/plan.rs:49-66 believe that: eliminate_duplicated_expr drops later sort keys, optimize_projections
+# unique. Three of the rules of crates/sql/src/plan/mod.rs:49-66 believe that: eliminate_duplicated_expr drops later sort keys, optimize_projections
 # drops other keys of an outer GROUP BY, and replace_distinct_aggregate drops a DISTINCT.
 # Right: the rows given here. Correcting that function, or keeping an aggregate from inheriting its input's dependencies, would do it.
 

@@ -1,7 +1,7 @@
 # Above a join on IS NOT DISTINCT FROM, a plain `=` between its two sides can hold for two nulls.
 #
 # Promise: README, "It is never silently wrong"; docs/reference/sql.md, the standard's three-valued logic.
-# Cause: extract_equijoin_predicate (crates/sql/src/plan.rs:57) marks the whole join as one in which null equals null. When push_down_filter
+# Cause: extract_equijoin_predicate (crates/sql/src/plan/mod.rs:57) marks the whole join as one in which null equals null. When push_down_filter
 # moves a WHERE into that join, the next pass adds its `=` to the same keys (datafusion-optimizer, extract_equijoin_predicate.rs:111-122).
 # Right: the rows given here. That rule must leave `=` in the filter of such a join.
 

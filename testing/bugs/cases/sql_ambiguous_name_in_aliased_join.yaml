@@ -1,7 +1,7 @@
 # In a subquery, an ambiguous name in the `ON` of a join with an alias is read from the outer query, where it should be refused.
 #
 # Promise: standard SQL, in which a name belongs to the nearest query that has it.
-# Cause: crates/sql/src/input_names.rs, `qualify_joins`, does not enter brackets that have an alias.
+# Cause: crates/sql/src/resolve/input_names.rs, `qualify_joins`, does not enter brackets that have an alias.
 # Right: a refusal.
 
 - for: {table: [t, u, w]}

@@ -1,7 +1,7 @@
 # `TIME_BUCKET(300, __time)` and `DATE_BIN($1, __time)` with the number 300 make buckets of 300 months, while `'300'` is five minutes.
 #
 # Promise: docs/reference/sql.md, "A number without a unit is seconds"; README, never silently wrong.
-# Cause: `Rewriter::call` in sql/src/rewrite.rs adds the unit only to a string literal. A number, or a string under a cast, is turned into
+# Cause: `Rewriter::call` in sql/src/rewrite/mod.rs adds the unit only to a string literal. A number, or a string under a cast, is turned into
 # text later, which `Length::in_words` reads as months. It is what the fix of sql_minus_negates_first_part_of_interval.py left.
 # Right: buckets of 300 seconds, or a refusal.
 

@@ -1,7 +1,7 @@
 # A JSON path that a query computes gives null if it has a method or an operator. One that is written out is refused.
 #
 # Promise: README, never silently wrong. docs/reference/arrays-and-json.md: paths have no wildcards, filters, methods or operators.
-# Cause: crates/sql/src/nested/syntax.rs checks only literals, and the parser of paths takes the rest for a member's name.
+# Cause: crates/sql/src/typing/nested/syntax.rs checks only literals, and the parser of paths takes the rest for a member's name.
 # Right: a refusal, unless the value has a member of that name.
 
 - create: t

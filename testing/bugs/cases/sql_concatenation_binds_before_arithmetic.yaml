@@ -2,7 +2,7 @@
 #
 # Promise: README, never silently wrong. No page says how `||` binds. PostgreSQL and DuckDB do the arithmetic first, and PostgreSQL's clients
 # send such queries. (Calcite binds it as Baton does.)
-# Cause: crates/sql/src/parse.rs, the dialect `Baton`, keeps the parser's precedence, in which `||` is on the level of `*`. The joined string is
+# Cause: crates/sql/src/parse/mod.rs, the dialect `Baton`, keeps the parser's precedence, in which `||` is on the level of `*`. The joined string is
 # then an operand of arithmetic, and crates/sql/src/conversions.rs, `Converter::convert`, reads a string that is no number as null.
 # Right: the answers of the controls, or a refusal that asks for brackets, as a boolean's `||` within a comparison gets.
 

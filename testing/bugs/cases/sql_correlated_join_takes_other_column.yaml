@@ -1,9 +1,9 @@
 # A correlated subquery that joins two tables reads the other table's column, if both have one of that name.
 #
 # Promise: docs/reference/sql.md, a query may use "joins, subqueries", with IN and EXISTS "tied to the outer row by equalities". The reply says "exact": true.
-# Cause: DataFusion's rules decorrelate_predicate_subquery, scalar_subquery_to_join and decorrelate_lateral_join (crates/sql/src/plan.rs:54-56) move the
+# Cause: DataFusion's rules decorrelate_predicate_subquery, scalar_subquery_to_join and decorrelate_lateral_join (crates/sql/src/plan/mod.rs:54-56) move the
 # correlated condition above an alias, and find its columns there by their bare names. `u.id` and `o.id` both become `__correlated_sq_1.id`.
-# EXPLAIN shows it. crates/sql/src/pitfalls.rs has no guard, and scripts/queries/subqueries.py never puts a join in a subquery.
+# EXPLAIN shows it. crates/sql/src/optimizer/pitfalls.rs has no guard, and scripts/queries/subqueries.py never puts a join in a subquery.
 # Right: rename the pulled-up columns first, or refuse a correlated subquery in which two of them have one name.
 
 - include: _shop

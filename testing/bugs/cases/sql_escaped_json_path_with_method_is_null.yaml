@@ -1,7 +1,7 @@
 # A JSON path with a method still gives null if it is written as `U&'...'`.
 #
 # Promise: docs/reference/arrays-and-json.md: "A path is refused if it seems to have one".
-# Cause: `check_path` in crates/sql/src/nested/syntax.rs does not know this kind of literal, and `with_checked_path` in lower.rs skips every literal.
+# Cause: `check_path` in crates/sql/src/typing/nested/syntax.rs does not know this kind of literal, and `with_checked_path` in lower.rs skips every literal.
 # Right: a refusal.
 
 - create: t

@@ -2,7 +2,7 @@
 #
 # Promise: README, "It is never silently wrong". PostgreSQL and standard SQL refuse these queries, and so does Baton for NVL ("is not an aggregate").
 # docs/reference/sql.md says that "All aggregates take FILTER", and presents ESTIMATE(SUM(x)) and HLL_SKETCH_ESTIMATE(DS_HLL(x)) as aggregates.
-# Cause: DataFusion does not look at the clauses of a scalar function. crates/sql/src/rewrite.rs:387 checks them only for some macros, and
+# Cause: DataFusion does not look at the clauses of a scalar function. crates/sql/src/rewrite/mod.rs:387 checks them only for some macros, and
 # crates/sql/src/rewrite/sketches.rs:115 replaces the whole call, with its clauses.
 # Right: a refusal that says where the clause belongs, or the filtered value.
 

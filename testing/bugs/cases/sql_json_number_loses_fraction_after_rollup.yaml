@@ -1,7 +1,7 @@
 # A number from `JSON_VALUE` is silently cut (19.99 * 3 is 57) if it is a key of a subquery's `ROLLUP`, `CUBE` or `GROUPING SETS`.
 #
 # Promise: docs/reference/arrays-and-json.md: after a subquery, arithmetic with a long "fails on a fraction". README, never silently wrong.
-# Cause: `of_place` in sql/src/nested/json_text.rs does not follow the keys of a grouping set, so the value is a plain string.
+# Cause: `of_place` in sql/src/typing/nested/json_text.rs does not follow the keys of a grouping set, so the value is a plain string.
 # Right: 59.97, or a refusal as with the control's plain `GROUP BY`.
 
 - create: t

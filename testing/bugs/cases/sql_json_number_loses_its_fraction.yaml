@@ -2,7 +2,7 @@
 #
 # Promise: docs/reference/arrays-and-json.md: JSON_VALUE "is read as a number in arithmetic ... and where it is compared with a number, and
 # then `true` is 1", and 12.5 with 1 added is 13.5, where Druid gives 13. README, never silently wrong.
-# Cause: only a call that is written directly under the operator is known to be JSON: crates/sql/src/nested/syntax.rs, `read_as_number`, and
+# Cause: only a call that is written directly under the operator is known to be JSON: crates/sql/src/typing/nested/syntax.rs, `read_as_number`, and
 # `is_json_value` in nested/lower.rs and conversions.rs. Any other is a plain string, which `Converter::read_as` cuts to a long beside a long,
 # and in which `true` is no number. MOD and DIV are macros, which are expanded after `read_as_number` has run, so `MOD(x, 2)` is not `x % 2`.
 # Right: naming an expression does not change its value, so the answers of the controls; or refusals, as SUM(price) gets.

@@ -2,7 +2,7 @@
 #
 # Promise: docs/reference/arrays-and-json.md: after a subquery, CASE or COALESCE, arithmetic with a long "fails on a fraction". Only a choice between it and a
 # *string* column is a plain string. README, never silently wrong.
-# Cause: crates/sql/src/nested/json_text.rs, `of_expr`, gives `Origin::Other` for a number that is cast to a string, and for `Expr::OuterReferenceColumn`.
+# Cause: crates/sql/src/typing/nested/json_text.rs, `of_expr`, gives `Origin::Other` for a number that is cast to a string, and for `Expr::OuterReferenceColumn`.
 # Right: the answers of the controls, or refusals.
 
 - create: t

@@ -3,7 +3,7 @@
 # Also, `JSON_VALUE ... RETURNING TIMESTAMP` and `TRY_CAST(... AS JSON)` fail on a value that does not convert.
 # Promise: docs/reference/sql.md: "All other syntax is refused by name", and "`TRY_CAST` gives null".
 # arrays-and-json.md: `JSON_VALUE` "gives null if there is none, or if the value does not convert".
-# Cause: crates/types/src/json/path.rs takes all up to the next dot for a name. crates/sql/src/nested/syntax.rs makes a `CAST` of both
+# Cause: crates/types/src/json/path.rs takes all up to the next dot for a name. crates/sql/src/typing/nested/syntax.rs makes a `CAST` of both
 # conversions.
 # Right: refusals of the paths, and nulls.
 

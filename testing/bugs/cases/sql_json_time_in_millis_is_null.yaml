@@ -2,7 +2,7 @@
 #
 # Promise: docs/reference/arrays-and-json.md, null only "if there is none, or if the value does not convert"; docs/reference/sql.md, "A time casts
 # to and from `BIGINT` as milliseconds"; README, never silently wrong.
-# Cause: `rewrite_call` in sql/src/nested/syntax.rs plans a `TRY_CAST` of the value's text, and digits are no time. Before the fix of
+# Cause: `rewrite_call` in sql/src/typing/nested/syntax.rs plans a `TRY_CAST` of the value's text, and digits are no time. Before the fix of
 # sql_json_path_with_method_is_null, that was an error.
 # Right: the time, or a refusal.
 

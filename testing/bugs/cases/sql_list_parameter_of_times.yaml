@@ -2,8 +2,8 @@
 #
 # Promise: docs/reference/api.md, "A parameter may be a list, which is an array"; sql.md, parameters "may stand wherever a literal may";
 # arrays-and-json.md, "`x = ANY(a)` and `x <> ALL(a)` test a value". Over HTTP a list can only have times as strings.
-# Cause: crates/sql/src/nested/syntax.rs:151 makes an IN list only of an array that is written out, and runs before parameters are filled in
-# (crates/sql/src/rewrite.rs:92). The rest goes to `any_equals`, where crates/sql/src/nested/typed.rs:25-45 turns a time into its milliseconds and
+# Cause: crates/sql/src/typing/nested/syntax.rs:151 makes an IN list only of an array that is written out, and runs before parameters are filled in
+# (crates/sql/src/rewrite/mod.rs:92). The rest goes to `any_equals`, where crates/sql/src/typing/nested/typed.rs:25-45 turns a time into its milliseconds and
 # then both sides into text. So '1710028800000' is compared with '2024-03-10'. Numbers against strings are compared as text in the same way.
 # A cast to TIMESTAMP ARRAY or DATE ARRAY does not help, since it makes every element null.
 # Right: the answer of IN, or a refusal.

@@ -2,7 +2,7 @@
 #
 # That happens if the `ON` is within brackets, if a table that is joined later has the name too, or if the name is ambiguous.
 # Promise: standard SQL, in which a name belongs to the nearest query that has it. 0.3.0 refused these queries.
-# Cause: crates/sql/src/input_names.rs, `qualify_select`, visits only the outermost joins, and knows only the columns of the whole `FROM`.
+# Cause: crates/sql/src/resolve/input_names.rs, `qualify_select`, visits only the outermost joins, and knows only the columns of the whole `FROM`.
 # Right: the answer that `u.id` gives, or a refusal. An ambiguous name is refused.
 
 - for: {table: [t, u, w]}

@@ -1,7 +1,7 @@
 # `tags && s` and `tags @> s` match where the column `s` is null and the array has a null element, though `tags && NULL` matches no row.
 #
 # Promise: docs/reference/arrays-and-json.md: the operators "treat two null elements as equal". This null is no element. PostgreSQL refuses a scalar there.
-# Cause: `rewrite_call` in crates/sql/src/nested/syntax.rs knew only a null that is written out. Any other scalar was an array of one, as for Druid's functions.
+# Cause: `rewrite_call` in crates/sql/src/typing/nested/syntax.rs knew only a null that is written out. Any other scalar was an array of one, as for Druid's functions.
 # Right: no such row.
 
 - create: t

@@ -1,7 +1,7 @@
 # `NULLIF(t, '2024-03-10 00:00:00.0005')` is null at midnight, although `=` finds the two times different.
 #
 # Promise: docs/reference/sql.md, a fraction of a "millisecond is dropped, but a comparison with such a literal is still exact".
-# Cause: crates/sql/src/exact.rs makes the operators and `IN` exact, but not `NULLIF`.
+# Cause: crates/sql/src/optimizer/exact.rs makes the operators and `IN` exact, but not `NULLIF`.
 # Right: it is null just where `=` is true, whichever argument is the literal.
 
 - create: t

@@ -1,7 +1,7 @@
 # A date that a window or a scalar subquery picks shows as a time, and so in Tokyo's zone as 15:00Z of the day before.
 #
 # Promise: docs/reference/sql.md, Types: "A date is the same day in any zone", and "A result shows it as a date, also under `MIN` or `MAX`".
-# Cause: crates/sql/src/nested/dates.rs, `is_date`, follows a column through aggregates, but not through windows or scalar subqueries.
+# Cause: crates/sql/src/typing/nested/dates.rs, `is_date`, follows a column through aggregates, but not through windows or scalar subqueries.
 # Right: what `MAX(d)` gives.
 
 - create: t

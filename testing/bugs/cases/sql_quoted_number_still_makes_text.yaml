@@ -5,7 +5,7 @@
 # Promise: docs/reference/sql.md, Types, "a `UNION` refuses such a literal beside numbers", and a date is shown as a date where "`CASE`, `COALESCE` ... or
 # their like pick it among dates"; README, never silently wrong.
 # Cause: `is_quoted` in sql/src/conversions.rs looks only at the branch's top projection, and not through an aggregate, a subquery or VALUES.
-# `read_quoted_numbers` takes an inner CASE of quoted numbers for text. `holds_dates` in sql/src/nested/dates.rs wants dates in every branch of a UNION.
+# `read_quoted_numbers` takes an inner CASE of quoted numbers for text. `holds_dates` in sql/src/typing/nested/dates.rs wants dates in every branch of a UNION.
 # Right: the answers of the controls, or refusals.
 
 - create: t

@@ -1,7 +1,7 @@
 # `SELECT w.* FROM t LEFT JOIN w USING (id) ORDER BY id` sorts by `t.id`, and not by the `id` of its result.
 #
 # Promise: standard SQL, in which a bare name in `ORDER BY` is first a column of the result. 0.3.0 sorted by that.
-# Cause: crates/sql/src/input_names.rs, `output_first`, does not see the columns of `w.*`, and so takes the merged column.
+# Cause: crates/sql/src/resolve/input_names.rs, `output_first`, does not see the columns of `w.*`, and so takes the merged column.
 # Right: the order of `ORDER BY w.id`.
 
 - create: t

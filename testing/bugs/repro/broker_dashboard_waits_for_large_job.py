@@ -2,7 +2,7 @@
 """A query waits until past its deadline for an asynchronous query's job, if the two together need more than all workers' memory.
 
 Promise: docs/reference/sql.md, slow queries "delay a quick one by well under a second".
-Cause: sql/src/process/lane.rs (`makes_way_for`). The long job is killed only once it has run twice as long as before, or it would never end.
+Cause: sql/src/run/process/lane.rs (`makes_way_for`). The long job is killed only once it has run twice as long as before, or it would never end.
 Right: the dashboard is answered in about the time that it takes alone, and the asynchronous query still ends (broker_long_query_is_preempted_for_ever.py).
 """
 from _secure import *

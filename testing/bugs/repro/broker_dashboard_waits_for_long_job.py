@@ -2,7 +2,7 @@
 """A dashboard's query that does not fit in one slot beside an asynchronous query's job waits for that job, until past its own deadline.
 
 Promise: docs/reference/sql.md, slow queries "delay a quick one by well under a second".
-Cause: sql/src/process/lane.rs (`makes_way_for`). A long query's job is killed for one that needs its whole slot only once it has run twice
+Cause: sql/src/run/process/lane.rs (`makes_way_for`). A long query's job is killed for one that needs its whole slot only once it has run twice
 as long as before, which has no maximum.
 Right: the dashboard is answered in about the time that it takes alone, and the asynchronous query still ends (broker_long_query_is_preempted_for_ever.py).
 """

@@ -2,7 +2,7 @@
 """A `--` comment runs on past a carriage return, so the next line's condition is dropped: a query counts, and a deletion deletes, other rows.
 
 Promise: Q9 and D1 of PROMISES.md. In Druid and in PostgreSQL a lone CR ends a line and its comment, and compatibility.md lists no such difference.
-Cause: the tokenizer ends a comment only at LF, for the dialect of crates/sql/src/grammar.rs. So does `Tokens::next` in crates/api/src/postgres/tokens.rs.
+Cause: the tokenizer ends a comment only at LF, for the dialect of crates/sql/src/parse/grammar.rs. So does `Tokens::next` in crates/api/src/postgres/tokens.rs.
 Right: a CR ends the comment, or the text is refused.
 """
 import psycopg

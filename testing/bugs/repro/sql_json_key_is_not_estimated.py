@@ -2,7 +2,7 @@
 """A query that groups by a whole JSON value is no longer estimated.
 
 Promise: docs/reference/estimates.md, a count by groups can be estimated.
-Cause: crates/sql/src/nested/equality.rs groups by an equality key and shows the `MIN` of the values, and no `MIN` is estimated.
+Cause: crates/sql/src/typing/nested/equality.rs groups by an equality key and shows the `MIN` of the values, and no `MIN` is estimated.
 Right: an estimate, as for the control, which groups by the value's text. `1` and `1.0` are one group in it, also if it takes several scans.
 """
 from harness import *

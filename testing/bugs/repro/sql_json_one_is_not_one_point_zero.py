@@ -3,7 +3,7 @@
 
 Promise: README, never silently wrong. docs/reference/arrays-and-json.md: "JSON values can be tested for equality". They are equal in
 PostgreSQL's `jsonb`.
-Cause: crates/sql/src/nested/lower.rs compares and groups JSON as its text, in which 1 and 1.0 differ.
+Cause: crates/sql/src/typing/nested/lower.rs compares and groups JSON as its text, in which 1 and 1.0 differ.
 Right: the answers of the controls, or refusals. The answers of `ANSWERS`, in which a value keeps its own text.
 """
 from harness import *

@@ -3,7 +3,7 @@
 
 Promise: CHANGELOG.md, stored conditions keep their old meaning, and "So do computed columns, in topics and loads alike, until their own
 text changes." No update of such a table is possible without that correction.
-Cause: `keep_earlier_formulas` in sql/src/formulas.rs recompiled the whole former definition, and kept nothing if any part failed.
+Cause: `keep_earlier_formulas` in sql/src/definitions/formulas.rs recompiled the whole former definition, and kept nothing if any part failed.
 Right: each formula whose text and inputs are unchanged stays as it is stored.
 """
 from _upgrade import *

@@ -6,7 +6,10 @@ use super::{
     span::Span,
     statistics::{self, Ratio, Total},
 };
-use crate::{error::invalid, pushdown::place_in, template};
+use crate::{
+    error::invalid,
+    pushdown::{place_in, template},
+};
 use baton_types::{
     ColumnType, Value,
     sample::{Method, Sampling, ValueRanges},

@@ -1,6 +1,6 @@
 //! `ESTIMATE`, `ESTIMATE_LOW` and `ESTIMATE_HIGH`. They only mark an expression: in an exact answer each is its argument.
 
-use crate::bounds;
+use crate::parse::bounds;
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,

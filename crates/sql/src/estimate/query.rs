@@ -10,10 +10,10 @@ use super::{
     marks::{self, Mark},
 };
 use crate::{
-    cost::Cost,
     functions::canonical,
-    nested::equality::text_of_row,
+    plan::cost::Cost,
     pushdown::{self, output, substitute},
+    typing::nested::equality::text_of_row,
 };
 use baton_types::{
     sample::{Ladder, Need},

@@ -7,7 +7,7 @@ use super::{
     estimator::{Estimator, Estimators, SampleScan, totals_of},
     query::{Estimable, Obstacle},
 };
-use crate::{cache::BoundPlan, template};
+use crate::{plan::cache::BoundPlan, pushdown::template};
 use baton_types::{
     DRAW, EstimateBasis, QueryError, Snapshot, TableScan,
     sample::{Need, Sampling},

@@ -1,4 +1,4 @@
-//! Functions of arrays, which they take and give as [canonical text](json). [`crate::nested`] turns a query's calls
+//! Functions of arrays, which they take and give as [canonical text](json). [`crate::typing::nested`] turns a query's calls
 //! into these. Equal elements have equal text, or are given as their keys, so most need not know the elements' type.
 
 use super::scalar::{Call, Definition, check_length, define};

@@ -1,4 +1,4 @@
-//! Functions of JSON values, which they take and give as [canonical text](json). [`crate::nested`] turns a query's calls
+//! Functions of JSON values, which they take and give as [canonical text](json). [`crate::typing::nested`] turns a query's calls
 //! into these. A JSON null that would be a whole result is SQL's null instead.
 
 use super::{

@@ -1,7 +1,7 @@
 //! Runs the scalar functions inside scans, on the nodes that hold the data. See [`baton_types::functions`].
 
 use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_STRING_BYTES, vectorized};
-use crate::{error::classify, values};
+use crate::{error::classify, typing::values};
 use baton_types::{
     ColumnType, QueryError, Value, Zone,
     functions::{Kernel, WorstCase},

@@ -2,7 +2,7 @@
 //! the rounding error of the largest value that was ever in it, and stays NaN after an infinity. The accumulators here
 //! never subtract.
 
-use crate::values;
+use crate::typing::values;
 use baton_types::Value;
 use datafusion::{
     arrow::{

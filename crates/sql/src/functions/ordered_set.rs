@@ -4,8 +4,7 @@
 use super::percentile::at_rank;
 use crate::{
     error::{invalid, unsupported},
-    typing::{Type, is_nested},
-    values,
+    typing::{Type, is_nested, values},
 };
 use baton_types::{ColumnType, Value};
 use datafusion::{

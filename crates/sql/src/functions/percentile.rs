@@ -1,6 +1,6 @@
 //! Exact percentiles of values that each come with a count of their rows, as a scan that groups by them gives them.
 
-use crate::values;
+use crate::typing::values;
 use baton_types::Value;
 use datafusion::{
     arrow::{

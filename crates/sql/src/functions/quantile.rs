@@ -1,6 +1,6 @@
 //! `APPROX_QUANTILE` above the scans. It uses the scans' own sketch, so its answer is the same wherever it is computed.
 
-use crate::{error::invalid, values};
+use crate::{error::invalid, typing::values};
 use baton_scan::Quantiles;
 use baton_types::{Value, scan::Precision};
 use datafusion::{

@@ -5,7 +5,7 @@ use super::calendar;
 use super::{time, whole_columns};
 use crate::{
     error::{invalid, spend, too_large},
-    values,
+    typing::values,
 };
 use baton_types::{ColumnType, Interval, Millis, Value, Zone, ZoneRules};
 use datafusion::{

@@ -11,8 +11,8 @@ use super::{
 };
 use crate::{
     error::unsupported,
+    optimizer::subqueries::{is_test, is_unique_by},
     pushdown::project_as,
-    subqueries::{is_test, is_unique_by},
 };
 use datafusion::{
     common::{

@@ -5,8 +5,8 @@ use super::{columns, guards::may_fail, per_row::PerRow};
 use crate::{
     error::unsupported,
     functions::APPROX_DISTINCT,
-    nested::equality::text_of_row,
     pushdown::{place_in, substitute},
+    typing::nested::equality::text_of_row,
 };
 use datafusion::{
     arrow::datatypes::{DataType, Field},

@@ -10,7 +10,7 @@ use super::{
     detach::is_correlated,
     is_cast_of_string,
 };
-use crate::{bounds, error::spend, functions::kernel};
+use crate::{error::spend, functions::kernel, parse::bounds};
 use baton_types::TIME;
 use datafusion::{
     arrow::datatypes::{DataType, Field},

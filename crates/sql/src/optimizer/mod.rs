@@ -7,9 +7,15 @@
 
 mod decorrelate;
 mod detach;
+pub mod exact;
+pub mod first_rows;
 pub mod guards;
+pub mod joins;
 mod per_row;
 pub mod physical;
+pub mod pitfalls;
+pub mod series_joins;
+pub mod subqueries;
 
 use crate::functions::{self, NAMED};
 use datafusion::{
@@ -90,7 +96,7 @@ impl LogicalOptimizer {
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
 
 fn fold_cases(plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    crate::exact::fold_cases_of_constants(plan)
+    crate::optimizer::exact::fold_cases_of_constants(plan)
 }
 
 /// A function as one of the optimizer's rules.

@@ -2,9 +2,9 @@
 
 use super::{OperatorChain, Outputs, Translator};
 use crate::{
+    definitions::summary::Kept,
     functions::{APPROX_DISTINCT, funnel, quantile},
-    summary::Kept,
-    template,
+    pushdown::template,
 };
 use baton_types::{
     ColumnType, Value,

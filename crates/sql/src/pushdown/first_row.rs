@@ -1,4 +1,4 @@
-//! Has the scan find the [first row of each key](crate::first_rows), with an aggregate for each of the row's columns.
+//! Has the scan find the [first row of each key](crate::optimizer::first_rows), with an aggregate for each of the row's columns.
 
 use super::{OperatorChain, Outputs, Translator, output, upgrade};
 use baton_types::{

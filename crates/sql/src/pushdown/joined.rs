@@ -5,9 +5,9 @@
 
 use super::{OperatorChain, Translator, column, substitute, translate};
 use crate::{
-    bounds,
     functions::{CHECKED, canonical},
-    joins::Sizes,
+    optimizer::joins::Sizes,
+    parse::bounds,
 };
 use datafusion::{
     common::{

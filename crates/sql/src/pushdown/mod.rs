@@ -4,10 +4,13 @@
 //! translated like the first, with the result of the stage before for its table.
 
 mod aggregate;
+pub mod buckets;
 mod distinct;
 mod first_row;
 mod joined;
+pub mod long_lists;
 mod regroup;
+pub mod template;
 mod totals;
 mod translate;
 mod unnest;
@@ -19,11 +22,11 @@ pub use translate::Translator;
 pub use upgrade::{FormatGuard, zone_rules};
 
 use crate::{
-    catalog::{PlanSource, SourceKind},
+    definitions::summary::Kept,
     error::invalid,
-    joins::Sizes,
-    summary::Kept,
-    template::{Condition, Template},
+    optimizer::joins::Sizes,
+    pushdown::template::{Condition, Template},
+    resolve::catalog::{PlanSource, SourceKind},
 };
 use baton_types::{
     TIME, TableSpec,
@@ -207,7 +210,7 @@ pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> 
 impl OperatorChain {
     /// Flattens `plan`, or returns `None` if it is not a chain of operators over one table that can be pushed down.
     fn of(plan: &LogicalPlan) -> Option<Self> {
-        if let Some((window, rows)) = crate::first_rows::chosen_by(plan) {
+        if let Some((window, rows)) = crate::optimizer::first_rows::chosen_by(plan) {
             return first_row::chain(window, rows);
         }
         let [input] = plan.inputs()[..] else {

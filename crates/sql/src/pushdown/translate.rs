@@ -2,14 +2,16 @@
 //! cannot compute exactly the same result.
 
 use crate::{
-    buckets,
+    definitions::summary::Kept,
     functions::{
         CHECKED, Scalar, canonical, kernel,
         time::{self, Effect},
     },
-    summary::Kept,
-    template::{self, Comparison, Condition, Hole},
-    values,
+    pushdown::{
+        buckets,
+        template::{self, Comparison, Condition, Hole},
+    },
+    typing::values,
 };
 use baton_types::{
     ColumnType, Grain, TIME, TableSpec, Value,

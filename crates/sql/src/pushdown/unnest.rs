@@ -4,7 +4,7 @@
 //! array once, and the groups are unnested and grouped again.
 
 use super::{OperatorChain, Translator, column, translate::literal};
-use crate::{functions::kernel, nested::lists, template::Condition};
+use crate::{functions::kernel, pushdown::template::Condition, typing::nested::lists};
 use baton_types::{
     ColumnType, Value, json,
     scan::{self, Filter},

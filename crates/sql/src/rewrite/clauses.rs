@@ -1,7 +1,11 @@
 //! Forms of `GROUP BY`, `HAVING`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
 
 use super::{Rewriter, number};
-use crate::{bounds, error::flow, functions, parse, walk};
+use crate::{
+    error::flow,
+    functions,
+    parse::{self, bounds, walk},
+};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{

@@ -1,7 +1,7 @@
 //! Turns the conditions of a `FUNNEL` into one long, with a bit for each.
 
 use super::{Rewriter, number, take};
-use crate::{functions::funnel, grammar};
+use crate::{functions::funnel, parse::grammar};
 use baton_types::scan::Funnel;
 use datafusion::{
     error::Result,

@@ -4,7 +4,7 @@ use super::{Rewriter, string, take};
 use crate::{
     error::{invalid, unsupported},
     functions::{TYPED_CASE, calendar::Length},
-    grammar,
+    parse::grammar,
     typing::intervals::{NANOS_PER_MILLI, in_words, round_to_micros},
 };
 use baton_types::time::DAY;

@@ -4,7 +4,7 @@ use super::{arguments, take};
 use crate::{
     error::{flow, invalid},
     functions::series::OF_LONGS,
-    grammar, parse, walk,
+    parse::{self, grammar, walk},
 };
 use datafusion::{
     error::{DataFusionError, Result},

@@ -4,7 +4,7 @@ use super::{Rewriter, arguments, string, take, text};
 use crate::{
     error::unsupported,
     functions::time::{LOCAL_TIME, WITHOUT_ZONE},
-    grammar,
+    parse::grammar,
 };
 use datafusion::{
     error::Result,

@@ -12,7 +12,7 @@ use crate::{
             CALENDAR_DAY, ROUND_DOWN, WALL_TIME, WITHOUT_ZONE, WRITTEN_CLOCK, WRITTEN_DAY, WRITTEN_MIDNIGHT, ZONED_TIME,
         },
     },
-    nested::typed::Typed,
+    typing::nested::typed::Typed,
 };
 use baton_types::time_text::day_with_foreign_offset;
 use datafusion::{

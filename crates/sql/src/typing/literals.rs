@@ -9,10 +9,10 @@ use super::{
     subtypes::{self, Subtype},
 };
 use crate::{
-    bounds,
     error::invalid,
     functions::conversion::{DIGITS_TO_WHOLE, number},
-    nested::calls::MAKE_ARRAY,
+    parse::bounds,
+    typing::nested::calls::MAKE_ARRAY,
 };
 use datafusion::{
     common::{

@@ -6,17 +6,17 @@ use super::{
     lowered_type, map_keeping_names, shown_kind,
 };
 use crate::{
-    catalog::{PlanSource, SourceKind},
+    definitions::summary::Kept,
     error::{invalid, unsupported},
     functions::{self, APPROX_DISTINCT, NAMED, json::CHECKED_PATH},
-    nested::{
+    pushdown::project_as,
+    resolve::catalog::{PlanSource, SourceKind},
+    typing::nested::{
         calls::{self, TypedFunction},
         equality,
         syntax::PATH_FUNCTIONS,
         typed::{self, Typed},
     },
-    pushdown::project_as,
-    summary::Kept,
 };
 use baton_types::ColumnType;
 use datafusion::{
@@ -76,7 +76,7 @@ pub fn lower(mut plan: LogicalPlan, calendar: Calendar, is_summary: bool) -> Res
     Ok((plan.data, kinds))
 }
 
-/// Whether only the planner has this type. Intervals are left to [`crate::exact`].
+/// Whether only the planner has this type. Intervals are left to [`crate::optimizer::exact`].
 fn is_planners(kind: &DataType) -> bool {
     matches!(Type::of(kind), Type::Local | Type::Date | Type::Midnight | Type::DayCount) || is_nested(kind)
 }
@@ -276,7 +276,7 @@ impl Lowering<'_> {
         }
     }
 
-    /// A cast between stored types is left to [`crate::exact`], which must still tell the query's from the planner's.
+    /// A cast between stored types is left to [`crate::optimizer::exact`], which must still tell the query's from the planner's.
     fn cast(self, mut cast: Expr, kind: CastKind) -> Result<Expr> {
         if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = &mut cast
             && let (from, to) = (value.get_type(self.schema)?, field.data_type())

@@ -19,6 +19,7 @@ pub mod intervals;
 pub mod literals;
 mod local_times;
 pub mod lower;
+pub mod nested;
 pub mod operands;
 pub mod parameters;
 pub mod pass;
@@ -26,6 +27,7 @@ mod series;
 pub mod strings;
 pub mod subtypes;
 mod types;
+pub mod values;
 mod whole_numbers;
 
 pub use types::*;

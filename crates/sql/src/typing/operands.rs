@@ -17,7 +17,7 @@ use crate::{
         series,
         time::{INTERVAL_PART, LOCAL_TIME, ROUND_DOWN, TO_CHAR, WITHOUT_ZONE},
     },
-    nested::calls::MAKE_ARRAY,
+    typing::nested::calls::MAKE_ARRAY,
 };
 use baton_types::{ColumnType, json};
 use datafusion::{

@@ -6,9 +6,9 @@ use super::{
     whole_numbers,
 };
 use crate::{
-    bounds,
     functions::{self, NAMED},
-    nested::typed::read_scalar,
+    parse::bounds,
+    typing::nested::typed::read_scalar,
 };
 use baton_types::{
     functions::{DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_NUMBER, through_doubles},

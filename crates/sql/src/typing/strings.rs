@@ -17,8 +17,8 @@ use super::{
 };
 use crate::{
     error::invalid,
-    exact::WIDE_INTEGER,
     functions::{self, conversion::*},
+    optimizer::exact::WIDE_INTEGER,
 };
 use baton_types::Zone;
 use datafusion::{

@@ -4,7 +4,7 @@
 use super::{Type, element_of, is_spelled_out, pass::Scope, spelled};
 use crate::{
     functions::{NAMED, conversion::*},
-    nested::{
+    typing::nested::{
         calls::{FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED},
         syntax::PATH_FUNCTIONS,
     },

@@ -1,6 +1,6 @@
 //! The types of a query's values, and the Arrow types that stand for them while it is planned.
 
-use crate::{error::unsupported, values};
+use crate::{error::unsupported, typing::values};
 use baton_types::ColumnType;
 use datafusion::{
     arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit},

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     functions::{self, NAMED, conversion::*},
-    nested::calls::{EXACT_LONGS, TypedFunction, typed_call},
+    typing::nested::calls::{EXACT_LONGS, TypedFunction, typed_call},
 };
 use datafusion::{
     arrow::datatypes::DataType,

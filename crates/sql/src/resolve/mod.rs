@@ -1,0 +1,9 @@
+//! Finds the table, view, function or column that each name in a query means, as DataFusion makes a plan of the syntax tree.
+
+pub mod catalog;
+pub mod from_clause;
+mod implied_time;
+mod information;
+pub mod input_names;
+pub mod pg_catalog;
+pub mod views;

@@ -1,0 +1,90 @@
+//! Views. A view's text is resolved by itself, so no `WITH` query or column of its reader can capture one of its names.
+//! Its plan then takes the place of a table's, before any type is resolved. All later steps see a subquery.
+
+pub mod listing;
+
+use crate::{
+    error::{carry, classify},
+    parse::bounds,
+};
+use baton_types::{QueryError, TableSpec, ViewSpec};
+use datafusion::{
+    arrow::datatypes::SchemaRef,
+    common::Column,
+    error::Result,
+    logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource},
+};
+use std::{
+    borrow::Cow,
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
+
+/// A view whose names are resolved.
+pub struct ViewPlan {
+    view: Arc<ViewSpec>,
+    logical: LogicalPlan,
+    /// The tables below it, once for each use.
+    pub tables: Vec<Arc<TableSpec>>,
+}
+
+impl TableSource for ViewPlan {
+    fn schema(&self) -> SchemaRef {
+        self.logical.schema().inner().clone()
+    }
+
+    fn get_logical_plan(&self) -> Option<Cow<'_, LogicalPlan>> {
+        Some(Cow::Borrowed(&self.logical))
+    }
+}
+
+/// The views of one query. Each is resolved once, however often it is read.
+#[derive(Default)]
+pub struct ViewPlans {
+    planned: RefCell<Vec<Arc<ViewPlan>>>,
+    depth: Cell<usize>,
+}
+
+impl ViewPlans {
+    /// `resolve` gives the plan of a text, and the tables below it.
+    pub fn plan(
+        &self,
+        view: Arc<ViewSpec>,
+        resolve: impl FnOnce(&str) -> Result<(LogicalPlan, Vec<Arc<TableSpec>>)>,
+    ) -> Result<Arc<ViewPlan>> {
+        if let Some(known) = self.planned.borrow().iter().find(|it| it.view.name == view.name) {
+            return Ok(known.clone());
+        }
+        let depth = self.depth.get();
+        bounds::check(depth < ViewSpec::MAX_DEPTH, "has too many views above one another")?;
+        self.depth.set(depth + 1);
+        let resolved = resolve(&view.sql).and_then(|(logical, tables)| {
+            // Views that each read the next twice would double the plan at every level.
+            bounds::check(tables.len() <= bounds::MAX_TABLES, "has too many joins and subqueries")?;
+            bounds::check_plan(&logical)?;
+            Ok((with_columns_of(&view, logical)?, tables))
+        });
+        self.depth.set(depth);
+        let (logical, tables) = resolved.map_err(|error| match classify(error) {
+            QueryError::Invalid(why) => carry(QueryError::Invalid(format!("in the view {}: {why}", view.name))),
+            other => carry(other),
+        })?;
+        let planned = Arc::new(ViewPlan { view, logical, tables });
+        self.planned.borrow_mut().push(planned.clone());
+        Ok(planned)
+    }
+
+    /// The definitions that the query's plan relies on.
+    pub fn used(&self) -> Vec<Arc<ViewSpec>> {
+        self.planned.borrow().iter().map(|it| it.view.clone()).collect()
+    }
+}
+
+/// A view keeps its columns, even if a `*` in it now stands for others.
+fn with_columns_of(view: &ViewSpec, plan: LogicalPlan) -> Result<LogicalPlan> {
+    let names = || view.columns.iter().map(|column| &column.name);
+    if plan.schema().fields().iter().map(|field| field.name()).eq(names()) {
+        return Ok(plan);
+    }
+    LogicalPlanBuilder::from(plan).project(names().map(|name| Expr::Column(Column::from_name(name))))?.build()
+}

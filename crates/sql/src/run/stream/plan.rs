@@ -1,0 +1,58 @@
+//! Finds the scan over whose shares a plan can be run.
+
+use crate::{
+    parse::{Mode, bounds},
+    plan::cache::BoundPlan,
+};
+use baton_types::{
+    TableScan,
+    scan::{Scan, Top},
+};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// The plan's result is its results for all shares of `scan` together.
+#[derive(Serialize, Deserialize)]
+pub struct StreamPlan {
+    pub scan: TableScan,
+}
+
+impl StreamPlan {
+    /// The scan whose shares are read, and how many of their rows count. That is all, unless any so many rows will do.
+    pub fn shares(&self) -> (TableScan, usize) {
+        let Scan { top: Some(Top { order, limit: Some(limit) }), .. } = &*self.scan.scan else {
+            return (self.scan.clone(), usize::MAX);
+        };
+        let top = self.scan.scan.top.clone().filter(|_| !order.is_empty());
+        (
+            TableScan { scan: Arc::new(Scan { top, ..Scan::clone(&self.scan.scan) }), ..self.scan.clone() },
+            *limit as usize,
+        )
+    }
+}
+
+impl BoundPlan {
+    pub fn streams_a_tables_rows(&self) -> bool {
+        matches!(&self.scans[..], [Some(scan)] if scan.is_plain_rows()) && self.stream_plan().is_some()
+    }
+
+    /// `None` unless the plan has one scan, and processes each of its rows independently of the others.
+    pub fn stream_plan(&self) -> Option<StreamPlan> {
+        use LogicalPlan::{Filter, Projection, SubqueryAlias, Unnest};
+        let ([Some(scan)], mut node) = (&self.scans[..], &self.plan.logical) else { return None };
+        while let Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_) = node {
+            node = node.inputs()[0];
+        }
+        let mut has_subquery = false;
+        let is_subquery = |term: &Expr| {
+            matches!(term, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))
+        };
+        bounds::for_each_term(&self.plan.logical, |term| has_subquery |= is_subquery(term)).ok()?;
+        let reads_all = matches!(node, LogicalPlan::TableScan(scan) if scan.fetch.is_none());
+        let is_row_wise = reads_all && !has_subquery && self.plan.mode == Mode::Run && self.plan.estimable.is_none();
+        let plan = StreamPlan { scan: scan.clone() };
+        let (shares, _) = plan.shares();
+        (is_row_wise && (shares.is_plain_rows() || shares.is_divisible())).then_some(plan)
+    }
+}

@@ -1,0 +1,72 @@
+//! Threads for planning and for heavy operators, so that neither holds up the threads that serve dashboards.
+
+use crate::error;
+use baton_types::{QueryError, cpu_usage};
+use futures::FutureExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+/// The stack of a planning thread. Planning recurses as deeply as [`crate::parse::bounds`] allows, and only the pages that it
+/// touches take memory.
+pub const STACK_BYTES: usize = 256 << 20;
+
+/// The engine's thread pool. With no threads, all work runs on the caller's thread. Either way a panic becomes an
+/// error.
+pub struct Workers(Option<Runtime>);
+
+impl Workers {
+    pub fn new(threads: usize) -> Self {
+        Self((threads > 0).then(|| {
+            Builder::new_multi_thread()
+                .worker_threads(threads)
+                .max_blocking_threads(2 * threads)
+                .thread_name("sql")
+                .thread_stack_size(STACK_BYTES)
+                .build()
+                .expect("a runtime without I/O needs only threads")
+        }))
+    }
+
+    /// Runs blocking work such as planning. It has threads of its own, so that it never waits behind an operator such
+    /// as a join.
+    pub async fn plan<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> datafusion::error::Result<T> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let work = || catch_unwind(AssertUnwindSafe(work)).map_err(error::panicked)?.map_err(error::classify);
+        let Some(runtime) = &self.0 else { return work() };
+        AbortOnDropHandle::new(runtime.spawn_blocking(cpu_usage::inherited_call(work)))
+            .await
+            .map_err(|_| QueryError::Cancelled)?
+    }
+
+    /// Runs a query's operators. Dropping the future aborts them when they next yield.
+    pub async fn execute<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = datafusion::error::Result<T>> + Send + 'static,
+    ) -> Result<T, QueryError> {
+        let work =
+            async { AssertUnwindSafe(work).catch_unwind().await.map_err(error::panicked)?.map_err(error::classify) };
+        let Some(runtime) = &self.0 else { return work.await };
+        AbortOnDropHandle::new(runtime.spawn(cpu_usage::inherited(work))).await.map_err(|_| QueryError::Cancelled)?
+    }
+}
+
+impl Drop for Workers {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Runs `work` on a new thread with a stack of [`STACK_BYTES`], and blocks until it ends. This is for callers that are
+/// not asynchronous.
+pub fn with_deep_stack<T: Send>(work: impl FnOnce() -> datafusion::error::Result<T> + Send) -> Result<T, QueryError> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
+        let thread = thread.map_err(|error| QueryError::Overloaded(format!("no thread to plan on: {error}")))?;
+        thread.join().map_err(error::panicked)?.map_err(error::classify)
+    })
+}
