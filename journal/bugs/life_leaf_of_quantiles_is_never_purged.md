@@ -6,7 +6,7 @@
 
 **Cause.** A sketch that is built from rows takes 2 bytes for most buckets. One that was read from a leaf took 16, unless its values were widely spread.
 
-**Fix.** Each sketch that is read gets the same form as one that is built (`merge` in `crates/scan/src/sketch/quantiles.rs`).
+**Fix.** Each sketch that is read gets the same form as one that is built (`merge` in `crates/scan/src/sketch/quantiles/mod.rs`).
 
 **Test.** `testing/bugs/repro/life_leaf_of_quantiles_is_never_purged.py`.
 

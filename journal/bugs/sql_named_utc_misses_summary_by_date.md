@@ -7,7 +7,7 @@
 
 **Cause.** A call of a time function carries the query's zone, and a summary's calls have none.
 
-**Fix.** A query that finds its rows gone is planned again as a summary is, and so without a zone if its own is UTC (`run_translating` in `crates/sql/src/engine.rs`).
+**Fix.** A query that finds its rows gone is planned again as a summary is, and so without a zone if its own is UTC (`run_translating` in `crates/sql/src/engine/mod.rs`).
 
 **Test.** `testing/bugs/repro/sql_named_utc_misses_summary_by_date.py`.
 

@@ -5,7 +5,7 @@ HTTP statuses was 504.
 
 **Found by** a tester of clients.
 
-**Cause.** `scan/src/sketch/quantiles.rs` rounded each value to 7 significant bits. That bounds the error of the value, and not of the rank, as
+**Cause.** `scan/src/sketch/quantiles/mod.rs` rounded each value to 7 significant bits. That bounds the error of the value, and not of the rank, as
 Druid's sketch does.
 
 **Fix.** The sketch keeps its least and greatest value, and all bits until it has over 2,048 buckets. Then it drops one bit at a time, down to 7.

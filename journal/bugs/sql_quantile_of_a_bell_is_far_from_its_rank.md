@@ -4,7 +4,7 @@
 
 **Found by** a tester of the fix for [sql_fine_quantiles_outgrow_roll_up](sql_fine_quantiles_outgrow_roll_up.md), which had opened it again.
 
-**Cause.** `is_spread` in `crates/scan/src/sketch/quantiles.rs` counts the tiny buckets of the tail towards 0, and then the middle kept only 7 bits.
+**Cause.** `is_spread` in `crates/scan/src/sketch/quantiles/mod.rs` counts the tiny buckets of the tail towards 0, and then the middle kept only 7 bits.
 
 **Fix.** A fine sketch keeps at least 10 significant bits. Fewer are not enough. A value moves towards its number of 7 bits, so 8 bits are the
 same as 7. With 9, a bell of very many rows is still 1% off. The window's counters now have 16 bits, and the list takes what

@@ -5,7 +5,7 @@ The answer is within 0.2% of the exact value.
 
 **Found by** a tester of the fix for [sql_quantile_lies_outside_the_values](sql_quantile_lies_outside_the_values.md).
 
-**Cause.** `scan/src/sketch/quantiles.rs` drops the same bits from all values, so the sparse ones use up the buckets.
+**Cause.** `scan/src/sketch/quantiles/mod.rs` drops the same bits from all values, so the sparse ones use up the buckets.
 
 **What was tried.** Two other rules for dropping bits, in a model outside Baton, on the script's data. The table has the share of the values in the fullest
 bucket. Both rules would pass the script, and both fail with ten times its rows. So neither was built.

@@ -7,7 +7,7 @@
 
 **Cause.** A summary is compiled with its literals known, which lets the planner simplify it. A cached plan is made without them.
 
-**Fix.** A query that finds its rows gone is planned once more as a summary is, without the plan cache (`run_translating` in `crates/sql/src/engine.rs`).
+**Fix.** A query that finds its rows gone is planned once more as a summary is, without the plan cache (`run_translating` in `crates/sql/src/engine/mod.rs`).
 
 **Test.** `testing/bugs/repro/sql_summary_with_case_of_json_misses_own_text.py`.
 

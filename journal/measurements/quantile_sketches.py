@@ -25,7 +25,7 @@ def values_of(keys: Array) -> Array:
 
 
 def rounded(keys: Array, dropped: int) -> Array:
-    """As `rounded` in crates/scan/src/sketch/quantiles.rs."""
+    """As `rounded` in crates/scan/src/sketch/quantiles/mod.rs."""
     nearest = (np.abs(keys) + (1 << 45)) >> 46 << 46
     distance = np.abs(keys) - nearest
     return np.asarray(np.sign(keys) * (nearest + np.sign(distance) * (np.abs(distance) >> dropped << dropped)))

@@ -3,7 +3,7 @@
 
 Promise: docs/reference/sql.md: parameters "mean what that literal means" (Q12); docs/reference/compatibility.md: a parameter without a type is a
 `date` only "beside a date", and each statement sees the newest data (Q10).
-Cause: crates/api/src/postgres/session.rs, `bind`, keeps the parameter types that were inferred when the statement was first described,
+Cause: crates/api/src/postgres/session/mod.rs, `bind`, keeps the parameter types that were inferred when the statement was first described,
 and portal.rs, `require_described_columns`, checks only the result's types. A count has the same type as before, so nothing makes the
 driver prepare again. asyncpg keeps each statement by default, and psycopg after five runs, for as long as a pooled connection lives.
 Right: the count of a new connection, or an error such as `cached plan must not change result type`. It needs asyncpg and psycopg.

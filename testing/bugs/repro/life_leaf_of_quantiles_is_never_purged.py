@@ -2,7 +2,7 @@
 """A deletion never reaches the files of a rolled-up day whose summary has quantiles of whole numbers: its leaf "outgrows a job's memory".
 
 Promise: docs/guides/erasure.md, and roll-up.md: "a job then rewrites the leaves without them".
-Cause: in crates/scan/src/sketch/quantiles.rs, a sketch that is built from rows takes 2 bytes for each bucket. One that is read takes 16,
+Cause: in crates/scan/src/sketch/quantiles/mod.rs, a sketch that is built from rows takes 2 bytes for each bucket. One that is read takes 16,
 unless it has dropped bits (`merge` into an empty sketch). So a leaf that fitted the job that built it does not fit the job that rewrites it.
 Right: the deletion's mask goes, as it does for the control, which has fewer distinct values.
 """

@@ -2,7 +2,7 @@
 """A day whose rows all have one timestamp stays raw if its quantiles outgrow a job, although 0.3.0 rolled it up in the same memory.
 
 Promise: docs/guides/roll-up.md, old days are rolled up. It names the limit, but an upgrade should not take away what a cluster did in its memory.
-Cause: the finer sketch of crates/scan/src/sketch/quantiles.rs takes more room, and a job can halve a day only by time, down to a minute.
+Cause: the finer sketch of crates/scan/src/sketch/quantiles/mod.rs takes more room, and a job can halve a day only by time, down to a minute.
 Right: the day is rolled up, as is the control, whose latencies are whole milliseconds. 0.3.0 passes.
 Each host keeps its rows and its median, and so do the rows without a host. The sample keeps its rows. The names in `alike` are too
 alike to start a range of keys.

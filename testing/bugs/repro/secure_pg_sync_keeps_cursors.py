@@ -2,7 +2,7 @@
 """PostgreSQL sessions that keep sending `Sync`, a short query or `FETCH 1` hold their cursors' memory for good, so large queries are refused.
 
 Promise: docs/reference/compatibility.md, a session whose results are idle is closed once the broker has to refuse another request.
-Cause: api/src/postgres/session.rs took any message for a use of all that the session holds.
+Cause: api/src/postgres/session/mod.rs took any message for a use of all that the session holds.
 Right: after a minute the sessions are closed and the query is answered. A session that does read its cursor stays.
 """
 from _secure import *

@@ -3,7 +3,7 @@
 
 Promise: Q8 of PROMISES.md, "quantiles [have] a rank error of 0.8%". docs/reference/compatibility.md says of Druid's sketches "within a like error",
 and theirs is one of rank, with exact ends. estimates.md treats the quantiles 0 and 1 as MIN and MAX. No document says that values are rounded.
-Cause: crates/scan/src/sketch/quantiles.rs, `bucket` and `estimate`, round each value to 7 significant bits. That is an error of 0.8% of the value, and of
+Cause: crates/scan/src/sketch/quantiles/mod.rs, `bucket` and `estimate`, round each value to 7 significant bits. That is an error of 0.8% of the value, and of
 any rank. So all quantiles of times in milliseconds, of years or of a city's latitudes are one number, which can be below the least value.
 Right: a value whose rank is within 0.8% of the fraction, or a refusal. Above all, none outside MIN and MAX.
 The quantiles 0 and 1 are those, few distinct values give one of them, and rolled-up days and the broker give the same numbers.

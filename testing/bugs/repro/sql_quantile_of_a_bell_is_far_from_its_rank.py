@@ -2,7 +2,7 @@
 """A quantile of plain bell-shaped or even values is over 1% from its rank, if they reach over four powers of two.
 
 Promise: Q8 of PROMISES.md, a rank error of 0.8%. docs/reference/sql.md says so of values that are "spread evenly or like a bell".
-Cause: `is_spread` in crates/scan/src/sketch/quantiles.rs counts the thin tail towards 0, whose buckets are tiny, and then the middle keeps 7 bits.
+Cause: `is_spread` in crates/scan/src/sketch/quantiles/mod.rs counts the thin tail towards 0, whose buckets are tiny, and then the middle keeps 7 bits.
 Right: a rank within 0.8% of the fraction, as for the narrower bell of the control.
 """
 import bisect, random

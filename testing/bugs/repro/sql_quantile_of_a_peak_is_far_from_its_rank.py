@@ -2,7 +2,7 @@
 """If a few values in a hundred are widely spread, all quantiles of the others are still one number, which is far from its rank.
 
 Promise: Q8 of PROMISES.md, "quantiles [have] a rank error of 0.8%". It is the rest of sql_quantile_lies_outside_the_values.
-Cause: crates/scan/src/sketch/quantiles.rs drops the same bits from all values, so the sparse ones use up the 2,048 buckets.
+Cause: crates/scan/src/sketch/quantiles/mod.rs drops the same bits from all values, so the sparse ones use up the 2,048 buckets.
 Right: a value whose rank is within 0.8% of the fraction, as it is without the spread values.
 """
 import bisect, random

@@ -2,7 +2,7 @@
 """On a cluster that no earlier release has written, a query of rolled-up days is answered with an earlier release's wrong meaning.
 
 Promise: docs/reference/sql.md, "A cast to `DECIMAL(10, 2)` rounds to two places" and "A value that is not a number, such as `'nan'`".
-Cause: crates/sql/src/engine.rs tried every query that got `rows_gone` again as each earlier release compiled it.
+Cause: crates/sql/src/engine/mod.rs tried every query that got `rows_gone` again as each earlier release compiled it.
 Right: the answer that raw rows give, or `rows_gone`.
 """
 from _life import *

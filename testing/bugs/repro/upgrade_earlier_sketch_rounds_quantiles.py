@@ -2,7 +2,7 @@
 """A summary that was built before the upgrade was finished still gives 2016 as the median of the years 2018 to 2023, and raw rows give 2020.
 
 Promise: A8 and Q8 of PROMISES.md.
-Cause: its sketches have 7 significant bits of each value (crates/scan/src/sketch/quantiles.rs), and nothing builds it again.
+Cause: its sketches have 7 significant bits of each value (crates/scan/src/sketch/quantiles/mod.rs), and nothing builds it again.
 Right: where the raw rows are still there, the answer that they give, from the finish on. Soon it comes from summaries again. That also holds
 for a summary that was declared after the rows came, or that the new release built before the finish.
 """

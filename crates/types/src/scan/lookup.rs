@@ -4,7 +4,7 @@
 //! then have partners that the query cannot tell apart. So the facts may be grouped by the least key of each class, its
 //! *representative*, and joined to the rows of the representatives alone.
 
-use super::{Expr, Output, Scan, nested};
+use super::{Expr, Output, Scan, expression::nested};
 use crate::{TableScan, Value};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

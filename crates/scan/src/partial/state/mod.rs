@@ -1,15 +1,18 @@
 //! The state of one aggregate, for all groups: how it accumulates values, merges, is encoded, and is finished into a
 //! value.
 
+mod encoding;
+mod merging;
+
 use super::{
     dictionary::{Dictionary, Pairs},
     first_rows::FirstRows,
     funnels::Funnels,
-    rowwise::{add_to_moments, add_to_picked, add_to_sets, change_set, finish_moments, finish_picked},
+    rowwise::{add_to_moments, add_to_picked, add_to_sets, finish_moments, finish_picked},
     totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
 use crate::{
-    codec::{Malformed, Reader, Writer},
+    codec::{Malformed, Writer},
     sketch::{
         Distinct, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet, hash_of_entry, hash_text,
         hash_word, quantile_key,
@@ -21,7 +24,6 @@ use baton_types::{
     ColumnType, QueryError,
     scan::{Aggregate, Expr, Function, Precision, SetForm},
 };
-use std::ops::Add;
 
 /// The values that an aggregate of one argument is fed. Sums of longs cast to doubles take the longs, and so stay exact.
 pub(crate) fn operand(function: &Function) -> Option<&Expr> {
@@ -98,6 +100,7 @@ macro_rules! match_accumulator {
         }
     };
 }
+use match_accumulator;
 
 fn set_sizes(members: &Pairs) -> Counts {
     let mut sizes = Counts::default();
@@ -414,94 +417,6 @@ impl AggregateState {
         }
     }
 
-    /// Merges each group of `other` into the group that `targets` gives for it. This state must already have grown to
-    /// `groups` groups.
-    pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
-        self.counted.merge(groups, &other.counted, targets);
-        match (&mut self.accumulator, &other.accumulator) {
-            (Accumulator::Nothing, Accumulator::Nothing) | (Accumulator::SameAs(_), Accumulator::SameAs(_)) => {}
-            (Accumulator::LongSum(mine), Accumulator::LongSum(theirs)) => mine.merge(groups, theirs, targets),
-            (Accumulator::DoubleSum(mine), Accumulator::DoubleSum(theirs)) => {
-                Targets::Each(targets).fold(mine, (theirs, |it| it), (0.0, f64::add));
-            }
-            (Accumulator::Extreme { words: mine, .. }, Accumulator::Extreme { words: theirs, .. }) => {
-                Targets::Each(targets).fold(mine, (theirs, |it| it), (i64::MIN, i64::max));
-            }
-            (Accumulator::LeastText(mine), Accumulator::LeastText(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::GreatestText(mine), Accumulator::GreatestText(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::Distinct(mine), Accumulator::Distinct(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::Quantiles { sketches: mine, .. }, Accumulator::Quantiles { sketches, .. }) => {
-                mine.merge(sketches, targets)
-            }
-            (Accumulator::Moments(mine, _), Accumulator::Moments(theirs, _)) => mine.merge(theirs, targets),
-            (Accumulator::Comoments(mine, _), Accumulator::Comoments(theirs, _)) => mine.merge(theirs, targets),
-            (Accumulator::Earliest(mine), Accumulator::Earliest(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::Latest(mine), Accumulator::Latest(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::Funnels(mine), Accumulator::Funnels(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::FirstRows(mine), Accumulator::FirstRows(theirs)) => mine.merge(theirs, targets),
-            (Accumulator::Words(mine, weights), Accumulator::Words(theirs, _)) => {
-                for (group, &target) in (0..).zip(targets) {
-                    change_set(mine, weights, target, |set| set.merge(theirs.get(group)));
-                }
-            }
-            (Accumulator::Values(mine), Accumulator::Values(theirs)) => {
-                let mut ids = Vec::new();
-                mine.0.intern(theirs.0.values(), &mut ids);
-                mine.1.merge(&theirs.1, targets, &ids, [groups, mine.0.len()]);
-            }
-            _ => panic!("merged the partials of two different scans"),
-        }
-    }
-
-    /// As [`Self::merge`], for some groups only. Each of `moves` is a group of `other` and its target. Neither state may
-    /// keep sets.
-    pub fn merge_groups(&mut self, other: &Self, moves: impl Iterator<Item = (u32, u32)> + Clone) {
-        fn each<S: Sketch>(mine: &mut Sketches<S>, theirs: &Sketches<S>, moves: impl Iterator<Item = (u32, u32)>) {
-            moves.for_each(|(from, to)| mine.change(to, |sketch| sketch.merge(theirs.get(from))));
-        }
-        use Accumulator::*;
-        for (from, to) in moves.clone().filter(|(from, _)| other.counted.get(*from) != 0) {
-            self.counted.add(to, other.counted.get(from));
-        }
-        match (&mut self.accumulator, &other.accumulator) {
-            (Nothing, Nothing) | (SameAs(_), SameAs(_)) => {}
-            (LongSum(mine), LongSum(theirs)) => moves.for_each(|(from, to)| mine.add(to, theirs.get(from))),
-            (DoubleSum(mine), DoubleSum(theirs)) => {
-                moves.for_each(|(from, to)| mine[to as usize] += theirs[from as usize])
-            }
-            (Extreme { words: mine, .. }, Extreme { words: theirs, .. }) => {
-                moves.for_each(|(from, to)| mine[to as usize] = mine[to as usize].max(theirs[from as usize]));
-            }
-            (LeastText(mine), LeastText(theirs)) => each(mine, theirs, moves),
-            (GreatestText(mine), GreatestText(theirs)) => each(mine, theirs, moves),
-            (Distinct(mine), Distinct(theirs)) => each(mine, theirs, moves),
-            (Quantiles { sketches: mine, .. }, Quantiles { sketches: theirs, .. }) => each(mine, theirs, moves),
-            (Moments(mine, _), Moments(theirs, _)) => each(mine, theirs, moves),
-            (Comoments(mine, _), Comoments(theirs, _)) => each(mine, theirs, moves),
-            (Earliest(mine), Earliest(theirs)) => each(mine, theirs, moves),
-            (Latest(mine), Latest(theirs)) => each(mine, theirs, moves),
-            _ => panic!("merged the groups of two different aggregates"),
-        }
-    }
-
-    /// Undoes [`Self::merge`]. Returns false if it cannot, and the state must then be dropped.
-    pub fn subtract(&mut self, groups: usize, other: &Self, targets: &[u32]) -> bool {
-        self.counted.subtract(groups, &other.counted, targets);
-        match (&mut self.accumulator, &other.accumulator) {
-            (Accumulator::Nothing, Accumulator::Nothing) => true,
-            (Accumulator::LongSum(mine), Accumulator::LongSum(theirs)) => {
-                (0..).zip(targets).for_each(|(group, &target)| mine.add(target, theirs.get(group).wrapping_neg()));
-                true
-            }
-            // An extreme is unchanged if the rows taken out did not reach it. `i64::MIN` also stands for a group
-            // without values.
-            (Accumulator::Extreme { words: mine, .. }, Accumulator::Extreme { words: theirs, .. }) => {
-                theirs.iter().zip(targets).all(|(&word, &target)| word == i64::MIN || word < mine[target as usize])
-            }
-            _ => false,
-        }
-    }
-
     /// The final values of some groups. Fails if any group's sum overflows, even one that is not asked for.
     pub fn finish(
         &self,
@@ -599,57 +514,5 @@ impl AggregateState {
             Accumulator::Values(accumulator) => accumulator.0.heap_bytes() + accumulator.1.heap_bytes(),
         );
         size_of::<Self>() + self.counted.heap_bytes() + accumulator
-    }
-
-    pub fn write(&self, to: &mut Writer) {
-        self.counted.write(to);
-        match_accumulator!(&self.accumulator, sketches => sketches.write(to),
-            Accumulator::Nothing | Accumulator::SameAs(_) => {}
-            Accumulator::LongSum(sums) => sums.write(to),
-            Accumulator::DoubleSum(sums) => to.words(sums.iter().map(|&sum| to_word(sum))),
-            Accumulator::Extreme { words, .. } => to.words(words.iter().copied()),
-            Accumulator::Funnels(it) => it.write(to),
-            Accumulator::FirstRows(it) => it.write(to),
-            Accumulator::Values(accumulator) => {
-                accumulator.0.values().write(to);
-                accumulator.1.write(to);
-            }
-        );
-    }
-
-    /// What [`Self::write`] gives for the state of only these groups. It must not keep sets.
-    pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
-        self.counted.write_groups(groups, to);
-        match_accumulator!(&self.accumulator, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
-            Accumulator::Nothing | Accumulator::SameAs(_) => {}
-            Accumulator::LongSum(sums) => sums.write_groups(groups, to),
-            Accumulator::DoubleSum(sums) => to.words_at(groups, |group| to_word(sums[group as usize])),
-            Accumulator::Extreme { words, .. } => to.words_at(groups, |group| words[group as usize]),
-            Accumulator::Funnels(it) => it.write_groups(groups, to),
-            Accumulator::FirstRows(it) => it.write_groups(groups, to),
-            Accumulator::Values(_) => unreachable!("a partitioned scan has no distinct counts"),
-        );
-    }
-
-    /// Fills an empty state of `function`.
-    pub fn read(self, function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
-        let mut state = Self { counted: Counts::read(groups, from)?, ..self };
-        let one_each = |from: &mut Reader| from.words().ok().filter(|words| words.len() == groups).ok_or(Malformed);
-        match_accumulator!(&mut state.accumulator, sketches => *sketches = Sketches::read(groups, from)?,
-            Accumulator::Nothing | Accumulator::SameAs(_) => {}
-            Accumulator::LongSum(sums) => *sums = Sums::read(groups, from)?,
-            Accumulator::DoubleSum(sums) => *sums = one_each(from)?.into_iter().map(to_double).collect(),
-            Accumulator::Extreme { words, .. } => *words = one_each(from)?,
-            Accumulator::Funnels(it) => it.read(groups, from)?,
-            Accumulator::FirstRows(it) => it.read(groups, from)?,
-            Accumulator::Values(accumulator) => {
-                accumulator.0 = Dictionary::of(Vector::read(operand(function).ok_or(Malformed)?.kind(), from)?);
-                accumulator.1 = Pairs::read([groups, accumulator.0.len()], from)?;
-            }
-        );
-        if let Accumulator::Words(each, weights) = &mut state.accumulator {
-            *weights = (0..groups as u32).map(|group| each.get(group).weight()).sum();
-        }
-        Ok(state)
     }
 }

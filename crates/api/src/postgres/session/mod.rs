@@ -1,18 +1,19 @@
 //! One client's session: the simple and the extended query protocols, prepared statements, portals and cursors.
 
+mod perform;
+
 use super::{
     arguments::{self, Argument},
     commands::{Command, Sql},
-    copy,
     fractions::{self, LastFractions},
     idle::IdleWatch,
     link::{DATA_ROW, Failure, Link},
     portal::{Inference, Portal, Statement},
     runner::{Output, Runner},
     tokens,
-    values::{self, BINARY, Cells},
+    values::{self, Cells},
 };
-use crate::{ApiError, Code, buffer::off_network_thread, statements::Change};
+use crate::{ApiError, Code, buffer::off_network_thread};
 use baton_pg_catalog::Type;
 use baton_sql::{Description, Rows};
 use baton_types::{Value, in_flight};
@@ -497,111 +498,5 @@ impl Session {
             link.unless_disconnected(self.require_same_types(statement)).await??;
         }
         Ok(())
-    }
-
-    /// Makes a change, and returns its tag.
-    async fn change(
-        &mut self,
-        change: &Change,
-        sql: &Sql,
-        arguments: &[Argument],
-        link: &mut Link,
-    ) -> Result<String, Failure> {
-        let outcome = link.unless_disconnected(self.runner.change(change, sql, arguments)).await?;
-        self.has_changes |=
-            outcome.as_ref().map_or_else(|it| it.code == Code::OutcomeUnknown, |(_, it)| it.version.is_some());
-        let (tag, changed) = outcome?;
-        self.runner.stale = changed.stale;
-        changed.note.iter().try_for_each(|note| link.notice(note))?;
-        if self.in_transaction && changed.version.is_some() {
-            link.notice("this has taken effect without a COMMIT, and no ROLLBACK can undo it")?;
-        }
-        Ok(tag)
-    }
-
-    /// Executes a command that returns no rows. Returns the tag for `CommandComplete`, or `None` for an empty command.
-    async fn perform(&mut self, portal: &mut Portal, link: &mut Link) -> Result<Option<String>, Failure> {
-        Ok(Some(match &portal.statement.command {
-            Command::Empty | Command::Query(_) | Command::Show(_) | Command::Fetch { .. } => return Ok(None),
-            Command::Change(change, _) if self.runner.settings.current.is_read_only() => {
-                return Err(Failure::ReadOnly(change.action.tag()));
-            }
-            Command::Change(change, sql) => {
-                if std::mem::replace(&mut portal.has_changed, true) {
-                    return Err(Code::Conflict.because("this portal has been run; bind the statement again").into());
-                }
-                self.require_current_types(&portal.statement, link).await?;
-                Box::pin(self.change(change, &sql.clone().unwrap_or_default(), &portal.arguments, link)).await?
-            }
-            Command::Copy(sql, format) => {
-                self.require_current_types(&portal.statement, link).await?;
-                format!("COPY {}", Box::pin(copy::send(&mut self.runner, sql, &portal.arguments, format, link)).await?)
-            }
-            Command::Declare { cursor: name, query, is_binary, .. } => {
-                if self.cursor(name).is_ok() {
-                    return Err(Code::InvalidQuery.because(format!("there is a cursor {name:?} already")).into());
-                }
-                let formats = if *is_binary { vec![BINARY] } else { Vec::new() };
-                let mut cursor = Portal::new(portal.statement.for_new_cursor(), Vec::new(), formats)?;
-                let output = link.unless_disconnected(self.runner.run(query, &portal.arguments)).await??;
-                link.unless_disconnected(self.require_same_types(&portal.statement)).await??;
-                cursor.fill(output)?;
-                self.add_portal(Some(name.clone()), cursor)?;
-                "DECLARE CURSOR".into()
-            }
-            Command::Move { cursor: name, rows } => {
-                link.unless_disconnected(self.open_cursor(name, 0)).await??;
-                // An error closes the cursor, since the client could not tell how far it has moved.
-                let (mut cursor, mut moved) = (self.take_portal(&Some(name.clone()))?, 0);
-                while moved < *rows && !cursor.has_sent_all() {
-                    link.unless_disconnected(cursor.read_ahead(1, &mut self.runner)).await??;
-                    moved += cursor.skip(*rows - moved);
-                }
-                cursor.release_if_sent();
-                self.portals.insert(Some(name.clone()), cursor);
-                format!("MOVE {moved}")
-            }
-            Command::Close(name @ Some(_)) => self.take_portal(name).map(|_| "CLOSE CURSOR".into())?,
-            Command::Close(None) => {
-                self.portals.clear();
-                "CLOSE CURSOR ALL".into()
-            }
-            Command::Set(change) => self.runner.settings.change(change).map(|()| "SET".into())?,
-            Command::ResetAll => {
-                self.runner.settings.reset();
-                "RESET".into()
-            }
-            Command::Begin(access) => {
-                access.iter().try_for_each(|it| self.runner.settings.change(it))?;
-                self.in_transaction = true;
-                "BEGIN".into()
-            }
-            Command::Commit => {
-                self.end_transaction();
-                "COMMIT".into()
-            }
-            Command::Rollback { is_to_savepoint } => {
-                let has_changes = self.has_changes;
-                if !is_to_savepoint {
-                    self.end_transaction();
-                }
-                if has_changes {
-                    return Err(Code::Unsupported
-                        .because("ROLLBACK has undone nothing, since no change can be undone")
-                        .into());
-                }
-                "ROLLBACK".into()
-            }
-            Command::Deallocate(name) => {
-                self.statements.retain(|it, _| name.is_some() && it != name);
-                "DEALLOCATE".into()
-            }
-            Command::Discard => {
-                (self.statements, self.portals) = Default::default();
-                self.runner.settings.reset();
-                "DISCARD ALL".into()
-            }
-            Command::Nothing(tag) => (*tag).into(),
-        }))
     }
 }

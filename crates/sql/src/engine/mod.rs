@@ -8,6 +8,9 @@
 //!
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
+mod conditions;
+mod operators;
+
 use crate::{
     Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
     definitions::summary::Quotations,
@@ -16,7 +19,7 @@ use crate::{
     optimizer::physical::MaxJoinRows,
     parse::Mode,
     plan::{
-        Attempt, QueryPlan,
+        Attempt,
         cache::{BoundPlan, PlanCache},
         explain,
         rehearsed::{Purpose, Rehearsed},
@@ -26,7 +29,7 @@ use crate::{
         pg_catalog,
     },
     run::{
-        direct::{KeyIndexes, Run},
+        direct::KeyIndexes,
         execute::{self, Input},
         partitioned::gate::{Gate, Known},
         process::{self, Prefetched},
@@ -34,18 +37,10 @@ use crate::{
         workers::Workers,
     },
 };
-use baton_types::{
-    ColumnType, QueryError, Snapshot, TableScan, TableSpec,
-    in_flight::Reservation,
-    scan::{Expr, Filter},
-    work_budget,
-};
+use baton_types::{ColumnType, QueryError, Snapshot, TableScan, in_flight::Reservation, work_budget};
 use datafusion::arrow::array::RecordBatch;
 use futures::{StreamExt, future::try_join, stream};
-use std::{
-    panic::{AssertUnwindSafe, catch_unwind},
-    sync::Arc,
-};
+use std::sync::Arc;
 use tokio::sync::mpsc;
 
 /// The plan cache has this many bytes, or fewer on a broker with little memory. The indexes of dimensions have a quarter as many.
@@ -293,46 +288,6 @@ impl Engine {
         self.processes.as_ref().ok_or_else(lacking)?.handle(request).await
     }
 
-    /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
-    /// filter.
-    pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::run::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
-    }
-
-    /// [`Self::filter`] for a client's text, within the limits of a query.
-    pub async fn untrusted_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
-        match &self.processes {
-            Some(processes) => processes.filter(text, table).await,
-            None => self.filter(text, table),
-        }
-    }
-
-    /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
-    pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::run::workers::with_deep_stack(|| crate::definitions::claims::compile(&self.plans.planner, text, table))
-    }
-
-    /// [`Self::row_filter`] for a client's text, within the limits of a query.
-    pub async fn untrusted_row_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
-        match &self.processes {
-            Some(processes) => processes.row_filter(text, table).await,
-            None => self.row_filter(text, table),
-        }
-    }
-
-    /// An expression over one of the table's rows, as a scan would compute it.
-    pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
-        crate::run::workers::with_deep_stack(|| self.plans.planner.value(text, table))
-    }
-
-    /// [`Self::value`] for a client's text, within the limits of a query.
-    pub(crate) async fn untrusted_value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
-        match &self.processes {
-            Some(processes) => processes.value(text, table).await,
-            None => self.value(text, table),
-        }
-    }
-
     /// See [`BoundPlan::stream_plan`].
     pub(crate) async fn stream_plan(
         &self,
@@ -473,103 +428,6 @@ impl Engine {
             });
         }
         Ok((fetched, held))
-    }
-
-    /// Computes the plan's rows, here or on the servers.
-    async fn execute(
-        &self,
-        statement: &Statement<'_>,
-        bound: &BoundPlan,
-        snapshot: &Arc<dyn Snapshot>,
-    ) -> Result<Rows, QueryError> {
-        let is_streamed_if_large = statement.options.may_stream && bound.streams_a_tables_rows();
-        if !bound.plan.can_be_shared || is_streamed_if_large || !self.may_partition(statement, &**snapshot) {
-            return self.execute_here(statement, bound, snapshot, &Gate::open()).await;
-        }
-        let has_other_facts = bound.plan.sources.iter().any(|it| it.is_below_joins());
-        let on_broker = |gate: Arc<Gate>| async move { self.execute_here(statement, bound, snapshot, &gate).await };
-        Box::pin(self.on_broker_or_servers(statement, snapshot, Known { is_exact: true, has_other_facts }, on_broker))
-            .await
-    }
-
-    /// Reads the plan's sources and computes its rows.
-    async fn execute_here(
-        &self,
-        statement: &Statement<'_>,
-        bound: &BoundPlan,
-        snapshot: &Arc<dyn Snapshot>,
-        gate: &Gate,
-    ) -> Result<Rows, QueryError> {
-        let BoundPlan { plan, scans, .. } = bound;
-        let (fetched, _held) = if plan.is_projection {
-            // Shares would be of no use, since the result is as large as the scan's.
-            let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot, gate).await?;
-            let held = Reservation::new(execute::bytes(&rows))?;
-            (vec![Fetched::Whole(rows)], held)
-        } else if !bound.rewritten.is_empty() {
-            let reading = crate::optimizer::joins::Reading::new(self, bound, snapshot, gate);
-            if let Some(rows) = self.join_rows_if_faster(&reading, statement, snapshot).await? {
-                return Ok(rows);
-            }
-            let read = |(place, scan)| (reading.input(place), Option::as_ref(scan));
-            Box::pin(self.fetch(scans.iter().enumerate().map(read).collect())).await?
-        } else {
-            let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
-            self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot, gate), scan)).collect()).await?
-        };
-        match self.run_directly(plan, &fetched).await? {
-            Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
-            None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot, gate)).await,
-        }
-    }
-
-    /// Runs the plan's [direct](crate::run::direct) form: on the caller's thread, and from where its budget ends on one of the engine's.
-    /// Gives `None` if DataFusion's operators must do it. They also decide about errors, since under a `LIMIT` they may not
-    /// get to the row that fails.
-    async fn run_directly(
-        &self,
-        plan: &Arc<QueryPlan>,
-        fetched: &[Fetched],
-    ) -> Result<Option<RecordBatch>, QueryError> {
-        let sources = fetched.iter().map(|it| it.whole().cloned()).collect::<Option<_>>();
-        let Some(mut run) = sources.map(Run::new) else { return Ok(None) };
-        let memory = self.memory as u64;
-        let mut go_on = move |plan: &QueryPlan, indexes: &KeyIndexes, steps: u64| {
-            work_budget::within(steps.min(memory), || run.finish(plan.direct.as_ref()?, &plan.schema, indexes).ok())
-        };
-        let here = AssertUnwindSafe(|| go_on(plan, &self.indexes, CALLER_STEPS));
-        if let Ok(rows) = catch_unwind(here).map_err(error::panicked)? {
-            return Ok(rows);
-        }
-        let Ok(_working_memory) = Reservation::new(OPERATOR_STEPS as usize) else { return Ok(None) };
-        let (plan, indexes) = (plan.clone(), self.indexes.clone());
-        Box::pin(self.workers.execute(async move { Ok(go_on(&plan, &indexes, OPERATOR_STEPS).ok().flatten()) })).await
-    }
-
-    /// Runs DataFusion's operators: on the engine's threads if their cost is within [`OPERATOR_STEPS`], and otherwise in a worker
-    /// process, if there is one.
-    async fn run_on_datafusion(
-        &self,
-        statement: &Statement<'_>,
-        bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
-        fetched: Vec<Fetched>,
-        snapshot: &Arc<dyn Snapshot>,
-        gate: &Gate,
-    ) -> Result<Rows, QueryError> {
-        let Some(processes) = &self.processes else { return self.operators(bound, &fetched, None, snapshot).await };
-        let is_whole = fetched.iter().all(|input| input.whole().is_some());
-        let cost = plan.cost.within(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
-        // A step of work allocates at most one byte, so the number of steps also bounds the working memory.
-        if let Some((steps, join_rows)) = cost
-            && let Ok(_working_memory) = Reservation::new(steps as usize)
-        {
-            match self.operators(bound, &fetched, Some(join_rows), snapshot).await {
-                Err(QueryError::TooLarge(_)) => {}
-                result => return result,
-            }
-        }
-        let prefetched = prefetched((0..scans.len()).map(|place| bound.scan(place)), fetched);
-        Box::pin(processes.run(statement, &prefetched, snapshot, gate)).await
     }
 
     /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.

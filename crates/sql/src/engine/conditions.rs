@@ -1,0 +1,50 @@
+//! Compiles a condition or a value over one table, outside any query.
+
+use super::Engine;
+use baton_types::{
+    QueryError, TableSpec,
+    scan::{Expr, Filter},
+};
+use std::sync::Arc;
+
+impl Engine {
+    /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
+    /// filter.
+    pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
+        crate::run::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
+    }
+
+    /// [`Self::filter`] for a client's text, within the limits of a query.
+    pub async fn untrusted_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.filter(text, table).await,
+            None => self.filter(text, table),
+        }
+    }
+
+    /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
+    pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
+        crate::run::workers::with_deep_stack(|| crate::definitions::claims::compile(&self.plans.planner, text, table))
+    }
+
+    /// [`Self::row_filter`] for a client's text, within the limits of a query.
+    pub async fn untrusted_row_filter(&self, text: &str, table: &Arc<TableSpec>) -> Result<Filter, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.row_filter(text, table).await,
+            None => self.row_filter(text, table),
+        }
+    }
+
+    /// An expression over one of the table's rows, as a scan would compute it.
+    pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
+        crate::run::workers::with_deep_stack(|| self.plans.planner.value(text, table))
+    }
+
+    /// [`Self::value`] for a client's text, within the limits of a query.
+    pub(crate) async fn untrusted_value(&self, text: &str, table: &Arc<TableSpec>) -> Result<Expr, QueryError> {
+        match &self.processes {
+            Some(processes) => processes.value(text, table).await,
+            None => self.value(text, table),
+        }
+    }
+}
