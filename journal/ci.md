@@ -61,6 +61,25 @@ the last release's binary were cached. For about five minutes a second build ran
 Clippy now uses the release profile, so it shares the C libraries and macros of that build. No code depends on `debug_assertions`, so it sees the same.
 `find-miscompiled` used to replace the binary, and then put it back. With Cargo's `build-dir` it shares the dependencies and leaves the binary alone.
 
+## The seeds on idle time
+
+At 13f8c3cd the whole had grown to **2,149 s,** with 40,358 s of CPU: 1,261 s of work for 32 cores, so two fifths of the machine stood idle.
+The simulation had grown to about 4,000 runs. They were part of `tests` (1,717 s, 8,588 s of CPU) and of `debug-tests` (1,474 s, 9,887 s), on eight cores each,
+while the scripts and audits used a third of the cores that they reserved. From second 1,579 on, half of the machine had nothing to do.
+
+**The guess was that a seed spends its time on set-up or on the checker. That was wrong.** In a profile of 24 seeds the checker's own function had 0.9%.
+The largest entries were `memmove` with 5.1%, the allocator with 3.9% and the scheduler's step with 3.1%. The rest is the roles' own work, spread thinly.
+
+So the same seeds now run in steps of their own, `seeds` and `debug-seeds`, under `SCHED_IDLE` on 24 cores. Their clock is fake, so waiting cannot change a
+verdict. The scripts that judge time keep the other eight cores to themselves. One step runs the tests whose names have `simulated::`, and another skips
+exactly those, so no test can fall between them.
+
+| Considered | Why not |
+|---|---|
+| Each seed in only one of the two builds | One finds overflows and broken assertions, the other the optimiser's faults |
+| More reserved cores for the seeds | The other steps reserve about 25,000 core-seconds, so the sum would come to about 1,750 s |
+| `--exclude baton-sim` for the other tests | It changes the features of `log` and `regex-automata` in the debug build, so much would be built twice |
+
 ## Scripts as cases
 
 **The guess was that a cluster for each SQL script cost many minutes. That was wrong.** A cluster starts in under a second. The 93 `sql_` and `plan_`

@@ -3,11 +3,14 @@
 Steps start in this order, so the longest come first. journal/ci.md has the times behind the order and the cores.
 """
 
-from .schedule import Step
+from .schedule import Cores, Step
 
 RELEASE = "--locked --release --workspace"
+TESTS = f"cargo test {RELEASE} --no-fail-fast"
 # The tests run again with debug assertions and overflow checks, but for the crates that would build DataFusion a second time.
 DEBUG_TESTS = "cargo test --locked --workspace --no-fail-fast --exclude=baton{,-api,-fuzz,-sql}"
+# The module of the simulation's seeds. One step runs the tests with this in their names, and another all the rest.
+SIMULATED = "simulated::"
 QUERIES = "scripts/python scripts/check-queries target/release/baton"
 AUDIT = "testing/audit/run"
 BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
@@ -17,9 +20,9 @@ FETCHED = [*BUILT, "kafka", "last-release"]
 
 STEPS = [
     # What ships is tested, because the optimiser has been wrong before (journal/bugs.md). `cargo run` is how the README starts it.
-    Step("build", 0, [], f"cargo build {RELEASE} --all-targets; cargo run --locked --release -- --version"),
-    Step("python", 0, [], "scripts/python --version"),
-    Step("kafka", 0, ["build"], 'coproc target/release/baton-testkit kafka; read -r <&"$COPROC"; kill $!; wait $!'),
+    Step("build", Cores.ALL, [], f"cargo build {RELEASE} --all-targets; cargo run --locked --release -- --version"),
+    Step("python", Cores.ALL, [], "scripts/python --version"),
+    Step("kafka", Cores.ALL, ["build"], 'coproc target/release/baton-testkit kafka; read -r <&"$COPROC"; kill $!; wait $!'),
     Step("last-release", 8, [], "scripts/released-binary"),
     # These need no release build, and use the time that it leaves idle.
     Step("debug-build", 16, [], f"nice {DEBUG_TESTS} --no-run"),
@@ -29,11 +32,14 @@ STEPS = [
     Step("rustfmt", 1, [], "cargo fmt --all --check"),
     Step("features", 1, [], "scripts/check-features"),
     Step("script-lints", 1, ["python"], "scripts/python testing/ci/lint.py"),
-    # These four fill 32 cores.
-    Step("debug-tests", 8, ["debug-build"], DEBUG_TESTS),
-    Step("tests", 8, ["build"], f"cargo test {RELEASE} --no-fail-fast"),
-    Step("bugs-timed", 8, FETCHED, f"{BUGS} --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
+    # The simulation's clock is fake, so these may wait for a core as long as they must. Each test starts a thread for every core.
+    Step("seeds", Cores.SPARE, ["build"], f"{TESTS} --tests -- {SIMULATED} --test-threads 2"),
+    Step("debug-seeds", Cores.SPARE, ["debug-build"], f"{DEBUG_TESTS} --tests -- {SIMULATED} --test-threads 2"),
+    # These four reserve 32 cores.
+    Step("tests", 8, ["build"], f"{TESTS} -- --skip {SIMULATED}"),
+    Step("bugs-timed", Cores.QUIET, FETCHED, f"{BUGS} --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
     Step("bugs", 8, FETCHED, f"{BUGS} --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
+    Step("debug-tests", 8, ["debug-build"], f"{DEBUG_TESTS} -- --skip {SIMULATED}"),
     # These take the cores that become free.
     Step("audit-hostile", 8, BUILT, f"{AUDIT} --hostile --short --seed 1"),
     Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
