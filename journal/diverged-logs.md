@@ -34,7 +34,14 @@ The built-in log first ordered its runs by the wall clock, and resumed where the
 a new run look old, and its events were passed over. It now uses the same bookmarks, with the run that wrote a record in place of a hash.
 That is exact for as long as each run keeps a bookmark, and identities are random, so it reads no clock at all.
 
-An absent record proves nothing, because compaction removes records. The nearest records before it decide instead.
+At first an absent record proved nothing, because compaction removes records, and the nearest records before it decided. The simulation's seed 53234 (at c47c626f) then
+lost an event: within one epoch, a backdated record and a transaction's gap took the place of nine. So when the last record that was read is absent, the reader now asks Kafka for
+the topic's `cleanup.policy`, and stops unless that allows compaction. Damage and an open transaction hide a record too, so it rules those out first.
+
+- A compacted topic keeps the gap. What is left of a bookmark's records there is any subset, and a sum of hashes cannot tell a subset from other records. That would take a hash of every record.
+- If the reader may not describe the topic's settings, it reads on. Stopping would halt each compacted topic with a consumer's usual rights whenever it falls behind the cleaner.
+- A topic that was compacted, and no longer is, can stop a reader that was behind during the change. That costs a skip, and no event. For the same reason only the last record is held
+  to this, and not the digests' counts, which would stop such a topic at every restart.
 
 ## One record is not enough, and sometimes there is none
 

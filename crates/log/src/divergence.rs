@@ -56,6 +56,10 @@ impl Record<'_> {
 pub trait Replay {
     /// Visits the committed records in `offsets`, in order. A damaged batch ends the visit early.
     fn replay(&mut self, offsets: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError>;
+
+    /// Of an offset that the log holds, and at which [`Self::replay`] has found no record: whether it certainly never had a
+    /// committed one. That is not certain if compaction may have removed it, or if damage hides it.
+    fn never_had(&mut self, offset: Offset) -> Result<bool, LogError>;
 }
 
 /// How far a reader has come in a partition, and what it read on the way.
@@ -222,19 +226,23 @@ impl Comparison<'_> {
         if offsets.is_empty() { Ok(()) } else { self.partition.replay(offsets, &mut visit) }
     }
 
-    /// Whether the log has a record below `next` that is not the one that was read. A record that is merely absent
-    /// proves nothing, since retention or compaction may have removed it. Then the records before it decide.
+    /// Whether the log has a record below `next` that is not the one that was read. The absence of the last record
+    /// proves nothing if retention or compaction may have removed it. Then the records before it decide.
     /// Returns `None` if the log has none of the records that were read.
     fn has_other_records(&mut self) -> Result<Option<bool>, LogError> {
         let bookmarks = self.bookmarks.as_slice();
         let Some(last) = bookmarks.last() else { return Ok(Some(false)) };
         // Between the last record and `next` there were only transaction markers and aborted records.
         let mut verdict = self.compare(last.offset..self.next, last)?;
+        let is_absent = verdict.is_none() && self.held.contains(&last.offset);
         for (index, bookmark) in bookmarks.iter().enumerate().rev() {
             if verdict.is_some() {
                 break;
             }
             verdict = self.compare(self.bookmarks.prefix(index).end()..bookmark.offset.next(), bookmark)?;
+        }
+        if is_absent && verdict != Some(true) && self.partition.never_had(last.offset)? {
+            return Ok(Some(true));
         }
         Ok(verdict)
     }
@@ -307,9 +315,9 @@ mod tests {
     use super::*;
     use std::{collections::BTreeMap, ops::Range};
 
-    /// Each record's leader epoch and timestamp, by offset.
+    /// Each record's leader epoch and timestamp, by offset, and whether the topic is compacted.
     #[derive(Clone, Default)]
-    struct Partition(BTreeMap<u64, (u32, Millis)>);
+    struct Partition(BTreeMap<u64, (u32, Millis)>, bool);
 
     impl Partition {
         /// Cuts the log back to the start of `offsets`, and fills them.
@@ -319,7 +327,12 @@ mod tests {
             self
         }
 
-        fn without(mut self, offsets: Range<u64>) -> Self {
+        /// As compaction or retention leaves it.
+        fn without(self, offsets: Range<u64>) -> Self {
+            Self(self.aborted(offsets).0, true)
+        }
+
+        fn aborted(mut self, offsets: Range<u64>) -> Self {
             self.0.retain(|offset, _| !offsets.contains(offset));
             self
         }
@@ -338,6 +351,10 @@ mod tests {
         fn replay(&mut self, range: Offsets, visit: &mut dyn FnMut(Record) -> ControlFlow<()>) -> Result<(), LogError> {
             _ = self.records().filter(|record| range.contains(&record.offset)).try_for_each(visit);
             Ok(())
+        }
+
+        fn never_had(&mut self, _: Offset) -> Result<bool, LogError> {
+            Ok(!self.1)
         }
     }
 
@@ -411,6 +428,19 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_gap_in_place_of_the_last_record_does_not_pass_for_compaction() {
+        for kept in 50..100 {
+            for gap in kept..100 {
+                let now = as_read().write(kept..200, 2, -1_000).aborted(gap..103);
+                let (resume, latest) = resume(now, 0..200).expect("the loss is seen");
+                assert!(resume <= kept && kept <= latest, "{kept} to {gap}: {resume}, {latest}");
+            }
+        }
+        assert_eq!(resume(as_read().write(0..200, 2, 0).aborted(0..103), 0..200), Some((0, 0)));
+        assert_eq!(resume(as_read().write(103..200, 2, 0).aborted(0..103), 100..200), None);
     }
 
     #[test]

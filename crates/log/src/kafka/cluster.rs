@@ -234,6 +234,11 @@ impl Cluster {
         })
     }
 
+    /// See [`super::cleanup::may_compact`].
+    pub fn may_compact(&self, topic: &str, broker: i32) -> Result<bool, String> {
+        self.ask(&self.offsets_client, &[], |client| super::cleanup::may_compact(client, topic, broker))
+    }
+
     /// Asks a question through the `kept` client, which is made with these `settings` if there is none.
     fn ask<T>(
         &self,

@@ -5,6 +5,7 @@
 //! `cluster`, `describer`, `watermarks` and `quota` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
 //! `client`, `native` and `inflation` hold the unsafe calls.
 
+mod cleanup;
 mod client;
 mod cluster;
 mod describer;

@@ -124,4 +124,23 @@ impl Replay for Probe<'_> {
         };
         self.read(offsets.start, within).map(drop)
     }
+
+    fn never_had(&mut self, offset: Offset) -> Result<bool, LogError> {
+        let partition = self.consumer.partition();
+        if self.topic.held(partition)?.end <= offset {
+            return Err(self.topic.unavailable("an open transaction hides the last record that was read"));
+        }
+        if self.topic.may_be_compacted(partition)? {
+            return Ok(false);
+        }
+        let mut is_there = false;
+        let damage = self.read(offset, |record| {
+            is_there = record.offset == offset;
+            ControlFlow::Break(())
+        })?;
+        if is_there {
+            return Err(self.topic.unavailable("a transaction ended while the log was compared"));
+        }
+        Ok(damage.is_none())
+    }
 }

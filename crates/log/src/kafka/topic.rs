@@ -43,6 +43,12 @@ impl Topic {
         self.cluster.held(&self.name, partition, leader).map_err(|why| self.unavailable(why))
     }
 
+    /// Whether compaction may have removed some of a partition's records. It blocks while it waits for Kafka.
+    pub fn may_be_compacted(&self, partition: Partition) -> Result<bool, LogError> {
+        let leader = self.leader_of(partition).unwrap_or(NO_LEADER);
+        self.cluster.may_compact(&self.name, leader).map_err(|why| self.unavailable(why))
+    }
+
     /// The broker that led the partition when the topic was last described.
     fn leader_of(&self, partition: Partition) -> Option<i32> {
         self.last.lock().as_ref().and_then(|(_, topic)| topic.leaders.get(partition.0 as usize).copied())

@@ -1,6 +1,7 @@
 use super::*;
 use baton_log::Logs;
 use baton_testkit::Kafka;
+use baton_types::{Env, SystemEnv};
 use baton_wire::TcpTransport;
 use std::sync::Arc;
 use tokio::task::block_in_place;
@@ -208,4 +209,39 @@ async fn readers_resume_under_a_quota_that_is_smaller_than_what_they_verify() {
     };
     let resumed = timeout(TIMEOUT, futures::future::join_all(readers.into_iter().map(resume))).await;
     assert!(resumed.expect("they never resumed").contains(&true));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gap_in_place_of_the_last_record_is_a_loss_unless_the_topic_is_compacted() {
+    let mut broker = Broker::start("plain");
+    broker.kafka.create_topic_on("compacted", &[&[1], &[1]], &[("cleanup.policy", "compact")]);
+    let producer = broker.kafka.producer(&[("transactional.id", "t")]).with_keys(100).with_timestamp(SystemEnv.now());
+    for topic in ["plain", "compacted"] {
+        broker.topic = topic;
+        // Partition 1 stands for partition 0 after a restore: one other record, and then only a marker and aborted ones.
+        producer.begin();
+        broker.send(&producer, 0, events(0..4));
+        broker.send(&producer, 1, events(4..5));
+        producer.commit();
+        producer.begin();
+        broker.send(&producer, 1, events(5..10));
+        producer.abort();
+        read(&mut *broker.reader(1, 0, None), 0..8).await;
+
+        let (mut reader, mut place) = (broker.reader(0, 0, None), Place::default());
+        while place.next < Offset(5) {
+            let Ok(fetched) = reader.fetch().await else { continue };
+            place.next = fetched.offsets.end;
+            fetched.bookmark.into_iter().for_each(|bookmark| place.bookmarks.push(bookmark));
+        }
+        let mut reader = broker.logs.reader(&broker.stream(), Partition(1), place);
+        let resume = loop {
+            match reader.fetch().await {
+                Err(LogError::Unavailable(_)) => {}
+                Err(LogError::Lost { resume, .. }) => break Some(resume),
+                other => break other.map(|_| None).unwrap(),
+            }
+        };
+        assert_eq!(resume, (topic == "plain").then_some(Offset(0)), "{topic}");
+    }
 }

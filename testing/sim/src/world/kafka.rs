@@ -50,6 +50,11 @@ impl Replay for Lane {
         _ = self.records_in(offsets).try_for_each(visit);
         Ok(())
     }
+
+    /// The topic is never compacted.
+    fn never_had(&mut self, _: Offset) -> Result<bool, LogError> {
+        Ok(true)
+    }
 }
 
 impl Kafka {
