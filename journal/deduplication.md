@@ -97,6 +97,10 @@ A partition must not get ahead of the news, either. Each fetch says how many par
 A restored catalog used to read a parent's backlog, and forget its ids, in the 15 s before the coordinator added its heirs again. A restore from before `dedupe` was removed and added again routed by another key than the log's events had,
 so a table now keeps its key for good.
 
+At first a rerouting ended by the coordinator's wall clock, so a leap forward ended it early and let repeats through. It must now also have lasted by measured time, which each
+coordinator adds to the catalog with the commits that it makes anyway. A timer in the leader's memory would have been simpler, but a window of days outlasts any leader.
+Each change of leader loses up to a minute of the count, which only prolongs the comparing.
+
 ### What cannot be mended
 
 - **A new topic whose events are older than the other partitions' windows.** Take two histories that differ only in whether an id was stored before the horizon. Once that id is forgotten, and since it need not be a stored column,
@@ -108,4 +112,3 @@ so a table now keeps its key for good.
 
 - The simulation damages no file of ids. `input_repeated_events_count_twice.py` removes them all, before and after their handoff.
 - A rerouting looks each id up in every partition. With hundreds of partitions and millions of events a second, that needs a filter of each ingester's ids first.
-- A rerouting ends by the coordinator's wall clock. If all clocks leap forward during one, it ends early, and only the sample reports the repeats that follow.

@@ -284,6 +284,8 @@ pub enum TableOp {
     /// Raises [`crate::SharedWindow::from`] in the rerouting that dates from `since`, or without `from` ends that.
     AdvanceRerouting {
         since: Millis,
+        /// See [`crate::Rerouting::lasted`].
+        lasted: Millis,
         from: Option<Millis>,
     },
     Fold(crate::Fold),

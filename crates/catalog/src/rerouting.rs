@@ -17,6 +17,8 @@ use std::sync::Arc;
 pub struct Rerouting {
     /// When the table last gained a partition, or a partition had its first records.
     pub since: Millis,
+    /// All events are saved that were logged up to this long after `since`. Coordinators measure it, since clocks may leap.
+    pub lasted: Millis,
     /// Some partition had forgotten its ids from before this time when the rerouting began.
     forgotten_before: Millis,
 }
@@ -60,7 +62,7 @@ impl Table {
             return;
         }
         let forgotten_before = self.windows().filter(|it| it.end.ids > 0).map(|it| it.kept_from).max().unwrap_or(0);
-        self.rerouting = Some(Rerouting { since: step.at, forgotten_before });
+        self.rerouting = Some(Rerouting { since: step.at, lasted: 0, forgotten_before });
         self.windows_mut().for_each(|window| _ = window.shared.get_or_insert_default());
         self.restart_readers();
     }
@@ -86,7 +88,7 @@ impl Table {
             ids.log_partitions
         );
         if let Some(rerouting) = self.rerouting.as_mut().filter(|_| start == Offset(0)) {
-            rerouting.since = step.at;
+            (rerouting.since, rerouting.lasted) = (step.at, 0);
         }
         let is_first = self.tails[partition.0 as usize].ids.as_ref().is_some_and(|window| window.end.ids == 0);
         if let (Some(rerouting), Some(stored), true) = (self.rerouting, &ids.stored, is_first)
@@ -101,6 +103,7 @@ impl Table {
     pub(crate) fn advance_rerouting(
         &mut self,
         since: Millis,
+        lasted: Millis,
         from: Option<Millis>,
         step: &mut Step,
     ) -> Result<(), Refusal> {
@@ -110,8 +113,8 @@ impl Table {
             window.revision = window.revision.saturating_add(1);
             window.expire(step);
         }
+        self.rerouting = from.and(self.rerouting).map(|rerouting| Rerouting { lasted, ..rerouting });
         if from.is_none() {
-            self.rerouting = None;
             self.restart_readers();
         }
         Ok(())

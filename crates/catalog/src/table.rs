@@ -321,7 +321,7 @@ impl Table {
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::RecordRun(run) => self.record_run(run),
             TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
-            TableOp::AdvanceRerouting { since, from } => self.advance_rerouting(since, from, step),
+            TableOp::AdvanceRerouting { since, lasted, from } => self.advance_rerouting(since, lasted, from, step),
             TableOp::Identify { partitions, log } => self.identify(&partitions, log),
             TableOp::Stop { partition, epoch, saved, stop } => self.stop(partition, epoch, saved, stop),
             TableOp::GiveUp { partition, lost } => self.give_up(partition, &lost, step),

@@ -1,5 +1,6 @@
 //! The coordinator as a whole. The clock is simulated, so the times here are exact and do not depend on the machine.
 
+mod rerouting;
 mod rig;
 
 use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};

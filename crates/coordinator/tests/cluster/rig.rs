@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Checkpoint, LogIdentity, Node, Op, Replica, Role, Table, TableOp, Tail};
 use baton_coordinator::{Config, Coordinator};
-use baton_log::Logs;
+use baton_log::{Log, Logs};
 use baton_storage::{MemorySequence, MemoryStore, Store};
 use baton_types::{
     Content, Env, EnvExt, FileId, FileRef, Interval, LoadId, Millis, Offset, Partition, SegmentMeta, TableId,
@@ -184,6 +184,8 @@ async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval
 }
 
 pub struct Rig {
+    /// What coordinators that start from now on take for the log.
+    pub kafka: Option<Arc<dyn Log>>,
     network: Arc<Network>,
     born: Instant,
     sequence: Arc<MemorySequence>,
@@ -227,7 +229,8 @@ impl Rig {
         let client = process(&network, born, "broker-0");
         let leader = heartbeats(&client, Role::Broker, Report::default);
         let replica = Replica::start(client.clone(), sequence.clone(), deep.clone());
-        let mut rig = Self { network, born, sequence, deep, tune, disks: BTreeMap::new(), client, leader, replica };
+        let mut rig =
+            Self { kafka: None, network, born, sequence, deep, tune, disks: BTreeMap::new(), client, leader, replica };
         for role in ["coordinator", "ingester", "server"] {
             (0..3).for_each(|number| rig.start(&format!("{role}-{number}")));
         }
@@ -249,7 +252,7 @@ impl Rig {
             config.job_slots = 0;
             (self.tune)(&mut config);
             let replica = Replica::start(process.clone(), self.sequence.clone(), self.deep.clone());
-            let log = Arc::new(Logs::new(process.clone(), None));
+            let log = self.kafka.clone().unwrap_or_else(|| Arc::new(Logs::new(process.clone(), None)));
             handler = Coordinator::start(
                 process.clone(),
                 config,

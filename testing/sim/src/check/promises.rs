@@ -270,7 +270,7 @@ fn reroutings_last_long_enough(commits: &[Commit]) -> Result<(), Violation> {
             Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) => {
                 shortest = spec.dedupe.as_ref().map_or(shortest, |dedupe| dedupe.within.0.min(shortest));
             }
-            Op::Table(_, TableOp::AdvanceRerouting { since, from: None }) => {
+            Op::Table(_, TableOp::AdvanceRerouting { since, from: None, .. }) => {
                 let lasted = now - since;
                 ensure!(lasted - REROUTING_GRACE >= shortest, EXACTLY_ONCE, "a rerouting lasted {lasted} ms");
             }
