@@ -642,6 +642,7 @@ components:
         explode: *string
         key_value_lists: {type: array, items: *string}
         stray_schemas: {type: array, items: {type: integer}}
+        key_format: {type: string, enum: [text, json, integer, avro_fields, like_values]}
         where: *string
     Table:
       type: object

@@ -88,7 +88,8 @@ pub use snapshots::Snapshots;
 pub use source::{EarlierDefinition, LogPartition};
 pub use table::{Change, Load, Table};
 pub use tail::{
-    Checkpoint, Cutoff, FormerLog, LogIdentity, Merge, NewRun, Rewrite, RowDigest, Skip, Stop, Tail, TailEntry,
+    Checkpoint, Cutoff, FormerLog, KeyFormatChange, LogIdentity, Merge, NewRun, Rewrite, RowDigest, Skip, Stop, Tail,
+    TailEntry,
 };
 pub use timeline::{Holders, Origin, SegmentEntry, Timeline};
 pub use tombstone::{Cause, Tombstone};

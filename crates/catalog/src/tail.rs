@@ -10,7 +10,8 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Content, Epoch, FileId, Format, Interval, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta,
+    Content, Epoch, FileId, Format, Interval, Intervals, KeyFormats, Millis, NodeId, Offset, Offsets, Partition,
+    SegmentMeta,
     format::{Since0_3, Since0_3_1, Since0_4},
 };
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,9 @@ pub struct Tail {
     /// `None` unless the table has `dedupe`.
     #[serde(with = "Since0_4")]
     pub ids: Option<Box<IdWindow>>,
+    /// The last checkpoint's [`KeyFormatChange::after`].
+    #[serde(with = "Since0_4")]
+    pub key_formats: Option<KeyFormats>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -115,6 +119,17 @@ pub struct TailEntry {
     pub digest: RowDigest,
     #[serde(with = "Since0_4")]
     pub dropped: DroppedRows,
+    /// What its deletions before its first record with a value went by. A rebuild needs it.
+    #[serde(with = "Since0_4")]
+    pub key_formats: Option<KeyFormats>,
+}
+
+/// For a table with a key: the formats in which the last record with a value had its row's key as its Kafka key, at each end
+/// of a checkpoint. Records without a value are read by them. `None` if there was no such record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyFormatChange {
+    pub before: Option<KeyFormats>,
+    pub after: Option<KeyFormats>,
 }
 
 /// A hash of some rows' values, however they are ordered or encoded. The digests of two sets of rows add up to the
@@ -185,6 +200,8 @@ pub struct Checkpoint {
     /// `None` unless the table has `dedupe`.
     #[serde(with = "Since0_4")]
     pub ids: Option<Box<CheckpointIds>>,
+    #[serde(with = "Since0_4")]
+    pub key_formats: KeyFormatChange,
 }
 
 impl Checkpoint {
@@ -425,7 +442,11 @@ impl Tail {
         let digest = self.entries[replaced.clone()].iter().map(|entry| entry.digest).sum();
         let stored = |entry: &TailEntry| entry.files.iter().map(SegmentMeta::rows).sum();
         let dropped = DroppedRows::joined(self.entries[replaced.clone()].iter().map(|it| (&it.dropped, stored(it))));
-        self.entries.splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped })]);
+        // A deletion that was saved without a format to go by gives the same row by any.
+        let key_formats =
+            self.entries[replaced.clone()].iter().find_map(|it| it.key_formats.filter(|it| !it.is_empty()));
+        self.entries
+            .splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped, key_formats })]);
         Ok(())
     }
 
@@ -505,6 +526,7 @@ impl Table {
             digest,
             landmarks,
             ids,
+            key_formats,
         } = checkpoint;
         // Promise 7: which events are too old is decided by the retention in force, not by one that has been replaced.
         let dropped_too_many = too_old > 0 && accepted_from > self.expiry.accepted_from;
@@ -526,7 +548,16 @@ impl Table {
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
         let (files, cutoffs) = (Vec::from_iter(file), Vec::from_iter(cutoff));
         let dropped = ids.as_ref().map(|ids| ids.dropped.clone()).unwrap_or_default();
-        tail.extend(TailEntry { offsets: offsets.clone(), files, at: step.at, cutoffs, digest, dropped });
+        tail.extend(TailEntry {
+            offsets: offsets.clone(),
+            files,
+            at: step.at,
+            cutoffs,
+            digest,
+            dropped,
+            key_formats: key_formats.before,
+        });
+        tail.key_formats = key_formats.after;
         tail.log = Some(log);
         if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
             tail.unverified_at = Some(step.at);
@@ -715,7 +746,15 @@ impl Table {
             let cutoffs = Vec::from_iter(keeps_history.then_some(gap));
             let (offsets, files) = (saved..tail.our_offset(resume), Vec::new());
             let (digest, dropped) = Default::default();
-            tail.extend(TailEntry { offsets, files, at: step.at, cutoffs, digest, dropped });
+            tail.extend(TailEntry {
+                offsets,
+                files,
+                at: step.at,
+                cutoffs,
+                digest,
+                dropped,
+                key_formats: tail.key_formats,
+            });
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);
             tail.shift = shift.ok_or_else(|| Refusal::Invalid(format!("offset {resume} is out of range")))?;

@@ -95,6 +95,7 @@ impl Fixture {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         })
     }
 

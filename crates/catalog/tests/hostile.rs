@@ -40,6 +40,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         digest: Default::default(),
         landmarks: None,
         ids: None,
+        key_formats: Default::default(),
     })
 }
 

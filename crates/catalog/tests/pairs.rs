@@ -110,6 +110,7 @@ impl World {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         })
     }
 

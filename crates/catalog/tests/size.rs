@@ -137,6 +137,7 @@ fn earlier_definitions_are_limited() {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         };
         fixture.commit(Op::Table(table, TableOp::Checkpoint(checkpoint))).unwrap();
         Op::Table(table, TableOp::Update(with_schema(1 + n as usize).into()))

@@ -170,6 +170,7 @@ impl World {
                     digest: Default::default(),
                     landmarks: None,
                     ids: None,
+                    key_formats: Default::default(),
                 };
                 assert!(self.change(TableOp::Checkpoint(checkpoint.clone())));
                 assert!(!self.change(TableOp::Checkpoint(checkpoint)), "rule 1");

@@ -138,6 +138,7 @@ impl World {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         };
         let to = offsets.end;
         let seal = TableOp::Seal { partition, epoch, offsets, files: vec![sealed] };

@@ -8,7 +8,8 @@
 //!
 //! A [`Shaper`] runs these steps. A decoder knows only its format: it asks the `selection` which values some column wants,
 //! hands those to a `Writer`, and skips the rest. Nothing here does I/O but [`Registry`], and the same record always
-//! gives the same rows, whichever records come with it. A checkpoint can therefore be rebuilt from the log.
+//! gives the same rows, whichever records come with it. A checkpoint can therefore be rebuilt from the log. The one exception is
+//! a record without a value, which also goes by [`KeyEvidence`].
 
 mod arrow;
 mod avro;
@@ -34,6 +35,7 @@ mod writer;
 
 pub use ids::{EachId, RowGate};
 pub use json::is_meant_as_json;
+pub use kafka_key::{Doubt, KeyEvidence, UnclearKey};
 pub use key_values::Wrapper;
 pub use numbers::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
 pub use registry::{Registry, RegistryError};

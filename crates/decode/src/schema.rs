@@ -93,6 +93,11 @@ impl Schemas {
         self.by_id.insert(id, Some(Ok(Schema::parse(format, text)?)));
         Ok(())
     }
+
+    /// The schema that the table file has in place of a registry.
+    pub(crate) fn of_table_file(&self, source: &Source) -> Option<Compiled> {
+        self.of_source.clone().or_else(|| Some(Schema::parse(source.format, &SchemaText::of(source)?)))
+    }
 }
 
 /// The id of the schema that a record names.
@@ -114,8 +119,7 @@ pub fn decoder(source: &Source, schemas: &Schemas, decoding: Decoding) -> Result
     if source.registry.is_some() {
         return Ok(Box::new(ByRegistry::new(source.format, schemas, decoding)));
     }
-    let compile = || Some(Schema::parse(source.format, &SchemaText::of(source)?));
-    let Some(schema) = schemas.of_source.clone().or_else(compile) else {
+    let Some(schema) = schemas.of_table_file(source) else {
         return Ok(Box::new(JsonDecoder::for_kafka(decoding)));
     };
     Ok(match schema.map_err(|why| SpecError(format!("source.schema: {why}")))? {

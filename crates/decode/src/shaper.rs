@@ -5,9 +5,9 @@ use crate::{
     arrow::{self, BatchReader},
     cell::{Cell, Input, Provenance},
     formulas::{Formulas, Located},
-    ids::{RowGate, id_of},
+    ids::{EachId, RowGate, id_of},
     json::JsonDecoder,
-    kafka_key::KafkaKeyReader,
+    kafka_key::{Deletions, KeyEvidence},
     rejection::{Rejection, Result},
     schema,
     selection::Selection,
@@ -18,7 +18,7 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
-    Format, Millis, Offset, SpecError, TIME, TableSpec,
+    Format, KeyFormats, Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     dedupe::{EventId, IdKey},
     keyed::WITHOUT_VALUE,
@@ -83,11 +83,11 @@ pub struct Shaper {
     decoder: Box<dyn Decoder>,
     table: Table,
     /// For a table with a key: what makes a row of a Kafka record without a value.
-    of_kafka_keys: Option<Box<(KafkaKeyReader, Table)>>,
+    deletions: Option<Box<Deletions>>,
 }
 
 /// All of a [`Shaper`] that does not depend on the records' format.
-struct Table {
+pub(crate) struct Table {
     /// One for each declared column.
     inputs: Vec<Input>,
     decoding: Decoding,
@@ -100,6 +100,8 @@ struct Table {
     time: Option<(Located, String)>,
     /// The columns of the table's key and its version, with their labels. None may be null.
     ranking: Vec<(Located, String)>,
+    /// The columns of the key alone.
+    key: Vec<Located>,
     /// The position of a record's first row.
     first_position: u64,
     stage: Stage,
@@ -118,13 +120,8 @@ impl Shaper {
     /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
         let decoder = schema::decoder(&spec.source, schemas, spec.decoding)?;
-        let mut of_kafka_keys = None;
-        if spec.has_key() {
-            let (reader, of_keys) = KafkaKeyReader::new(spec, schemas)?;
-            let table = Table::new(&of_keys, rows, Provenance::Kafka, spec.decoding)?.ranking_like(spec, &of_keys);
-            of_kafka_keys = Some(Box::new((reader, Table { first_position: WITHOUT_VALUE as u64, ..table })));
-        }
-        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)?, of_kafka_keys })
+        let deletions = spec.has_key().then(|| Deletions::new(spec, rows, schemas).map(Box::new)).transpose()?;
+        Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)?, deletions })
     }
 
     /// Creates a shaper for JSON or Arrow batches, whatever the format of the table's source. A column that would come
@@ -133,7 +130,7 @@ impl Shaper {
         Ok(Self {
             decoder: Box::<JsonDecoder>::default(),
             table: Table::new(spec, rows, Provenance::BuiltinLog, spec.decoding)?,
-            of_kafka_keys: None,
+            deletions: None,
         })
     }
 
@@ -143,7 +140,7 @@ impl Shaper {
         Ok(Self {
             decoder: Box::<JsonDecoder>::default(),
             table: Table::new(spec, rows, Provenance::Load, Decoding::of(cluster))?,
-            of_kafka_keys: None,
+            deletions: None,
         })
     }
 
@@ -163,6 +160,17 @@ impl Shaper {
         };
         self.table.identity = Some((key, columns.iter().map(locate).collect()));
         self
+    }
+
+    /// Goes on after records whose [`KeyEvidence::last`] was this.
+    pub fn go_on_from(&mut self, key_formats: Option<KeyFormats>) {
+        if let Some(deletions) = &mut self.deletions {
+            deletions.evidence.last = key_formats;
+        }
+    }
+
+    pub fn key_evidence(&self) -> KeyEvidence {
+        self.deletions.as_ref().map(|it| it.evidence.clone()).unwrap_or_default()
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -193,23 +201,37 @@ impl Shaper {
         mut gate: Option<&mut (dyn RowGate + '_)>,
         mut report: impl FnMut(usize, Outcome),
     ) -> usize {
-        let Self { decoder, table, of_kafka_keys } = self;
+        let Self { decoder, table, deletions } = self;
         let mut decode = |_, to: &mut Writer| match to.record.len() {
             0..=MAX_RECORD_BYTES => decoder.decode(0, to),
             bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
         };
-        let Some((reader, of_keys)) = of_kafka_keys.as_deref_mut() else {
+        let Some(deletions) = deletions else {
             return table.push_all(rows, records, None, is_late, gate, &mut decode, &mut report);
         };
         let mut taken = 0;
         for run in records.chunk_by(|a, b| a.has_value == b.has_value) {
-            let mut report = |position, outcome| report(taken + position, outcome);
+            let mut stored = Vec::new();
+            let mut report = |position: usize, outcome| {
+                if run[position].has_value && matches!(outcome, Outcome::Kept { rows: 1.., .. }) {
+                    stored.truncate(1);
+                    stored.push(position);
+                }
+                report(taken + position, outcome);
+            };
             let more = if run[0].has_value {
                 table.push_all(rows, run, None, is_late, gate.as_deref_mut(), &mut decode, &mut report)
             } else {
                 table.flush(rows);
-                of_keys.push_kafka_keys(rows, run, reader, is_late, &mut report)
+                deletions.push_all(rows, run, is_late, &mut report)
             };
+            // Of a run's stored records only the last counts, and the very first.
+            let first = stored.first().filter(|_| deletions.evidence.first.is_none());
+            for record in first.into_iter().chain(stored.last()).map(|position| &run[*position]) {
+                let keys =
+                    |rows: &mut Rows| table.keys_of(rows, &[*record], &mut decode).into_iter().map(|it| it.1).collect();
+                deletions.learn(rows, record, keys);
+            }
             taken += more;
             if more < run.len() {
                 break;
@@ -302,6 +324,7 @@ impl Table {
             formulas,
             time,
             ranking: Vec::new(),
+            key: Vec::new(),
             first_position: 0,
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
@@ -316,37 +339,40 @@ impl Table {
     fn ranking_like(mut self, keyed: &TableSpec, own: &TableSpec) -> Self {
         let ranks = |it: &DeclaredColumn| keyed.key.iter().chain(&keyed.version).any(|name| name == it.stored_name());
         let columns = own.columns.declared().iter().enumerate().filter(|(_, it)| it.stored && ranks(it));
+        let of_key = columns.clone().filter(|(_, it)| keyed.key.iter().any(|name| name == it.stored_name()));
+        self.key = of_key.map(|(input, _)| self.formulas.locate(input)).collect();
         self.ranking = columns.map(|(input, column)| (self.formulas.locate(input), column.name.clone())).collect();
         self
     }
 
-    /// As [`Self::push_all`], for records without a value.
-    fn push_kafka_keys(
+    /// Makes the rows of a `keyed` table's records without a value, by the definition `of_keys`.
+    pub(crate) fn of_kafka_keys(
+        keyed: &TableSpec,
+        of_keys: &TableSpec,
+        rows: &Rows,
+    ) -> std::result::Result<Self, SpecError> {
+        let table = Self::new(of_keys, rows, Provenance::Kafka, keyed.decoding)?.ranking_like(keyed, of_keys);
+        Ok(Self { first_position: WITHOUT_VALUE as u64, ..table })
+    }
+
+    /// The offset and a hash of the key of each row that the records give. It stores nothing.
+    pub(crate) fn keys_of(
         &mut self,
         rows: &mut Rows,
         records: &[Record],
-        reader: &mut KafkaKeyReader,
-        is_late: &dyn Fn() -> bool,
-        report: &mut dyn FnMut(usize, Outcome),
-    ) -> usize {
-        let keys: Vec<_> =
-            records.iter().map(|it| reader.record_of(it.envelope.and_then(|it| it.key.as_deref()))).collect();
-        let payloads = keys.iter().map(|key| key.as_deref().unwrap_or_default());
-        let records: Vec<_> =
-            records.iter().zip(payloads).map(|(it, payload)| Record { payload, has_value: true, ..*it }).collect();
-        let mut json = JsonDecoder::default();
-        let mut decode = |position: usize, to: &mut Writer| match &keys[position] {
-            Ok(_) => json.decode(0, to),
-            Err(rejection) => Err(rejection.clone()),
-        };
-        let taken = self.push_all(rows, &records, None, is_late, None, &mut decode, report);
-        self.flush(rows);
-        taken
+        decode: &mut dyn FnMut(usize, &mut Writer) -> Result<()>,
+    ) -> Vec<(Offset, EventId)> {
+        let (mut keys, identity) = (Vec::new(), self.identity.replace((IdKey::default(), self.key.clone())));
+        let mut note = EachId(|offset, key| keys.push((offset, key)));
+        self.push_all(rows, records, None, &|| false, Some(&mut note), decode, &mut |_, _| {});
+        self.identity = identity;
+        self.ids.clear();
+        keys
     }
 
     /// `decode` is given a record's position. `record_bytes` stands for the size of records that have no payload.
     #[expect(clippy::too_many_arguments)]
-    fn push_all(
+    pub(crate) fn push_all(
         &mut self,
         rows: &mut Rows,
         records: &[Record],
@@ -406,7 +432,7 @@ impl Table {
         }));
     }
 
-    fn flush(&mut self, rows: &mut Rows) {
+    pub(crate) fn flush(&mut self, rows: &mut Rows) {
         // Texts are read fastest if there are some bytes after each.
         self.stage.scratch.extend([0; Head::BYTES]);
         rows.append(&mut self.accepted, &self.stage.scratch);

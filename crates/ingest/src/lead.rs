@@ -19,6 +19,7 @@ use crate::{
     write::UnstoredRecords,
 };
 use baton_catalog::{Checkpoint, CheckpointIds, LogPartition, RejectFile, Stop, TableOp};
+use baton_decode::Doubt;
 use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Millis, Offset};
 use baton_wire::{Ingestion, ReleaseLogLater};
@@ -38,6 +39,8 @@ const LONGEST_RELEASE_PAUSE: Duration = Duration::from_secs(15);
 
 /// The pause before another attempt at ids that could be neither fetched nor rebuilt.
 const LOST_IDS_PAUSE: Duration = Duration::from_secs(2);
+/// The pause before a deletion is read again whose Kafka key is unclear. That keeps the partition's lag known.
+const UNCLEAR_KEY_PAUSE: Duration = Duration::from_secs(2);
 
 /// The duties of a leader, shared by all the partitions that this node leads.
 pub struct PartitionLeader {
@@ -136,6 +139,13 @@ impl PartitionLeader {
                     state.status.lock().note_lost_ids(error.to_string());
                     sleep(LOST_IDS_PAUSE).await;
                 }
+                Ok(((), ReadError::Key(unclear))) => {
+                    state.status.lock().unclear_key = Some(unclear.to_string());
+                    // Only a first record with a value can end the doubt, or a new definition, which begins a new epoch.
+                    if unclear.doubt != Doubt::NothingShown {
+                        sleep(UNCLEAR_KEY_PAUSE).await;
+                    }
+                }
                 Ok(((), error)) => state.status.lock().cannot_read(error.to_string()),
                 Err(error) => {
                     tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "reading again");
@@ -161,6 +171,7 @@ impl PartitionLeader {
             digest,
             landmarks,
             ids,
+            key_formats,
             unstored,
             charge: _until_saved,
         } = unsaved;
@@ -186,6 +197,7 @@ impl PartitionLeader {
                 digest,
                 landmarks,
                 ids,
+                key_formats,
             })
         };
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;

@@ -76,6 +76,8 @@ pub struct PartitionStatus {
     pub damaged_ids: BTreeSet<FileId>,
     /// Why the partition has no way to get some of its ids.
     pub lost_ids: Option<String>,
+    /// Why the partition waits at a record without a value.
+    pub unclear_key: Option<String>,
     /// When a checkpoint last had to read spilled ids.
     pub spilled_at: Option<Instant>,
 }
@@ -109,6 +111,7 @@ impl PartitionStatus {
         self.sealing = None;
         self.seal_from = None;
         self.lost_ids = None;
+        self.unclear_key = None;
         self.spilled_at = None;
     }
 
@@ -187,7 +190,8 @@ impl PartitionState {
             None => (Ingestion::Following, None),
             Some(_) => {
                 let state = status.saving.clone().map(Ingestion::Slowed).or_else(|| status.reading.clone());
-                let state = state.or_else(|| status.problem_with_ids().map(Ingestion::Full));
+                let state =
+                    state.or_else(|| status.unclear_key.clone().or(status.problem_with_ids()).map(Ingestion::Full));
                 let log_end = status.log_end.filter(|(_, heard)| heard.elapsed() < LOG_END_MAX_AGE);
                 let lag = log_end.map(|(end, _)| end.0.saturating_sub(held.tail.saved.0));
                 (Ingestion::stopped(&held.tail).or(state).unwrap_or(Ingestion::Reading), lag)

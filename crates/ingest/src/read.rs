@@ -16,16 +16,19 @@ use crate::{
     source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
 };
-use baton_catalog::{Bookmarks, CheckpointIds, Cutoff, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail};
-use baton_decode::{EachId, RowGate, Schemas};
+use baton_catalog::{
+    Bookmarks, CheckpointIds, Cutoff, KeyFormatChange, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail,
+};
+use baton_decode::{EachId, KeyEvidence, RowGate, Schemas, UnclearKey};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
 use baton_types::{
-    EnvExt, FileId, Millis, Offsets, Partition, Reservation, SegmentMeta, TableSpec,
+    EnvExt, FileId, KeyFormats, Millis, Offsets, Partition, Reservation, SegmentMeta, TableSpec,
     dedupe::{EventId, IdKey},
 };
 use baton_wire::Ingestion;
 use bytes::Bytes;
+use futures::FutureExt;
 use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
     sync::{Mutex, Semaphore, mpsc},
@@ -75,6 +78,7 @@ pub struct UnsavedCheckpoint<'a> {
     pub landmarks: Option<Box<LandmarkChange>>,
     /// For a table with `dedupe`, with the bytes of the file of ids.
     pub ids: Option<(Box<CheckpointIds>, Bytes)>,
+    pub key_formats: KeyFormatChange,
     pub unstored: UnstoredRecords,
     pub charge: Charge<'a>,
 }
@@ -86,6 +90,8 @@ pub enum ReadError {
     Log(#[from] LogError),
     #[error(transparent)]
     Ids(#[from] IdError),
+    #[error(transparent)]
+    Key(#[from] UnclearKey),
     #[error(transparent)]
     Encoding(#[from] baton_segment::Error),
 }
@@ -126,6 +132,7 @@ impl Checkpointer {
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
+        let mut key_formats = tail.key_formats;
         loop {
             let mut fetches = VecDeque::new();
             let mut charge = self.context.memory.charge();
@@ -133,14 +140,24 @@ impl Checkpointer {
             let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, ready).await;
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
             let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous()).await;
+            let is_learned = spec.has_key() && spec.source.key_format.is_none();
+            if is_learned && key_formats.is_none() && fetches.iter().any(|it| !it.valueless.is_empty()) {
+                // The deletions before a partition's first value go by that one.
+                let (_, evidence) = self.parse_ahead(state, &log, &schemas, fetches.clone(), None).await;
+                key_formats = evidence.first.filter(|formats| !formats.is_empty());
+            }
             while !fetches.is_empty() {
                 let mut gate = None;
                 if let Some(now) = log_time {
-                    let their_ids = |key| self.ids_in(state, &log, &schemas, fetches.clone(), key);
+                    let their_ids =
+                        |key| self.parse_ahead(state, &log, &schemas, fetches.clone(), Some(key)).map(|it| it.0);
                     gate = Some(self.id_reader.deduplicator(state, now, &fetches, their_ids).await?);
                 }
                 let expected = self.packer.expect();
-                let mut unsaved = self.checkpoint(state, &log, &schemas, gate, &mut fetches, &mut charge).await?;
+                let mut unsaved =
+                    self.checkpoint(state, &log, (&schemas, key_formats), gate, &mut fetches, &mut charge).await?;
+                key_formats = unsaved.key_formats.after;
+                state.status.lock().unclear_key = None;
                 drop(expected);
                 log_time = unsaved.ids.as_ref().map(|(ids, _)| ids.clock);
                 unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
@@ -152,30 +169,32 @@ impl Checkpointer {
         }
     }
 
-    /// The ids of all the rows that the fetched records give, each once.
-    async fn ids_in(
+    /// The ids of all the rows that the fetched records give, each once, and what their Kafka keys show.
+    async fn parse_ahead(
         &self,
         state: &PartitionState,
         log: &LogPartition,
         schemas: &Schemas,
         fetches: VecDeque<Fetched>,
-        key: IdKey,
-    ) -> Vec<EventId> {
+        key: Option<IdKey>,
+    ) -> (Vec<EventId>, KeyEvidence) {
         let (spec, partition, log, schemas) =
             (state.held.borrow().spec.clone(), state.partition, log.clone(), schemas.clone());
         let thread = self.parsers.clone().acquire_owned().await;
         let parse = move || {
             let (_until_done, mut rows, mut ids) = (thread, Rows::of_partition(&spec, partition), Vec::new());
+            let mut evidence = KeyEvidence::default();
             // If the definition gives no parser, the checkpoint fails for the same reason.
-            if let Ok(mut parser) = Parser::new(&spec, &rows, &schemas, (partition, &log), Vec::new(), Some(key)) {
+            if let Ok(mut parser) = Parser::new(&spec, &rows, &schemas, (partition, &log), Vec::new(), key) {
                 let mut note = EachId(|_, id| ids.push(id));
                 for fetched in &fetches {
                     parser.parse(&mut rows, fetched, &fetched.offsets, None, Some(&mut note), |_, _| {});
                 }
+                evidence = parser.shaper.key_evidence();
             }
             ids.sort_unstable();
             ids.dedup();
-            ids
+            (ids, evidence)
         };
         self.context.env.compute(parse).await
     }
@@ -332,11 +351,11 @@ impl Checkpointer {
         &'a self,
         state: &PartitionState,
         log: &LogPartition,
-        schemas: &Schemas,
+        (schemas, key_formats): (&Schemas, Option<KeyFormats>),
         gate: Option<Deduplicator>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
-    ) -> Result<UnsavedCheckpoint<'a>, baton_segment::Error> {
+    ) -> Result<UnsavedCheckpoint<'a>, ReadError> {
         let partition = state.partition;
         let spec = state.held.borrow().spec.clone();
         let accepted_from = state.held.borrow().accepted_from;
@@ -358,7 +377,8 @@ impl Checkpointer {
                 if draft.parser.is_none() {
                     let cutoffs = vec![Cutoff { offsets: draft.unparsed.clone(), accepted_from }];
                     let key = draft.gate.as_ref().map(|gate| gate.key);
-                    draft.parser = Some(Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs, key)?);
+                    let parser = Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs, key)?;
+                    draft.parser.insert(parser).shaper.go_on_from(key_formats);
                 }
                 let turn_ends = spec.has_sql().then(|| Instant::now() + TURN);
                 let is_whole = draft.parse(most_bytes, turn_ends, |rows, step_bytes| {
@@ -367,10 +387,12 @@ impl Checkpointer {
                     }
                 });
                 if !is_whole {
-                    return Ok((draft, None));
+                    return Ok::<_, baton_segment::Error>((draft, None));
                 }
                 let rows = std::mem::replace(&mut draft.rows, Rows::with_fields(Vec::new()));
-                let described = |segment: Segment| Ok((segment.describe_new(FileId::default())?, segment));
+                let described = |segment: Segment| {
+                    Ok::<_, baton_segment::Error>((segment.describe_new(FileId::default())?, segment))
+                };
                 let mut segments = write::encode(&rows, WriteKind::Checkpoint)?;
                 assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
                 let file = segments.pop().map(described).transpose()?;
@@ -386,6 +408,9 @@ impl Checkpointer {
             }
         };
         let Draft { taken: CheckpointRange { offsets, log, bookmarks }, parser, left, .. } = draft;
+        let evidence = parser.as_ref().map(|parser| parser.shaper.key_evidence()).unwrap_or_default();
+        evidence.unclear.map_or(Ok(()), Err)?;
+        let key_formats = KeyFormatChange { before: key_formats, after: evidence.last };
         let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;
         charge.set(left_bytes);
@@ -402,6 +427,7 @@ impl Checkpointer {
             digest,
             landmarks: None,
             ids,
+            key_formats,
             unstored,
             charge,
         })

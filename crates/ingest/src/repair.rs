@@ -25,7 +25,9 @@ use baton_holder::{FetchError, tail::output_limit};
 use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
-use baton_types::{EnvExt, FileId, FileLimits, FileRef, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey};
+use baton_types::{
+    EnvExt, FileId, FileLimits, FileRef, KeyFormats, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey,
+};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -229,6 +231,7 @@ impl Repairer {
     ) -> Result<Reread, RepairError> {
         let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
         let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(&entry.dropped, lost));
+        reread.key_formats = entry.key_formats;
         for (mut share, definition) in definitions {
             let definition = Arc::new(definition.connected_as(&spec));
             while !share.is_empty() {
@@ -277,6 +280,7 @@ impl Repairer {
                         let key = reread.gate.lost.as_ref().map(|lost| lost.key);
                         let mut parser =
                             Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs, key)?;
+                        parser.shaper.go_on_from(reread.key_formats);
                         reread.gate.expect(&fetched, &offsets);
                         parser.parse(
                             &mut reread.rows,
@@ -288,6 +292,7 @@ impl Repairer {
                                 headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
                             },
                         );
+                        reread.key_formats = parser.shaper.key_evidence().last;
                         if reread.rows.memory() >= piece_bytes {
                             reread.pack()?;
                         }
@@ -326,12 +331,24 @@ struct Reread {
     /// Why the log did not give some of the offsets. That matters only if they had rows.
     gap: Option<RepairError>,
     gate: RecordedGate,
+    /// What the records so far have shown of their Kafka keys.
+    key_formats: Option<KeyFormats>,
 }
 
 impl Reread {
     fn new(spec: Arc<TableSpec>, partition: Partition, gate: RecordedGate) -> Self {
         let (rows, packed) = (Rows::of_partition(&spec, partition), FileLimits { rows: 0, bytes: 0 });
-        Self { spec, partition, pieces: Vec::new(), packed, digest: RowDigest::default(), rows, gap: None, gate }
+        Self {
+            spec,
+            partition,
+            pieces: Vec::new(),
+            packed,
+            digest: RowDigest::default(),
+            rows,
+            gap: None,
+            gate,
+            key_formats: None,
+        }
     }
 
     fn size(&self) -> FileLimits {

@@ -6,7 +6,7 @@ use crate::partition::PartitionState;
 use baton_catalog::{LogPartition, Tail};
 use baton_decode::{Registry, RegistryError, Schemas};
 use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
-use baton_types::{Offset, TableSpec};
+use baton_types::{KeyFormat, Offset, TableSpec};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
@@ -51,8 +51,9 @@ impl LogSource {
     ) -> Result<Schemas, RegistryError> {
         let fetches = if *log == LogPartition::Builtin || spec.source.registry.is_none() { &[] } else { fetches };
         let mut named: Vec<_> = fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..]).collect();
-        if spec.has_key() {
-            named.extend(fetches.iter().flat_map(Fetched::keys_without_values));
+        if spec.has_key() && spec.source.key_format.is_none_or(|format| format == KeyFormat::LikeValues) {
+            // A small binary number seems to name the schema 0, which no registry has.
+            named.extend(fetches.iter().flat_map(Fetched::keys_without_values).filter(|key| !key.starts_with(&[0; 5])));
         }
         self.registry.schemas(&spec.source, named.into_iter()).await
     }

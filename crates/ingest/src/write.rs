@@ -45,7 +45,7 @@ impl UnstoredRecords {
 
 /// Turns one partition's records into rows, by one definition of the table.
 pub struct Parser {
-    shaper: Shaper,
+    pub shaper: Shaper,
     partition: Partition,
     is_from_kafka: bool,
     /// The earliest time that was accepted for each range of offsets, in the order of the offsets.

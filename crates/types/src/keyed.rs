@@ -206,6 +206,10 @@ impl TableSpec {
     }
 
     pub(crate) fn validate_key(&self) -> Result<(), SpecError> {
+        require!(
+            self.source.key_format.is_none() || self.has_key() && self.source.kafka.is_some(),
+            "source.key_format: it is for a table with a key that reads from Kafka"
+        );
         if !self.has_key() {
             require!(self.version.is_none(), "version: it goes with a key; add one, or leave this out");
             require!(self.deleted.is_none(), "deleted: it goes with a key; add one, or leave this out");

@@ -13,6 +13,7 @@ pub mod functions;
 mod ids;
 pub mod in_flight;
 pub mod json;
+mod key_format;
 pub mod keyed;
 mod layout;
 pub mod number_text;
@@ -43,6 +44,7 @@ pub use ids::{
     AccountId, ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId,
     SummaryId, TableId, Version,
 };
+pub use key_format::{KeyFormat, KeyFormats};
 pub use layout::{Choices, Layout, TuningMode};
 pub use segment_meta::{
     Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,

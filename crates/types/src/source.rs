@@ -1,6 +1,6 @@
 //! The `source` of a table file: where its records come from, and how they are encoded. See docs/guides/ingesting.md.
 
-use crate::{Millis, SpecError, TableSpec, convert, format::Since0_4, table::require};
+use crate::{KeyFormat, KeyFormats, Millis, SpecError, TableSpec, convert, format::Since0_4, table::require};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
@@ -55,6 +55,9 @@ pub struct Source {
     /// The ids that stray records name by chance. Those records are rejected without asking the registry.
     #[serde(default, with = "Since0_4", skip_serializing_if = "Vec::is_empty")]
     pub stray_schemas: Vec<u32>,
+    /// For a table with a key. Without it, the format is learned from the records that have values.
+    #[serde(default, with = "Since0_4", skip_serializing_if = "Option::is_none")]
+    pub key_format: Option<KeyFormat>,
 }
 
 /// How the values of a topic's records are encoded.
@@ -98,6 +101,16 @@ impl Source {
         }
     }
 
+    /// The formats that its records' Kafka keys can be read in.
+    pub fn possible_key_formats(&self) -> KeyFormats {
+        let is_possible = |format: &KeyFormat| match format {
+            KeyFormat::Text | KeyFormat::Json | KeyFormat::Integer => true,
+            KeyFormat::AvroFields => self.format == RecordFormat::Avro && self.schema.is_some(),
+            KeyFormat::LikeValues => !self.format.is_json(),
+        };
+        KeyFormat::ALL.into_iter().filter(is_possible).collect()
+    }
+
     /// Whether it explodes or filters records, or reads some of their arrays as objects.
     pub fn shapes_records(&self) -> bool {
         self.explode.is_some() || self.condition.is_some() || !self.key_value_lists.is_empty()
@@ -107,7 +120,7 @@ impl Source {
     pub(crate) fn decodes_like(&self, other: &Self) -> bool {
         let encoding =
             |it: &Self| (it.format, it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
-        encoding(self) == encoding(other) && self.shapes_like(other)
+        encoding(self) == encoding(other) && self.key_format == other.key_format && self.shapes_like(other)
     }
 
     /// Whether both sources make the same rows of a record's values.
@@ -153,6 +166,10 @@ impl Source {
         require!(
             self.registry.is_some() || self.stray_schemas.is_empty(),
             "source.stray_schemas: they need a registry"
+        );
+        require!(
+            self.key_format.is_none_or(|format| self.possible_key_formats().contains(format)),
+            "source.key_format: like_values needs Avro or Protobuf, and avro_fields an Avro schema in the table file"
         );
         require!(self.schema.is_some() || self.imports.is_empty(), "source.imports: they need a schema");
         require!(

@@ -127,8 +127,8 @@ mod tests {
     use baton_types::{Offset, TableSpec, format};
 
     fn entry(from: u64, to: u64) -> Arc<TailEntry> {
-        let (files, at, cutoffs, digest, dropped) = Default::default();
-        Arc::new(TailEntry { offsets: Offset(from)..Offset(to), files, at, cutoffs, digest, dropped })
+        let (files, at, cutoffs, digest, dropped, key_formats) = Default::default();
+        Arc::new(TailEntry { offsets: Offset(from)..Offset(to), files, at, cutoffs, digest, dropped, key_formats })
     }
 
     fn partition(number: u32, entries: &[&Arc<TailEntry>]) -> AssignedPartition {

@@ -349,8 +349,12 @@ impl Producer {
 
     /// Sends a record that has only a key, and waits until Kafka has acknowledged it.
     pub fn send_without_value(&self, topic: &str, partition: u32, key: &[u8]) {
+        self.send_with_key(topic, partition, key, None);
+    }
+
+    pub fn send_with_key(&self, topic: &str, partition: u32, key: &[u8], value: Option<&[u8]>) {
         let (deliver, delivered) = mpsc::channel();
-        let record = BaseRecord::<_, (), _>::with_opaque_to(topic, Box::new(deliver));
+        let record = BaseRecord { payload: value, ..BaseRecord::with_opaque_to(topic, Box::new(deliver)) };
         self.client.send(record.key(key).partition(partition as i32)).map_err(|(error, _)| error).unwrap();
         delivered.recv().unwrap().unwrap();
     }

@@ -196,3 +196,39 @@ fn a_kafka_record_without_a_value_deletes_the_key_that_its_kafka_key_gives() {
     define(&cluster, "create", &json!({"name": "proto", "key": ["b"], "columns": columns, "source": source})).unwrap();
     wait_for_rows(&cluster, "SELECT b FROM proto ORDER BY 1", json!([[0], [5]]));
 }
+
+#[test]
+fn a_deletion_goes_by_the_kafka_keys_of_earlier_records_through_restarts_and_otherwise_waits() {
+    let (kafka, mut cluster) = (Kafka::start(), Cluster::start(BATON, &[]));
+    kafka.create_topic("t", 3);
+    let producer = kafka.producer(&[]);
+    // Small longs are written as twice their value, so the keys 25 to 28 are also the texts of 2, 4, 6 and 8.
+    let add = |partition, id: u8| producer.send_with_key("t", partition, &[2 * id], Some(&[0, 2 * id]));
+    let delete = |partition, id: u8| producer.send_without_value("t", partition, &[2 * id]);
+    let expect = |cluster: &Cluster, ids: &[u8]| {
+        wait_for_rows(cluster, "SELECT id FROM t ORDER BY 1", ids.iter().map(|id| json!([id])).collect());
+    };
+    let wait_until_unclear = |cluster: &Cluster, partition: usize| {
+        let reason = || cluster.get("/v1/status").1["tables"][0]["partitions"][partition]["reason"].to_string();
+        wait_for("a reason", || reason().contains("source.key_format to text or json or avro_fields").then_some(()));
+    };
+    let fields = ["n", "id"].map(|name| json!({"name": name, "type": "long"}));
+    let schema = json!({"type": "record", "name": "V", "fields": fields}).to_string();
+    let source = json!({"kafka": kafka.address(), "format": "avro", "schema": schema});
+    let mut spec = json!({"name": "t", "key": ["id"], "columns": fields, "source": source});
+    [2, 4, 6, 8, 25, 26, 27, 28].into_iter().for_each(|id| add(0, id));
+    delete(0, 25);
+    define(&cluster, "create", &spec).unwrap();
+    expect(&cluster, &[2, 4, 6, 8, 26, 27, 28]);
+    cluster.restart();
+    delete(0, 26);
+    delete(1, 27);
+    delete(2, 28);
+    (1..3).for_each(|partition| wait_until_unclear(&cluster, partition));
+    expect(&cluster, &[2, 4, 6, 8, 27, 28]);
+    add(1, 9);
+    expect(&cluster, &[2, 4, 6, 8, 9, 28]);
+    spec["source"]["key_format"] = json!("avro_fields");
+    define(&cluster, "update", &spec).unwrap();
+    expect(&cluster, &[2, 4, 6, 8, 9]);
+}

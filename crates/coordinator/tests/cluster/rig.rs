@@ -360,6 +360,7 @@ impl Rig {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         };
         self.leader.call(Save { table: TABLE, partition, op: TableOp::Checkpoint(checkpoint) }, seconds(10)).await
     }

@@ -3,7 +3,7 @@
 
 mod schema;
 
-pub use schema::AvroSchema;
+pub use schema::{AvroSchema, folded};
 
 use crate::{
     Decoder,

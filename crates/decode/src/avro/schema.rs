@@ -5,7 +5,10 @@ use apache_avro::{
     Schema,
     schema::{DecimalSchema, InnerDecimalSchema, Name, RecordField, UuidSchema},
 };
-use baton_types::convert::TimeUnit;
+use baton_types::{
+    convert::TimeUnit,
+    shaping::{PathStep, fold_name},
+};
 use serde_json::{Map, Value, json};
 use std::collections::{HashMap, HashSet};
 
@@ -32,6 +35,7 @@ pub struct AvroSchema {
     pub root: TypeId,
 }
 
+#[derive(Clone)]
 pub enum Type {
     Null,
     Boolean,
@@ -81,6 +85,45 @@ impl AvroSchema {
         let types = builder.types.into_iter().collect::<Option<Vec<_>>>().ok_or("it names a type that it lacks")?;
         Ok(Self { types, root })
     }
+
+    /// The schema of a record of the fields at these paths, none of which may be null. Fields of one name count as one.
+    pub fn only_fields_at(&self, paths: &[Vec<PathStep>]) -> Self {
+        let mut fields: Vec<_> = paths.iter().filter_map(|path| self.field_at(path)).collect();
+        fields.sort();
+        let mut names = HashSet::new();
+        let distinct = fields.into_iter().filter(|(_, name, _)| names.insert(*name));
+        let record = Type::Record(distinct.map(|(_, name, id)| (name.into(), id)).collect());
+        Self { types: self.types.iter().cloned().chain([record]).collect(), root: self.types.len() }
+    }
+
+    /// The positions of the fields along a path, and the last one's name and type.
+    fn field_at(&self, path: &[PathStep]) -> Option<(Vec<usize>, &str, TypeId)> {
+        path.iter().try_fold((Vec::new(), "", self.root), |(mut positions, _, id), step| {
+            let (Type::Record(fields), PathStep::Member(wanted)) = (&self.types[id], step) else { return None };
+            let spelled_otherwise = || fields.iter().position(|(name, _)| folded(name) == folded(wanted));
+            let position = fields.iter().position(|(name, _)| name == wanted).or_else(spelled_otherwise)?;
+            positions.push(position);
+            Some((positions, &*fields[position].0, self.without_null(fields[position].1)))
+        })
+    }
+
+    fn without_null(&self, id: TypeId) -> TypeId {
+        let is_null = |id: TypeId| matches!(self.types[id], Type::Null);
+        match &self.types[id] {
+            Type::Union(variants) => match variants[..] {
+                [null, other] | [other, null] if is_null(null) => other,
+                _ => id,
+            },
+            _ => id,
+        }
+    }
+}
+
+/// A field's name without what may be spelled in several ways.
+pub fn folded(name: &str) -> Vec<u8> {
+    let mut folded = Vec::new();
+    fold_name(name.as_bytes(), &mut folded);
+    folded
 }
 
 /// The schema without what only writers need. Checking the defaults can take exponential time, and would refuse the many

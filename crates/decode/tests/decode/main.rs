@@ -2,6 +2,7 @@
 
 mod avro;
 mod decodings;
+mod kafka_keys;
 mod protobuf;
 mod registry;
 mod shaping;

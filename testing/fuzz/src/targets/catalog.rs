@@ -41,6 +41,7 @@ fn ops() -> Result<Vec<Op>> {
             digest: Default::default(),
             landmarks: None,
             ids: None,
+            key_formats: Default::default(),
         })
     };
     let load = |nonce, replace| {

@@ -154,9 +154,10 @@ impl Log for KafkaClient {
         self.reach().await.map(|()| (IDENTITY, ends))
     }
 
-    fn reader(&self, _: &Stream, partition: Partition, from: Place) -> Box<dyn Reader> {
+    fn reader(&self, stream: &Stream, partition: Partition, from: Place) -> Box<dyn Reader> {
+        let with_envelopes = matches!(stream, Stream::Kafka(topic) if topic.with_envelopes);
         let Place { next, start, bookmarks, .. } = from;
-        Box::new(KafkaReader { client: self.clone(), partition, from: next, start, bookmarks })
+        Box::new(KafkaReader { client: self.clone(), partition, from: next, start, bookmarks, with_envelopes })
     }
 
     async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: &[Bytes]) -> Result<Offsets, LogError> {
@@ -174,6 +175,7 @@ struct KafkaReader {
     from: Offset,
     start: Offset,
     bookmarks: Bookmarks,
+    with_envelopes: bool,
 }
 
 #[async_trait]
@@ -207,14 +209,16 @@ impl Reader for KafkaReader {
         let records = read.iter().map(|record| (record.offset, Bytes::copy_from_slice(record.payload))).collect();
         let key_of = |record: &Record| record.payload.strip_prefix(WITHOUT_VALUE).map(Vec::from);
         let valueless: Vec<_> = read.iter().filter(|it| key_of(it).is_some()).map(|record| record.offset).collect();
-        let envelopes = read.iter().map(|record| Envelope { key: key_of(record), ..Envelope::default() });
+        // A value serves as its own Kafka key, since it has the key's fields.
+        let envelopes =
+            read.iter().map(|it| Envelope { key: key_of(it).or(Some(it.payload.into())), ..Envelope::default() });
         Ok(Fetched {
             log_start: Offset(0),
             log: IDENTITY,
             offsets,
             records,
             times: read.iter().map(|record| (record.offset, record.timestamp)).collect(),
-            envelopes: envelopes.take_while(|_| !valueless.is_empty()).collect(),
+            envelopes: envelopes.take_while(|_| self.with_envelopes).collect(),
             valueless,
             bookmark,
             end: kept.end,

@@ -1,22 +1,25 @@
-//! Finds the key that a Kafka record without a value deletes, in a table with a `key`.
+//! Reads a Kafka key in a given format.
 //!
 //! The record's Kafka key is turned into JSON that has a field for each input of the key's columns. That is then read like
 //! any event, so the columns' `format` and `as` apply.
 
 use crate::{
     Decoder, Schemas,
+    avro::{AvroDecoder, folded},
     rejection::{Rejection, Result},
-    schema::{self, record_as_json, without_schema_id},
+    schema::{self, Schema, record_as_json, without_schema_id},
 };
 use baton_types::{
-    RecordFormat, SpecError, TableSpec,
-    shaping::{DeclaredColumn, Origin, PathStep, fold_name},
+    KeyFormat, KeyFormats, RecordFormat, SpecError, TableSpec,
+    shaping::{DeclaredColumn, Origin, PathStep},
 };
 use serde_json::{Map, Value};
 
 pub struct KafkaKeyReader {
-    /// `None` for JSON.
-    decoder: Option<Box<dyn Decoder>>,
+    /// The formats that the source's keys can have.
+    pub formats: KeyFormats,
+    like_values: Option<Box<dyn Decoder>>,
+    avro_fields: Option<AvroDecoder>,
     /// For each input of the key's columns that is read from a record's value, the paths at which a Kafka key may have it.
     inputs: Vec<Vec<Vec<PathStep>>>,
     /// Whether the key has one column, so that a Kafka key may be just its value.
@@ -30,6 +33,7 @@ impl KafkaKeyReader {
     pub fn new(spec: &TableSpec, schemas: &Schemas) -> std::result::Result<(Self, TableSpec), SpecError> {
         let mut of_keys = spec.reading_only(&spec.key.iter().cloned().collect());
         let (mut columns, mut inputs) = (of_keys.columns.declared().to_vec(), Vec::new());
+        let mut origins = Vec::new();
         for column in columns.iter_mut().filter(|it| of_keys.reads_input_of(it)) {
             let Origin::Value(path) = of_keys.origin_of(column)? else { continue };
             let is_made_of_it = |key: &&String| spec.needed_for(&[(*key).clone()].into()).contains(&*column.name);
@@ -40,21 +44,37 @@ impl KafkaKeyReader {
             let paths = ends.chain([by_name(column)]).chain(made_of_it.map(by_name)).collect();
             column.from = Some(field_of(inputs.len()));
             inputs.push(paths);
+            origins.push(path);
         }
         of_keys.columns = columns.into();
         of_keys.source = Default::default();
-        let decoder = (!spec.source.format.is_json()).then(|| schema::decoder(&spec.source, schemas, spec.decoding));
-        let mut reader =
-            Self { decoder: decoder.transpose()?, inputs, takes_scalars: spec.key.len() == 1, defaults: None };
+        let like_values =
+            (!spec.source.format.is_json()).then(|| schema::decoder(&spec.source, schemas, spec.decoding));
+        let avro_fields = match schemas.of_table_file(&spec.source) {
+            Some(Ok(Schema::Avro(schema))) => Some(AvroDecoder::new(schema.only_fields_at(&origins).into())),
+            _ => None,
+        };
+        let mut reader = Self {
+            formats: spec.source.possible_key_formats(),
+            like_values: like_values.transpose()?,
+            avro_fields,
+            inputs,
+            takes_scalars: spec.key.len() == 1,
+            defaults: None,
+        };
         if spec.source.format == RecordFormat::Protobuf && spec.source.registry.is_none() {
-            reader.defaults = reader.decoder.as_mut().map(|it| decode(it.as_mut(), &[]).unwrap_or_default());
+            reader.defaults = reader.like_values.as_mut().map(|it| decode(it.as_mut(), &[]).unwrap_or_default());
         }
         Ok((reader, of_keys))
     }
 
-    pub fn record_of(&mut self, kafka_key: Option<&[u8]>) -> Result<Vec<u8>> {
-        let kafka_key = kafka_key.ok_or_else(|| Rejection::new("the record has neither a value nor a key"))?;
-        let key = self.parse(kafka_key);
+    /// Whether the table's key comes from Kafka's envelope alone, so that no format matters.
+    pub fn reads_nothing(&self) -> bool {
+        self.inputs.is_empty()
+    }
+
+    pub fn record_of(&mut self, kafka_key: &[u8], format: KeyFormat) -> Result<Vec<u8>> {
+        let key = self.parse(kafka_key, format).map_err(|rejection| rejection.within("$kafka.key"));
         let mut record = Map::new();
         for (input, paths) in self.inputs.iter().enumerate() {
             let key = key.as_ref().map_err(Rejection::clone)?;
@@ -69,23 +89,24 @@ impl KafkaKeyReader {
         Ok(Value::Object(record).to_string().into_bytes())
     }
 
-    fn parse(&mut self, key: &[u8]) -> Result<Value> {
-        let is_plain = str::from_utf8(key).is_ok_and(|text| !text.contains(char::is_control));
-        if let Some(decoder) = self.decoder.as_mut().filter(|_| !is_plain) {
-            let key = decode(decoder.as_mut(), key)?;
-            let other_message =
-                || Rejection::expected("the values' message, with only the key's fields").within("$kafka.key");
-            return Some(key).filter(|key| !self.has_other_fields(key)).ok_or_else(other_message);
-        }
-        // A binary number can start as a schema's id does.
-        let key = Some(without_schema_id(key))
-            .filter(|rest| matches!(rest, [b'{', .., b'}'] | [b'"', .., b'"']))
-            .unwrap_or(key);
-        let text = str::from_utf8(key).ok().filter(|text| !text.contains('\0'));
-        let text = text.ok_or_else(|| Rejection::expected("text or JSON").within("$kafka.key"))?;
-        // A number stays text, which keeps all its digits.
-        let json = text.starts_with(['{', '"']).then(|| serde_json::from_str(text).ok());
-        Ok(json.flatten().unwrap_or_else(|| text.into()))
+    fn parse(&mut self, key: &[u8], format: KeyFormat) -> Result<Value> {
+        let parsed = match format {
+            KeyFormat::Text => str::from_utf8(key).ok().filter(|text| !text.contains('\0')).map(Value::from),
+            KeyFormat::Json => parse_json(key),
+            KeyFormat::Integer => {
+                let long = key.try_into().map(|bytes| i64::from_be_bytes(bytes).into());
+                long.or_else(|_| key.try_into().map(|bytes| i32::from_be_bytes(bytes).into())).ok()
+            }
+            KeyFormat::AvroFields => self.avro_fields.as_mut().map(|it| decode(it, key)).transpose()?,
+            KeyFormat::LikeValues => {
+                let key = self.like_values.as_mut().map(|it| decode(it.as_mut(), key)).transpose()?;
+                if key.as_ref().is_some_and(|key| self.has_other_fields(key)) {
+                    return Err(Rejection::expected("the values' message, with only the key's fields"));
+                }
+                key
+            }
+        };
+        parsed.ok_or_else(|| Rejection::new(format_args!("expected {format}")))
     }
 
     /// Almost any bytes are some message of Protobuf's. Those of another message show by setting fields beside the key's.
@@ -96,9 +117,16 @@ impl KafkaKeyReader {
     }
 }
 
+fn parse_json(key: &[u8]) -> Option<Value> {
+    // A binary number can start as a schema's id does.
+    let framed = Some(without_schema_id(key)).filter(|rest| matches!(rest, [b'{', .., b'}'] | [b'"', .., b'"']));
+    let text = str::from_utf8(framed.unwrap_or(key)).ok()?;
+    // A number stays text, which keeps all its digits.
+    serde_json::from_str(text).ok().map(|json: Value| if json.is_number() { text.trim().into() } else { json })
+}
+
 fn decode(decoder: &mut dyn Decoder, key: &[u8]) -> Result<Value> {
-    let json = record_as_json(decoder, key).map_err(|rejection| rejection.within("$kafka.key"))?;
-    serde_json::from_str(&json).map_err(Rejection::new)
+    serde_json::from_str(&record_as_json(decoder, key)?).map_err(Rejection::new)
 }
 
 fn field_of(input: usize) -> String {
@@ -109,11 +137,6 @@ fn follow<'a>(value: &'a Value, step: &PathStep) -> Option<&'a Value> {
     match step {
         PathStep::Element(index) => value.get(*index as usize),
         PathStep::Member(name) => {
-            let folded = |name: &str| {
-                let mut folded = Vec::new();
-                fold_name(name.as_bytes(), &mut folded);
-                folded
-            };
             let spelled_otherwise = || value.as_object()?.iter().find(|(it, _)| folded(it) == folded(name));
             value.get(name).or_else(|| Some(spelled_otherwise()?.1))
         }

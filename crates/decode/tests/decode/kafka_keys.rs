@@ -1,0 +1,134 @@
+//! Which key a Kafka record without a value deletes.
+
+use super::*;
+use baton_decode::Doubt;
+use baton_types::shaping::Envelope;
+
+const SCHEMA: &str =
+    r#"{"type": "record", "name": "V", "fields": [{"name": "n", "type": "long"}, {"name": "id", "type": "ID"}]}"#;
+
+/// A Kafka key, and the value if there is one.
+type Sent = (Option<Vec<u8>>, Option<Vec<u8>>);
+type KeyWriter<'a> = &'a dyn Fn(&Value) -> Vec<u8>;
+
+/// A table whose key `id` is a `column`. Its source is Avro if the type of that field is given.
+fn keyed(column: &str, avro: Option<&str>, key_format: Option<&str>) -> TableSpec {
+    let mut source = json!({"kafka": "k:1", "key_format": key_format});
+    if let Some(field) = avro {
+        (source["format"], source["schema"]) = ("avro".into(), SCHEMA.replace("ID", field).into());
+    }
+    let spec = json!({"name": "t", "key": ["id"], "columns": [{"name": "id", "type": column}], "source": source});
+    TableSpec::from_json(&spec.to_string()).unwrap()
+}
+
+fn text(id: &Value) -> Vec<u8> {
+    id.as_str().map_or_else(|| id.to_string(), String::from).into()
+}
+
+fn avro(id: &Value) -> Vec<u8> {
+    let Some(long) = id.as_i64() else { return [avro(&text(id).len().into()), text(id)].concat() };
+    let (mut rest, mut bytes) = ((long << 1 ^ long >> 63) as u64, Vec::new());
+    while rest >= 0x80 {
+        bytes.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    [bytes, vec![rest as u8]].concat()
+}
+
+fn value(spec: &TableSpec, id: &Value) -> Vec<u8> {
+    if spec.source.format.is_json() { json!({"id": id}).to_string().into() } else { [vec![0], avro(id)].concat() }
+}
+
+/// Shapes the records `at_once` at a time, each time with a new shaper, as checkpoints do. Returns all rows' ids as sorted
+/// texts, the rejections, and the first doubt.
+fn read(spec: &TableSpec, sent: &[Sent], at_once: usize) -> (Vec<Vec<u8>>, Vec<String>, Option<Doubt>) {
+    let envelopes: Vec<_> = sent.iter().map(|(key, _)| Envelope { key: key.clone(), ..Envelope::default() }).collect();
+    let records = sent.iter().zip(&envelopes).map(|((_, value), envelope)| Record {
+        has_value: value.is_some(),
+        envelope: Some(envelope),
+        ..Record::of(value.as_deref().unwrap_or_default())
+    });
+    let (mut rows, mut rejections, mut formats, mut doubt) = (Rows::with_offsets(spec), Vec::new(), None, None);
+    for records in Vec::from_iter(records).chunks(at_once) {
+        let mut shaper = Shaper::new(spec, &rows, &Schemas::default()).unwrap();
+        shaper.go_on_from(formats);
+        shaper.push_all(&mut rows, records, |_, it| rejections.extend(it.into_result().err().map(|it| it.to_string())));
+        formats = shaper.key_evidence().last;
+        doubt = doubt.or(shaper.key_evidence().unclear.map(|it| it.doubt));
+    }
+    let id = spec.columns.iter().position(|column| column.name == "id").unwrap();
+    let mut ids: Vec<_> = rows_as_json(spec, &rows).as_array().unwrap().iter().map(|row| text(&row[id])).collect();
+    ids.sort();
+    (ids, rejections, doubt)
+}
+
+#[test]
+fn each_producers_deletions_give_their_own_keys_however_the_log_is_divided() {
+    // The text of 28 happens to be the Avro of a value with that id too. The next test has it.
+    let longs = (-28..-23)
+        .chain(23..28)
+        .chain([0, 1, 17, 29, 64, 0x3132_3334, 0x2231_3222, 0x7b7d])
+        .map(Value::from)
+        .collect::<Vec<_>>();
+    let strings = ["abc", "\"abc\"", r#"{"id":"abc"}"#, "1234", " 1", "null", &"0".repeat(25), &"\"".repeat(17)];
+    let strings = strings.map(Value::from).to_vec();
+    for (column, field, ids) in [("long", "long", &longs), ("string", "long", &longs), ("string", "string", &strings)] {
+        for spec in [keyed(column, None, None), keyed(column, Some(field), None)] {
+            let like_values = |id: &Value| value(&spec, id);
+            let mut producers: Vec<KeyWriter> = vec![
+                &text,
+                &like_values,
+                &|id| id.to_string().into(),
+                &|id| json!({"schema": {}, "payload": {"id": id}}).to_string().into(),
+                &|id| format!("\0\0\0\0\x07{}", json!({"id": id})).into(),
+            ];
+            if field == "long" {
+                producers.push(&|id| id.as_i64().unwrap().to_be_bytes().into());
+                producers.push(&|id| (id.as_i64().unwrap() as i32).to_be_bytes().into());
+            }
+            if !spec.source.format.is_json() {
+                producers.push(&avro);
+            }
+            for (number, key_of) in producers.iter().enumerate() {
+                // Each deletion follows the value of another key.
+                let pairs = ids.iter().zip(ids.iter().cycle().skip(1));
+                let sent = pairs.flat_map(|(a, b)| [(Some(key_of(a)), Some(value(&spec, a))), (Some(key_of(b)), None)]);
+                let (sent, mut expected) = (Vec::from_iter(sent), Vec::from_iter(ids.iter().chain(ids).map(text)));
+                expected.sort();
+                for at_once in [1, 3, usize::MAX] {
+                    let found = read(&spec, &sent, at_once);
+                    assert!(
+                        found == (expected.clone(), vec![], None),
+                        "{column} of {field}, producer {number}: {:?}",
+                        found.1
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_deletion_that_could_hit_another_row_waits_until_the_format_is_known() {
+    let deletion = |key: &[u8]| (Some(key.to_vec()), None);
+    let spec = keyed("long", Some("long"), None);
+    let doubt = |sent: &[Sent]| read(&spec, sent, 9).2;
+    let with_key = |key: Option<&[u8]>| (key.map(Vec::from), Some(value(&spec, &7.into())));
+    assert_eq!(doubt(&[deletion(b"2")]), Some(Doubt::NothingShown));
+    assert_eq!(doubt(&[deletion(&2i64.to_be_bytes())]), Some(Doubt::NothingShown));
+    assert_eq!(doubt(&[with_key(None), deletion(b"2")]), Some(Doubt::SeveralKeys));
+    assert_eq!(
+        doubt(&[(Some(b"28".into()), Some(value(&spec, &28.into()))), deletion(b"29")]),
+        Some(Doubt::SeveralKeys)
+    );
+    assert_eq!(doubt(&[with_key(Some(b"800")), deletion(b"200")]), Some(Doubt::OtherKeys));
+    assert_eq!(read(&spec, &[deletion(b"200"), deletion(br#"{"id": 3}"#)], 9).0, [&b"200"[..], b"3"]);
+    for (format, id) in [("text", "2"), ("avro_fields", "25")] {
+        assert_eq!(
+            read(&keyed("long", Some("long"), Some(format)), &[deletion(b"2")], 9),
+            (vec![id.into()], vec![], None)
+        );
+    }
+    let (_, rejections, doubt) = read(&spec, &[with_key(Some(b"7")), deletion(&2i64.to_be_bytes())], 9);
+    assert_eq!((rejections, doubt), (vec!["$kafka.key: expected text".into()], None));
+}
