@@ -62,8 +62,23 @@ At three times that, both answered at most 1% of the peak within 100 ms. The p99
 Beside the three floods, the others' refreshes had a p99 of 176 to 2,276 ms at 716d079, and up to 16,341 of them were lost.
 At 4783417 that p99 was 93, 154 and 162 ms beside cached queries, 113, 163 and 82 beside unplanned ones, and 585, 972 and 443 beside costly ones, where 606 to 4,587 were lost.
 
+## A large tenant is no flooder
+
+On separate machines, one admin's panels were refused for 50 s after a zone's cut, and for a minute after a step from 7,500 to 10,000 queries a second. The brokers had cores to spare.
+A stall had given that tenant a flooder's backlog. A flooder is held to four queries while a quarter of the others' turns are slow, and slow meant over 12 ms. There the median was 14, of which the
+catalog's head took 11. So the tenant never caught up. In simulated time, with 15 ms of network and a stall of 0.7 s, 6,647 of its next 9,000 queries were refused.
+
+| Change | Refused |
+|---|---|
+| Slow is three times the usual turn, and a flooder may still run eight times what it usually does | 585, in the first of three latencies that failed |
+| The turns are enough for three usual turns too, up to 60 ms | None, at 15 and 30 ms, and when 8 ms become 20 |
+
+What is usual is learnt only while nothing waits, so a flood does not teach it. We had guessed that the number of turns was the cause. It was the smaller one.
+
+A burst of 2,000 long misses again starts within 0.5 s, as under the throttle. Once their queue has stood for 250 ms and nobody is shed, their turns are 2 ms.
+
 ## Still open
 
 - The first second of a flood is the worst, since nothing is shed yet.
 - Misses keep their turn for only 8 ms, so a cold broker still sends 2,000 or more a second to the nodes, whose admission then refuses them.
-- A user who is shed while others' queries are slow for reasons of their own stays at four queries at a time, until it asks less.
+- A new user who is shed while others' queries are unusually slow for reasons of their own stays at four queries at a time, until it asks less.

@@ -117,14 +117,15 @@ impl Gate {
         Ok(turn)
     }
 
-    /// Ends the turns that have lasted too long. Before each such check it calls `adjust`.
-    async fn keep_time(&self, adjust: impl Fn(&mut FairQueue)) {
+    /// Ends the turns that have lasted too long. Before each such check it calls `adjust`, with how long there has been a queue.
+    async fn keep_time(&self, adjust: impl Fn(&mut FairQueue, Duration)) {
         loop {
             self.has_waiting.notified().await;
+            let since = Instant::now();
             loop {
                 sleep(TURN_CHECK_INTERVAL).await;
                 let mut queue = self.queue.lock();
-                adjust(&mut queue);
+                adjust(&mut queue, since.elapsed());
                 queue.pass_time(Instant::now());
                 if !queue.has_waiting() {
                     break;
@@ -277,7 +278,7 @@ impl Door {
     }
 
     async fn keep_time(&self) {
-        let adjust = |queue: &mut FairQueue| {
+        let adjust = |queue: &mut FairQueue, _| {
             queue.policy.most_overdue = if self.is_shared() { MOST_OVERDUE_IF_SHARED } else { QUERIES.most_overdue };
             let (Pins { awaited_since, shortest, .. }, now) = (&*self.pins.lock(), Instant::now());
             let allowance = PIN_ALLOWANCE * shortest.unwrap_or_default();
@@ -288,7 +289,12 @@ impl Door {
                 queue.open(now);
             }
         };
-        tokio::join!(biased; self.queries.keep_time(adjust), self.misses.keep_time(|_| {}));
+        // A burst of misses must leave time for their reads within a first opening's limit.
+        let hurry = |queue: &mut FairQueue, queued_for| {
+            let is_late = queued_for > MISSES.longest_wait / 2 && !queue.sheds();
+            queue.policy.longest_turn = if is_late { TURN_CHECK_INTERVAL } else { MISSES.longest_turn };
+        };
+        tokio::join!(biased; self.queries.keep_time(adjust), self.misses.keep_time(hurry));
     }
 }
 

@@ -26,6 +26,14 @@ const GRACE: Duration = Duration::from_secs(1);
 const COMPARED_TENANTS: usize = 8;
 /// A tenant who floods may run so much unless others wait, since they may be slow for reasons of their own.
 const LEAST_FLOODER_LIMIT: usize = 4;
+/// What is usual is learnt over about this long, at times when nothing waits.
+const HABIT_MEMORY: Duration = Duration::from_secs(10);
+/// A turn is slow if it takes so many times as long as usual, and over half of the target latency.
+const SLOW_FACTOR: f64 = 3.0;
+/// Where turns are usually long, the target latency grows by up to this factor, so that there are turns to spare.
+const MOST_TARGET_STRETCH: f64 = 2.5;
+/// A stall gives a large tenant the backlog of a flooder. So it may go on running so many times what it usually does.
+const CATCH_UP_FACTOR: f64 = 8.0;
 
 #[derive(Clone, Copy)]
 pub(super) struct Policy {
@@ -83,6 +91,7 @@ struct Tenant {
     backlog: Backlog,
     /// Whether it is being shed, or has twice a backlog's worth of work here. A large tenant whom a flood delays has less.
     floods: bool,
+    usually_running: f64,
 }
 
 impl Tenant {
@@ -91,7 +100,7 @@ impl Tenant {
         let kept = if self.running < limits.turns / 3 { 0 } else { limits.turns / 3 };
         turns < limits.turns - kept
             && self.running - self.aside < limits.of_tenant
-            && (!self.floods || self.running < limits.of_flooder)
+            && (!self.floods || self.running < limits.of_flooder.max((CATCH_UP_FACTOR * self.usually_running) as usize))
     }
 }
 
@@ -121,7 +130,7 @@ pub(super) struct FairQueue {
     running: HashMap<u64, (u64, Stage)>,
     /// How many of those still have their turn.
     turns: usize,
-    /// Those who have work, or are being shed.
+    /// Those who have work, usually have some, or are being shed.
     tenants: HashMap<u64, Tenant>,
     /// Invariant: exactly the tenants who have work waiting, each once.
     rotation: VecDeque<u64>,
@@ -133,6 +142,10 @@ pub(super) struct FairQueue {
     measured_at: Instant,
     /// How many of those belonged to tenants who do not flood: the quick ones, and the slow ones.
     others_turns: [usize; 2],
+    /// How long those took together.
+    others_time: Duration,
+    /// The seconds that a turn usually takes. Most of that may be the network, for which no flooder is to blame.
+    usual_turn: f64,
     /// See [`Limits::of_flooder`]. It falls while others wait or a quarter of their turns are slow, and otherwise grows back.
     flooder_limit: usize,
 }
@@ -151,6 +164,8 @@ impl FairQueue {
             ended: 0,
             measured_at: now,
             others_turns: [0; 2],
+            others_time: Duration::ZERO,
+            usual_turn: 0.0,
             flooder_limit: policy.least_turns,
         }
     }
@@ -163,8 +178,14 @@ impl FairQueue {
         (self.rate * time.as_secs_f64()) as usize
     }
 
+    fn slow_turn(&self) -> Duration {
+        Duration::from_secs_f64(SLOW_FACTOR * self.usual_turn).max(self.policy.target_latency / 2)
+    }
+
     fn limits(&self) -> Limits {
-        let turns = self.policy.least_turns.max(self.done_within(self.policy.target_latency));
+        let target = self.policy.target_latency;
+        let latency = self.slow_turn().clamp(target, target.mul_f64(MOST_TARGET_STRETCH));
+        let turns = self.policy.least_turns.max(self.done_within(latency));
         let of_tenant = turns.saturating_add(self.policy.most_overdue);
         Limits {
             turns,
@@ -180,6 +201,10 @@ impl FairQueue {
 
     pub fn sheds_the_crowd(&self) -> bool {
         self.crowd.refused_at.is_some()
+    }
+
+    pub fn sheds(&self) -> bool {
+        self.sheds_the_crowd() || self.tenants.values().any(|it| it.backlog.refused_at.is_some())
     }
 
     /// Whether further work of this tenant is to be refused now.
@@ -238,8 +263,11 @@ impl FairQueue {
     fn end(&mut self, tenant: u64, stage: Stage, now: Instant) {
         if let Stage::InTurn { since } = stage {
             self.turns -= 1;
-            let is_slow = now - since > self.policy.target_latency / 2;
-            self.others_turns[usize::from(is_slow)] += usize::from(!self.tenants[&tenant].floods);
+            if !self.tenants[&tenant].floods {
+                let took = now - since;
+                self.others_turns[usize::from(took > self.slow_turn())] += 1;
+                self.others_time += took;
+            }
         }
         self.ended += u32::from(!matches!(stage, Stage::Aside));
         self.measure(now);
@@ -260,7 +288,7 @@ impl FairQueue {
 
     /// Lets in all work that waits, unless load is being shed.
     pub fn open(&mut self, now: Instant) {
-        if self.crowd.refused_at.is_none() && self.tenants.values().all(|it| it.backlog.refused_at.is_none()) {
+        if !self.sheds() {
             self.give_turns(Limits { turns: usize::MAX, of_tenant: usize::MAX, of_flooder: usize::MAX }, now);
         }
     }
@@ -311,6 +339,11 @@ impl FairQueue {
 
         let others_wait = self.tenants.values().any(|it| !it.floods && !it.waiting.is_empty());
         let [quick, slow] = std::mem::take(&mut self.others_turns);
+        let others_time = std::mem::take(&mut self.others_time).as_secs_f64();
+        let habit_weight = if self.has_waiting() { 0.0 } else { elapsed.div_duration_f64(HABIT_MEMORY).min(1.0) };
+        if quick + slow > 0 {
+            self.usual_turn += (others_time / (quick + slow) as f64 - self.usual_turn) * habit_weight;
+        }
         self.flooder_limit = match self.limits().turns {
             turns if !self.tenants.values().any(|it| it.floods) => turns,
             _ if others_wait => self.flooder_limit / 8,
@@ -322,14 +355,16 @@ impl FairQueue {
         let lengths = || self.tenants.values().map(|it| it.waiting.len());
         self.crowd.measure(lengths().sum::<usize>() - lengths().max().unwrap_or(0), least, now);
         let allowance = self.allowance(self.rotation.len());
-        self.tenants.retain(|_, Tenant { waiting, running, backlog, floods, .. }| {
+        self.tenants.retain(|_, Tenant { waiting, running, backlog, floods, usually_running, .. }| {
             waiting.retain(|(_, call)| !call.is_closed());
             backlog.measure(waiting.len(), least, now);
             if backlog.has_stood(GRACE, now) || self.crowd.has_stood(GRACE, now) {
                 waiting.drain(..waiting.len().saturating_sub(allowance));
             }
             *floods = backlog.refused_at.is_some() || *running + waiting.len() > 2 * least;
-            *running > 0 || !waiting.is_empty() || backlog.refused_at.is_some()
+            *usually_running += (*running as f64 - *usually_running) * habit_weight;
+            let is_large = CATCH_UP_FACTOR * *usually_running >= 1.0;
+            *running > 0 || !waiting.is_empty() || backlog.refused_at.is_some() || is_large
         });
         self.rotation.retain(|name| self.tenants.get(name).is_some_and(|it| !it.waiting.is_empty()));
     }

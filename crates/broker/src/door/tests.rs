@@ -14,6 +14,8 @@ enum Work {
     Refresh(Duration),
     Miss(Duration),
     Read(Duration),
+    /// A cheap refresh that also waits for other machines, which takes no core.
+    Distant(Duration),
 }
 
 struct Machine {
@@ -62,6 +64,10 @@ impl Machine {
         let read = |time| self.door.share(&query, Priority::New, 0, || 1, compute(&self.servers, time));
         match work {
             Work::Refresh(time) => compute(&self.broker, time).await?,
+            Work::Distant(time) => {
+                sleep(time).await;
+                compute(&self.broker, ms(1)).await?
+            }
             Work::Read(time) => read(time).await?,
             Work::Miss(time) => self.door.pace(&query, true, read(time)).await?,
         }
@@ -120,6 +126,28 @@ async fn a_burst_an_election_and_a_slow_machine_refuse_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_tenant_is_not_refused_after_a_stall_because_others_wait_for_the_network() {
+    for (usual, afterwards) in [(15, 15), (30, 30), (8, 20)] {
+        let machine = Machine::start(Duration::ZERO);
+        let ten_seconds = async |latency| {
+            let work = Work::Distant(ms(latency));
+            let (large, others) =
+                tokio::join!(machine.send(9_000, 10, work, |_| 0), machine.send(9_000, 10, work, |n| 1 + n));
+            [large, others]
+        };
+        ten_seconds(usual).await;
+        let stall = async {
+            let _cores = machine.broker.acquire_many(CORES as u32).await;
+            sleep(ms(700)).await;
+        };
+        for outcome in tokio::join!(stall, ten_seconds(afterwards)).1 {
+            assert_eq!(outcome.1, 0, "{usual} and {afterwards} ms");
+            assert!(outcome.0[3_000..].iter().all(|took| *took <= ms(100)), "{usual} and {afterwards} ms");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn refreshes_pass_a_backlog_of_their_own_tenants_misses_and_reads() {
     for work in [Work::Miss(ms(50)), Work::Read(ms(50))] {
         let machine = Machine::start(Duration::ZERO);
@@ -151,5 +179,5 @@ async fn long_misses_take_turns_for_a_bounded_time_and_refreshes_pass() {
     let mut began: Vec<_> = began.into_iter().map(Result::unwrap).collect();
     assert_eq!(began.pop(), Some(Duration::ZERO));
     assert_eq!(began.iter().filter(|it| **it < MISSES.longest_turn).count(), 16);
-    assert!(began.iter().all(|it| *it <= ms(1_000)), "{:?}", began.iter().max());
+    assert!(began.iter().all(|it| *it <= ms(500)), "{:?}", began.iter().max());
 }
