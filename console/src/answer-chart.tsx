@@ -51,7 +51,7 @@ export function AnswerChart({ answer, text }: { answer: Answer; text: string }) 
   );
 }
 
-/** A line for each amount and each combination of the other columns. The largest come first. */
+/** A line for each amount and each combination of the other columns. The largest come first, and equals go by name. */
 function pivot({ columns, rows, bounds }: Answer, time: number, isAmount: boolean[]) {
   const timed = [...rows.entries()].filter(([, row]) => row[time] !== null);
   const times = [...new Set(timed.map(([, row]) => Date.parse(row[time] as string)))].sort((a, b) => a - b);
@@ -70,7 +70,9 @@ function pivot({ columns, rows, bounds }: Answer, time: number, isAmount: boolea
       lines.set(name, line);
     });
   }
-  const largest = [...lines].sort(([, a], [, b]) => b.size - a.size).slice(0, MAX_SERIES);
+  const largest = [...lines]
+    .sort(([aName, a], [bName, b]) => b.size - a.size || aName.localeCompare(bName, "en", { numeric: true }))
+    .slice(0, MAX_SERIES);
   const series = largest.map(([name, { points }]): Series => ({
     name,
     values: times.map((at) => points.get(at)?.value ?? null),

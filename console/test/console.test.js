@@ -690,9 +690,10 @@ test("Query's chart takes numbers that are grouped by for keys, and a misspelt k
   await see("box · 3", page.locator(".ranking"));
   // Earlier tests have added rows without `n`.
   const halves = "n / 1500 AS half, COUNT(*) FROM t WHERE n IS NOT NULL GROUP BY 1, 2";
-  await chart(`SELECT FLOOR(__time TO MINUTE) AS began, ${halves}`, "began");
+  // The two lines are of equal size, and their rows come in the opposite order of their names.
+  await chart(`SELECT FLOOR(__time TO MINUTE) AS began, ${halves} ORDER BY 2 DESC`, "began");
   const lines = () => page.locator(".u-legend .u-label").allTextContents();
-  await until("a line for each key", async () => (await lines()).toSorted().join() === "0,1,Time");
+  await until("a line for each key", async () => (await lines()).join() === "Time,0,1");
   await page.getByRole("checkbox", { name: "half" }).check();
   await see("half", page.locator(".u-legend"));
 
