@@ -14,7 +14,7 @@ use baton_log::{Log, LogNode, Logs};
 use baton_scan::Pool;
 use baton_server::Server;
 use baton_storage::{FileSequence, StoreError};
-use baton_types::{EnvExt, FileId, FileRef, Offset};
+use baton_types::{EnvExt, FileId, FileRef, Offset, Version};
 use baton_wire::Handler;
 use parking_lot::Mutex;
 use std::{
@@ -105,9 +105,21 @@ impl Cluster {
     where
         F: Future<Output = T> + Send + 'static,
     {
+        Some(self.query(work).await?.0)
+    }
+
+    /// As [`Self::on_broker`], but also returns the oldest version that a query may pin. That is the head, unless the broker
+    /// polled meanwhile: a poll misses what only a newcomer has seen.
+    pub async fn query<T: Send + 'static, F>(&self, work: impl FnOnce(Arc<Broker>) -> F) -> Option<(T, Version)>
+    where
+        F: Future<Output = T> + Send + 'static,
+    {
         let running = self.machines.iter().filter_map(|it| Some((it.process(), it.broker.lock().clone()?)));
         let (process, broker) = self.world.dice.any(running.filter(|(process, _)| process.is_alive()))?;
-        process.run(work(broker)).await
+        let (head, witnessed) = (self.ledger.catalog().version, self.ledger.witnessed());
+        let polls = self.network.polls_by(process.name);
+        let done = process.run(work(broker)).await?;
+        Some((done, if self.network.polls_by(process.name) == polls { head } else { witnessed }))
     }
 
     /// The producers reach the log without a broker, so the brokers are told as if an append had passed them.

@@ -75,7 +75,7 @@ pub struct Asked {
     pub window: Interval,
     pub options: QueryOptions,
     pub at: Duration,
-    /// The newest version that had been witnessed, or acknowledged to a client, when it was asked.
+    /// The head when it was asked. If its broker polled, the newest version that had been witnessed or acknowledged.
     pub head: Version,
     /// How many queries had been answered by then.
     pub answers_before: usize,

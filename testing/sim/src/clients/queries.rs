@@ -306,7 +306,7 @@ pub async fn run(
 
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, window: Interval, options: QueryOptions) {
     let acknowledged = cluster.history.lock().proposals.iter().filter_map(|proposal| proposal.acknowledged).max();
-    let (world, head) = (&cluster.world, cluster.ledger.witnessed().max(acknowledged.unwrap_or_default()));
+    let world = &cluster.world;
     let has_no_sequence =
         || cluster.with_role(baton_catalog::Role::Broker).all(|it| world.is_cut(it.name, crate::outages::SEQUENCE));
     let had_no_sequence = has_no_sequence();
@@ -326,9 +326,10 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     }
     let scan =
         TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(scan), stages: shape.stages() };
-    let Some(answer) = cluster.on_broker(|broker| run(broker, scan, sample.clone(), options)).await else {
+    let Some((answer, head)) = cluster.query(|broker| run(broker, scan, sample.clone(), options)).await else {
         return;
     };
+    let head = head.max(acknowledged.unwrap_or_default());
     let outcome = answer.map(|answer| {
         let (lines, sampling, explained) = answer.value;
         if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {

@@ -77,7 +77,7 @@ impl Shape {
 pub struct Asked {
     shape: Shape,
     at: Duration,
-    /// The newest version that had been witnessed when it was asked.
+    /// The oldest version that it may pin.
     head: Version,
     /// The version, the time that the answer stands for, and its sorted rows.
     outcome: Result<(Version, Intervals, Lines), QueryError>,
@@ -112,8 +112,8 @@ impl Clients {
             scan: Arc::new(shape.scan()),
             stages: Vec::new(),
         };
-        let (at, head) = (world.elapsed(), self.cluster.ledger.witnessed());
-        let Some(answer) = self.cluster.on_broker(|broker| run(broker, scan, None, options)).await else { return };
+        let at = world.elapsed();
+        let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, None, options)).await else { return };
         let outcome = answer.map(|answer| {
             let ((mut lines, _, explained), catalog) = (answer.value, answer.as_of.catalog);
             if explained.iter().any(|line| line.starts_with("cache:")) {

@@ -33,6 +33,8 @@ pub struct Network {
     scans_are_deadly: AtomicBool,
     /// Every request to change tuning's choices that has been sent, by its id. Brokers make some by themselves.
     tunings: Mutex<BTreeMap<u64, Op>>,
+    /// How often each node has asked another for its newest version.
+    polls: Mutex<BTreeMap<&'static str, u64>>,
 }
 
 impl Network {
@@ -44,6 +46,10 @@ impl Network {
     /// How many different requests have been sent for this op, if it changes tuning's choices.
     pub fn tuning_requests(&self, op: &Op) -> usize {
         self.tunings.lock().values().filter(|sent| *sent == op).count()
+    }
+
+    pub fn polls_by(&self, node: &str) -> u64 {
+        self.polls.lock().get(node).copied().unwrap_or(0)
     }
 
     /// From now on, a node dies as soon as it is asked for a scan.
@@ -131,10 +137,12 @@ impl Transport for Socket {
         if !self.process.is_alive() {
             return Err(broken());
         }
-        if let Ok(Request::Propose(proposal)) = decode_request(&request)
-            && matches!(proposal.op, Op::Table(_, TableOp::Tune { .. }))
-        {
-            self.network.tunings.lock().insert(proposal.id, proposal.op.clone());
+        match decode_request(&request) {
+            Ok(Request::Propose(proposal)) if matches!(proposal.op, Op::Table(_, TableOp::Tune { .. })) => {
+                self.network.tunings.lock().insert(proposal.id, proposal.op.clone());
+            }
+            Ok(Request::GetNewest(_)) => *self.network.polls.lock().entry(self.process.name).or_default() += 1,
+            _ => {}
         }
         if world.happens("repeated messages", |weather| weather.repeated) {
             let again = self.clone().deliver(address.into(), request.clone(), CancellationToken::new());
