@@ -183,7 +183,9 @@ fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
 }
 
 /// Encodes rows as segments. A checkpoint is one segment. A seal has a second for all its late and future rows, so that
-/// the first covers only a short time.
+/// the first covers only a short time. Each is verified whole, since those who fetch it check only its checksums.
 pub fn encode(rows: &Rows, kind: WriteKind) -> Result<Vec<Segment>, Error> {
-    rows.write(&Split { strays_apart: kind == WriteKind::Seal, ..Split::default() })
+    let segments = rows.write(&Split { strays_apart: kind == WriteKind::Seal, ..Split::default() })?;
+    segments.iter().try_for_each(Segment::verify)?;
+    Ok(segments)
 }

@@ -175,12 +175,13 @@ impl Server {
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
     }
 
-    /// Gives the segments new ids, writes them to deep storage, and describes them for the catalog.
+    /// Verifies the segments whole, gives them new ids, writes them to deep storage, and describes them for the catalog.
     pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<SegmentMeta>, CallError> {
         let mut files = Vec::new();
         for segment in segments {
             let (id, described) = (self.env.new_file(read_at), segment.clone());
-            files.push(self.env.background(move || described.describe(id)).await.map_err(failed)?);
+            let verified = self.env.background(move || described.verify().and_then(|()| described.describe(id)));
+            files.push(verified.await.map_err(failed)?);
             self.deep.put(id, &segment).await.map_err(failed)?;
         }
         Ok(files)

@@ -2,6 +2,8 @@
 
 use super::*;
 use crate::{Mask, Rows, Split, format::BlockEntry};
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use baton_types::TableSpec;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const SAMPLE: &[u8] = include_bytes!("../../tests/samples/v2.seg");
@@ -29,10 +31,47 @@ fn flipped_bits_and_cuts_are_noticed() {
     for at in (0..padding.start).step_by(7).chain(padding.end..SAMPLE.len()) {
         let mut bytes = SAMPLE.to_vec();
         bytes[at] ^= 1 << (at % 8);
-        assert!(Segment::open(bytes.into(), &expected).and_then(|file| file.verify()).is_err(), "byte {at}");
+        for check in [Segment::verify, Segment::verify_checksums] {
+            assert!(Segment::open(bytes.clone().into(), &expected).and_then(|file| check(&file)).is_err(), "byte {at}");
+        }
         assert!(Segment::from_bytes(SAMPLE[..at].into()).is_err());
     }
     assert!(Segment::open(SAMPLE.into(), &FileRef { checksum: 1, ..expected }).is_err());
+}
+
+/// This is all the check that a fetched file gets.
+#[test]
+fn checksums_alone_notice_damage_in_every_kind_of_extent() {
+    let spec = r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}, {"name": "id", "type": "long"},
+        {"name": "word", "type": "string"}, {"name": "shop", "type": "long"}], "tenant": "shop", "indexes": ["id", "word"]}"#;
+    let spec = TableSpec::from_json(spec).unwrap();
+    let mut rows = Rows::new(&TableSpec { sort_by: vec!["shop".into()], sorts_by_tenant: true, ..spec });
+    let longs = |of: fn(i64) -> i64| Arc::new(Int64Array::from_iter_values((0..70_000).map(of))) as ArrayRef;
+    let words = Arc::new(StringArray::from_iter_values((0..70_000).map(|n| format!("w{}", n % 9_000))));
+    let ids = longs(|n| n.wrapping_mul(0x1e37_79b9_7f4a_7c15));
+    let times = Arc::new(TimestampMillisecondArray::from_iter_values(0..70_000));
+    let columns = [("id", ids), ("shop", longs(|n| n % 2)), ("word", words), ("__time", times)];
+    rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
+    let written = rows.write(&Split::default()).unwrap().remove(0);
+    let mut seen = [false; 5];
+    for sample in [SAMPLE, COMPRESSED_SAMPLE, written.bytes()] {
+        let sound = Segment::from_bytes(sample.to_vec().into()).unwrap();
+        sound.verify_checksums().unwrap();
+        let mut footer = footer_of(sample);
+        for it in footer.sections.iter().flat_map(|section| &section.columns) {
+            let kinds = [Some(it.blocks), it.dictionary, it.index, it.bloom_filter, it.block_filters];
+            seen = std::array::from_fn(|kind| seen[kind] || kinds[kind].is_some());
+        }
+        for extent in extents(&mut footer).filter(|extent| extent.bytes > 0) {
+            for at in [0, extent.bytes / 2, extent.bytes - 1].map(|within| (extent.at + within) as usize) {
+                let mut bytes = sample.to_vec();
+                bytes[at] ^= 1 << (at % 8);
+                let damaged = Segment::open(bytes.into(), &sound.file_ref(FileId::default()));
+                assert!(damaged.and_then(|file| file.verify_checksums()).is_err(), "byte {at}");
+            }
+        }
+    }
+    assert_eq!(seen, [true; 5]);
 }
 
 fn extents(footer: &mut Footer) -> impl Iterator<Item = &mut Extent> {

@@ -135,8 +135,8 @@ impl Segment {
         Ok(())
     }
 
-    /// Checks that every byte is as it was written. That suffices for a file of the catalog, which either Baton has written
-    /// or has had [`Self::verify`] when it came in.
+    /// Checks that every byte is as it was written. That suffices for a file of the catalog, which has had [`Self::verify`]
+    /// where it was written or came in.
     pub fn verify_checksums(&self) -> Result<()> {
         for section in self.sections() {
             for entry in &section.entry.columns {
