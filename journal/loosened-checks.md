@@ -113,7 +113,7 @@ These remained until 2b0ff6e:
 
 ## The checks that changed from 720d608 to 4783417
 
-A second reader compared them. These are weaker than before:
+A second reader compared them. These were weaker than before, and [the last section](#what-came-of-the-last-three-lists) says what came of them:
 
 | Check | How | What would restore it |
 |---|---|---|
@@ -139,7 +139,7 @@ Since 9f50077, the test of released partials in `cli/tests/formats` lets `SUM` a
 
 ## Further checks that changed from dfc6888 to 13f8c3c
 
-A second reader found these weaker too. None has been restored.
+A second reader found these weaker too.
 
 | Check | How | What would restore it |
 |---|---|---|
@@ -147,3 +147,18 @@ A second reader found these weaker too. None has been restored.
 | The scan generator's partitions | The form that is used beside older nodes gets a quarter of the seeds, and no test of spilling | Run both forms |
 | A server's check of a fetched or scrubbed file | It checks only checksums. Damage still fails it, but not an index or a filter that Baton itself wrote wrongly | Verify the whole file at least once, and test `verify_checksums` by itself |
 | The console's test of a chart by numbers | It takes two lines of equal size in either order | An order for ties |
+
+## What came of the last three lists
+
+Somebody who had written neither the checks nor their code went through them.
+
+| Check | What came of it |
+|---|---|
+| The scan generator's distinct counts and partitions | **Restored.** Each seed that draws general scans runs a second time, with only pairs and joined chunks. All three forms of chunks spill. Nothing failed |
+| A server's check of a fetched or scrubbed file | **Restored, at an earlier place.** Ingesters, jobs and loads verify each file whole before it is committed, and checksums then show that it is still that file. A first scrub would have been cheaper, but by then a wrong index has given answers, and the file's inputs are gone. `verify_checksums` has a test of its own, with damage in all five kinds of extent |
+| Sums of doubles in a released partial | **Restored where one result is right.** The bits of the 72 released sums are pinned, after each was found in the sample's bytes. Merged with ours, each sum and average must have exactly the bits of one addition and one division. Only the comparison of two builds' own additions keeps its 1e-14 |
+| The console's chart | **Restored.** Lines of equal size go by name, and the test sends their rows in the opposite order |
+| 304d9395, which nobody else had read | **Confirmed.** Earlier tests add rows without `n`, which rightly make a third line. It leaves them out of the query, and changes no assertion |
+| The simulation's promise 6 | **Restored.** An answer is held against the head, unless its broker sent a poll while the query ran. That goes for tables with a key too |
+| The simulation's old seeds | **Cannot be restored.** All choices of a run come from one stream, so any change to a role's messages changes the rest of the run, and hundreds have followed that draw. It comes after a seed's faults and features are drawn, so it changed none of those. The tallies in `seeds.rs` are what keeps the coverage |
+| `import/tests/loads.rs` | **Restored.** Small numbers, and an object in place of an array, must be rejected rows. The three cells that are no JSON must fail the load, with their line |

@@ -184,8 +184,7 @@ fn one_file_that_spells_a_name_in_two_ways_gives_one_column() {
 #[test]
 fn a_small_number_is_no_time() {
     for cell in ["1", "999", "-2", "45356", "1709625600"] {
-        let (Ok(said) | Err(said)) =
-            stored_unless_refused(&sample("a.csv", format!("__time,x\n0,{cell}")), "x timestamp");
+        let said = stored(&sample("a.csv", format!("__time,x\n0,{cell}")), "x timestamp");
         assert!(said.contains("epoch_s"), "{cell}");
     }
 }
@@ -203,10 +202,10 @@ fn an_array_may_be_written_as_postgresql_does() {
     ] {
         assert_eq!(stored(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), column), expected);
     }
-    for cell in ["{{1},{2}}", r#"{"a": 1}"#, "{a,}", r#"{"a}"#] {
-        let (Ok(said) | Err(said)) =
-            stored_unless_refused(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), "x string[]");
-        assert!(!said.starts_with('['), "{cell}");
+    let of_cell = |cell| stored_unless_refused(&sample("a.tsv", format!("__time\tx\n0\t{cell}")), "x string[]");
+    assert_eq!(of_cell(r#"{"a": 1}"#).unwrap(), "x: element 0 is not a string");
+    for cell in ["{{1},{2}}", "{a,}", r#"{"a}"#] {
+        assert!(of_cell(cell).unwrap_err().starts_with("line 2: x: expected JSON"), "{cell}");
     }
 }
 

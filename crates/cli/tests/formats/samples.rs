@@ -11,7 +11,7 @@ use baton_types::{
 };
 use serde_json::{Value, json};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     process::Command,
@@ -235,6 +235,47 @@ fn a_released_partial_merges_with_ours_as_one_of_ours_does() {
                     assert!(pair.0 == pair.1 || is_near, "{pair:?}");
                 }
             }
+        }
+    }
+}
+
+/// The test above cannot compare the last digits of sums that two builds have added up. But reading a released sum, and
+/// adding it to ours, has only one right result.
+#[test]
+fn released_sums_of_doubles_keep_every_bit() {
+    let file = fs::read(Path::new(env!("CARGO_MANIFEST_DIR")).join("../segment/tests/samples/v2.seg")).unwrap();
+    let (inputs, [scan, _]) = ([Input::whole(Segment::from_bytes(file.into()).unwrap(), 0)], scans());
+    let Output::Groups { keys, aggregates } = &scan.output else { unreachable!() };
+    let counts_doubles =
+        |it: &Aggregate| matches!(&it.function, Function::Count(of) if of.kind() == ColumnType::Double);
+    let count = keys.len() + aggregates.iter().position(counts_doubles).unwrap();
+    let sum = (0..).find(|column| adds_doubles(&scan, *column)).unwrap();
+    // Each group's count, sum and average, by its keys.
+    let totals = |partial: &Partial| {
+        use baton_types::Value::{Double, Long};
+        let batch = partial.finish(&scan).unwrap();
+        let [flags, texts, counts, sums, averages] =
+            [0, 1, count, sum, sum + 1].map(|at| baton_scan::values_of(batch.column(at), scan.kinds()[at]));
+        let of_row = |row: usize| match (&counts[row], &sums[row], &averages[row]) {
+            (Long(0), ..) => None,
+            (&Long(count), &Double(sum), &Double(average)) => {
+                Some(((flags[row].clone(), texts[row].clone()), (count, sum, average)))
+            }
+            other => panic!("{other:?}"),
+        };
+        (0..batch.num_rows()).filter_map(of_row).collect::<BTreeMap<_, _>>().into_values().collect::<Vec<_>>()
+    };
+    let ours = run_here(&scan, &inputs, Limits::default()).unwrap().0;
+    for release in RELEASES {
+        let mut partial = Partial::decode(&scan, fs::read(sample(release, "groups.partial")).unwrap().into()).unwrap();
+        let theirs = totals(&partial);
+        let bits: Vec<_> = theirs.iter().flat_map(|(_, sum, _)| sum.to_le_bytes()).collect();
+        assert_eq!((theirs.len(), xxhash_rust::xxh3::xxh3_64(&bits)), (72, 0xf82a_de46_3653_f302), "{release}");
+        partial.merge(&scan, &ours);
+        for ((theirs, ours), merged) in theirs.into_iter().zip(totals(&ours)).zip(totals(&partial)) {
+            let (count, sum) = (theirs.0 + ours.0, theirs.1 + ours.1);
+            // The text tells all doubles apart, and lets a NaN equal a NaN.
+            assert_eq!(format!("{merged:?}"), format!("{:?}", (count, sum, sum / count as f64)), "{release}");
         }
     }
 }
