@@ -8,6 +8,7 @@ use crate::{
     context::Context,
     dedupe::{reader::IdError, upkeep::IdKeeper},
     held::{HeldTail, WriteKind},
+    pace::Spacing,
     pack::UnwrittenFile,
     partition::PartitionState,
     policy::Packing,
@@ -118,8 +119,13 @@ impl PartitionLeader {
                 error
             };
             let saving = async {
+                let mut spacing = Spacing::new(self.context.config.checkpoint_interval);
                 while let Some(unsaved) = to_save.recv().await {
+                    let (began, events) = (Instant::now(), unsaved.offsets.end.0 - unsaved.offsets.start.0);
                     self.save_checkpoint(state, epoch, unsaved).await?;
+                    if let Some(pause) = spacing.pause_after(events, began.elapsed()) {
+                        sleep(pause).await;
+                    }
                 }
                 Ok(())
             };

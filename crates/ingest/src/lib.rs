@@ -28,6 +28,7 @@ mod landmarks;
 mod lead;
 mod memory;
 mod merge;
+mod pace;
 mod pack;
 mod partition;
 mod policy;

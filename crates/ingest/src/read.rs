@@ -10,6 +10,7 @@ use crate::{
     held::WriteKind,
     landmarks::LandmarkKeeper,
     memory::{Charge, Headroom},
+    pace::{self, Pace, STEPS_PER_INTERVAL},
     pack::Packer,
     partition::PartitionState,
     policy,
@@ -96,6 +97,13 @@ pub enum ReadError {
     Encoding(#[from] baton_segment::Error),
 }
 
+/// When the events that have been gathered become a checkpoint.
+enum Due {
+    Now,
+    /// At the next step of a partition that is catching up.
+    Paced,
+}
+
 /// Makes the checkpoints of all the partitions that this node leads.
 pub struct Checkpointer {
     context: Arc<Context>,
@@ -133,11 +141,16 @@ impl Checkpointer {
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         let mut key_formats = tail.key_formats;
+        let mut pace = Pace::HeldUp;
         loop {
             let mut fetches = VecDeque::new();
             let mut charge = self.context.memory.charge();
             let ready = || made.capacity() > 0;
-            let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, ready).await;
+            let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, &mut pace, ready).await;
+            let is_paced = matches!(gathered, Ok(Due::Paced));
+            if is_paced {
+                sleep_until(self.next_step(STEPS_PER_INTERVAL)).await;
+            }
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
             let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous()).await;
             let is_learned = spec.has_key() && spec.source.key_format.is_none();
@@ -165,6 +178,7 @@ impl Checkpointer {
                 state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
                 _ = made.send(unsaved).await;
             }
+            pace = pace.after_checkpoint(is_paced, Instant::now());
             gathered?;
         }
     }
@@ -206,17 +220,29 @@ impl Checkpointer {
         cursor: &mut Cursor,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'_>,
+        pace: &mut Pace,
         ready: impl Fn() -> bool,
-    ) -> Result<(), LogError> {
-        let start = cursor.position;
+    ) -> Result<Due, LogError> {
+        let (start, usual) = (cursor.position, pace::usual_events(&state.held.borrow().tail));
         let mut tick = self.next_tick();
         let spec = state.held.borrow().spec.clone();
         let is_routed = spec.dedupe.is_some() && spec.source.kafka.is_none();
         while charge.bytes() < self.context.config.checkpoint_bytes {
             let has_some = cursor.position > start;
+            let backlog = cursor.end.0.saturating_sub(start.0);
+            let most = pace.most_events(usual, backlog, self.context.config.checkpoint_interval, Instant::now());
+            if most.is_some_and(|most| cursor.position.0 - start.0 >= most) {
+                return Ok(Due::Paced);
+            }
             if Instant::now() >= tick {
-                if has_some && ready() {
+                // A tick does not end the catching up.
+                if has_some && ready() && most.is_some_and(|most| most < backlog) {
+                    return Ok(Due::Paced);
+                } else if has_some && ready() {
                     break;
+                }
+                if has_some && *pace == Pace::Free {
+                    *pace = Pace::HeldUp;
                 }
                 tick = self.next_tick();
             }
@@ -271,7 +297,7 @@ impl Checkpointer {
                 sleep((tick.saturating_duration_since(Instant::now()) / 2).min(LONGEST_TRICKLE_PAUSE)).await;
             }
         }
-        Ok(())
+        Ok(Due::Now)
     }
 
     /// Returns when there is memory to read into, and every partition that waited for it before this one has gone on.
@@ -312,7 +338,12 @@ impl Checkpointer {
 
     /// Ticks fall on the wall clock's multiples of the interval, so that all partitions' checkpoints share packs and commits.
     fn next_tick(&self) -> Instant {
-        let interval = (self.context.config.checkpoint_interval.as_millis() as Millis).max(1);
+        self.next_step(1)
+    }
+
+    /// The next tick of a clock that has so many `steps` to the interval.
+    fn next_step(&self, steps: u32) -> Instant {
+        let interval = ((self.context.config.checkpoint_interval / steps).as_millis() as Millis).max(1);
         let wait = interval - self.context.env.now().rem_euclid(interval);
         // A timer that fired a little early by the wall clock must not tick twice.
         Instant::now() + Duration::from_millis(if wait * 20 < interval { wait + interval } else { wait } as u64)
