@@ -21,13 +21,16 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    net::TcpStream,
+    net::{TcpStream, lookup_host},
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 /// TCP tries again after one second, and then backs off further. A new attempt finds a healed network sooner.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1300);
+/// While the first attempt has no answer, a second is made anew this often. So a healed network is found before a load
+/// balancer finds this node.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The [`Transport`] between real nodes. Addresses are `HOST:PORT`.
 #[derive(Default)]
@@ -182,6 +185,23 @@ async fn connection(address: String, credentials: Credentials, mut commands: mps
     }
 }
 
+async fn dial(address: &str) -> io::Result<TcpStream> {
+    let resolved: Vec<_> = lookup_host(address).await?.collect();
+    let keep_redialling = async {
+        sleep(REDIAL_INTERVAL).await;
+        loop {
+            if let Ok(outcome) = timeout(REDIAL_INTERVAL, TcpStream::connect(&resolved[..])).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = TcpStream::connect(&resolved[..]) => outcome,
+        outcome = keep_redialling => outcome,
+    }
+}
+
 /// Connects, and then sends requests and delivers replies. It returns `Ok` when the transport is dropped.
 async fn run_connection(
     address: &str,
@@ -189,7 +209,7 @@ async fn run_connection(
     commands: &mut mpsc::UnboundedReceiver<Command>,
     callers: &mut HashMap<u64, Caller>,
 ) -> io::Result<()> {
-    let stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+    let stream = timeout(CONNECT_TIMEOUT, dial(address)).await;
     let stream = stream.map_err(|_| io::Error::other("it cannot be reached"))??;
     let mut link = Link::new(socket::establish(stream, credentials, true).await?);
     let mut batch = Vec::new();
