@@ -24,6 +24,7 @@ mod pinned;
 mod probe;
 mod quarantine;
 mod quota;
+mod readiness;
 mod rejects;
 mod replay;
 mod reuse;
@@ -270,6 +271,7 @@ pub struct Broker {
     peers: Peers,
     busy: busy::BusyTables,
     freshness: freshness::Freshness,
+    readiness: readiness::Readiness,
     /// Scans the mirrors of tails.
     pool: Arc<Pool>,
     windows: WindowCache,
@@ -330,6 +332,7 @@ impl Broker {
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
             freshness: freshness::Freshness::default(),
+            readiness: readiness::Readiness::new(),
             node_bytes: config.node_bytes as usize,
             round_rows: config.round_rows,
             sieves: config.sieves,
@@ -353,6 +356,7 @@ impl Broker {
         broker.env.start(busy::keep_reviewing(broker.clone()));
         broker.env.start(freshness::catch_up_at_start(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
+        broker.env.start(readiness::keep_checking(broker.clone()));
         broker.env.start(door::keep_time(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
         reuse::start_tasks(&broker);
@@ -392,8 +396,13 @@ impl Broker {
         &*self.deep
     }
 
-    /// Whether this broker has read the catalog, may answer from it, and knows how fresh its tables are.
+    /// Whether a load balancer should send clients here.
     pub fn is_ready(&self) -> bool {
+        self.has_started() && !self.readiness.stands_back(self)
+    }
+
+    /// Whether this broker has read the catalog, may answer from it, and knows how fresh its tables are.
+    fn has_started(&self) -> bool {
         let catalog = self.replica.newest();
         let has_caught_up = self.freshness.has_caught_up.load(std::sync::atomic::Ordering::Relaxed);
         catalog.version > Version::default() && has_caught_up && self.may_answer_from(&catalog)
@@ -710,6 +719,7 @@ impl Handler for Broker {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
+            Request::IsServing(_) => answer::<baton_wire::IsServing>(self.has_started() && !self.readiness.is_behind()),
             Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
             Request::GetNewest(request) => request.answer(&self.name, &self.replica),
             Request::LendWindow(request) => answer::<baton_wire::LendWindow>(self.windows.lend(self, request).await),

@@ -50,7 +50,7 @@ pub(crate) struct Peers {
     hedge_credits: [AtomicU32; HEDGE_SIZE_CLASSES.len()],
 }
 
-/// One server or ingester, as this broker sees it.
+/// Another node, as this broker sees it.
 pub(crate) struct Peer {
     pub name: String,
     pub address: String,
@@ -137,6 +137,17 @@ impl Peers {
             self.ping(peer, now);
         }
         DOWN_PENALTY * u8::from(gone) + SLOW_PENALTY * u8::from(slow)
+    }
+
+    /// Forgets which nodes seemed slow, since the fault was this broker's, and pings all so that it has their connections.
+    pub fn start_afresh(&self, catalog: &Catalog) {
+        let known: Vec<_> = self.known.read().keys().copied().collect();
+        for peer in known.into_iter().filter_map(|id| self.get(catalog, id)) {
+            let mut health = peer.health.lock();
+            (health.slow_backoff, health.bad_read_through_at) = (None, None);
+            drop(health);
+            self.ping(&peer, Instant::now());
+        }
     }
 
     /// Pings the node in the background, unless a ping is under way or has just failed.

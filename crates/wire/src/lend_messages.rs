@@ -1,9 +1,13 @@
-//! How one broker copies a cached window from another.
+//! What a broker that has started or returned asks of the others.
 
 use baton_types::{Interval, Millis, TableId, Version, scan::Scan};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
+
+/// Asks a broker whether it is ready, and not catching up after an absence. It needs format 9.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsServing;
 
 /// Asks a broker for the partials that it has cached for a scan and an anchor.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use crate::{
     LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce,
     ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
-use crate::{GetLoadParts, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
+use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
@@ -129,6 +129,8 @@ requests! {
     // To servers
     RunLoadPart -> LoadPartDone;
     GetLoadParts -> LoadParts;
+    // To brokers
+    IsServing -> bool;
 }
 
 impl Request {

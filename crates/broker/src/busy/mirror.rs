@@ -16,7 +16,7 @@ use baton_segment::Segment;
 use baton_types::{Budget, EnvExt, FileRef, Millis, Offset, Offsets, Partition, SegmentMeta, TableId, Version};
 use baton_wire::{CopyTail, CopyUnsaved};
 use futures::{FutureExt, StreamExt, future::FusedFuture, stream::FuturesUnordered};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use std::{
     collections::BTreeSet,
     pin::pin,
@@ -42,6 +42,10 @@ const LONGEST_WAIT: Duration = Duration::from_millis(400);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A copy of the newest offsets has at most so many bytes. That is several of the largest checkpoints.
 const NEWEST_COPY_BYTES: u64 = 16 << 20;
+/// A partition that lacks more checkpoints than this is *far behind*. No query waits for it, and it is copied from the oldest
+/// on, in steps of about so many bytes. All partitions share the network, so larger copies would time out together.
+const MAX_AWAITED_CHECKPOINTS: usize = 3;
+const CATCH_UP_COPY_BYTES: u64 = 1 << 20;
 /// A checkpoint is copied ahead if it has at most so many times the bytes of the one before. A new leader's first one
 /// also has the events of the seconds in which nobody led.
 const USUAL_GROWTH: u64 = 2;
@@ -107,6 +111,8 @@ pub(crate) struct Mirror {
     bypassing: Arc<Semaphore>,
     is_stopped: AtomicBool,
     started: Instant,
+    /// When it last had nothing to catch up with, and nothing to bundle.
+    level_at: Mutex<Option<Instant>>,
 }
 
 /// The pieces of a plan that a mirror has, ready to be scanned.
@@ -135,9 +141,20 @@ impl Drop for Mirror {
 
 impl Mirror {
     fn new(table: TableId, all_bytes: Arc<AtomicU64>) -> Self {
-        let (runs, bundles, changed, committed, is_stopped) = Default::default();
+        let (runs, bundles, changed, committed, is_stopped, level_at) = Default::default();
         let bypassing = Arc::new(Semaphore::new(MAX_BYPASSING));
-        Self { table, runs, bundles, all_bytes, changed, committed, bypassing, is_stopped, started: Instant::now() }
+        Self {
+            table,
+            runs,
+            bundles,
+            all_bytes,
+            changed,
+            committed,
+            bypassing,
+            is_stopped,
+            started: Instant::now(),
+            level_at,
+        }
     }
 
     /// Starts a mirror, which follows the table until it is stopped or the table is dropped.
@@ -156,6 +173,21 @@ impl Mirror {
 
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
+    }
+
+    pub fn was_level(&self, since: Instant) -> bool {
+        self.level_at.lock().is_some_and(|at| at >= since)
+    }
+
+    /// Whether it lacks only the newest checkpoints, and what it has no memory for.
+    fn has_caught_up(&self, table: &Table, memory: &MirrorMemory) -> bool {
+        table.tails.iter().zip(self.runs.read().iter()).all(|(tail, run)| match run.offsets() {
+            Some(had) => {
+                let is_whole = had.start <= tail.cut || !memory.has_room_for_older_rows();
+                is_whole && catch_up_step(tail.entries_in(&(had.end..tail.saved))).is_none()
+            }
+            None => tail.entries.is_empty(),
+        })
     }
 
     /// Takes out of `tails` the offsets that the mirror has, and leaves all others there. `may_bypass` is for a read of
@@ -369,8 +401,11 @@ impl Mirror {
         partition: Partition,
         tail: &Tail,
         end: End,
-        offsets: Offsets,
+        mut offsets: Offsets,
     ) {
+        let step = catch_up_step(tail.entries_in(&offsets)).filter(|_| end == End::Newest);
+        let is_far_behind = step.is_some_and(|step_end| step_end < offsets.end);
+        offsets.end = step.unwrap_or(offsets.end);
         let (memory, entries) = (&broker.busy.memory, tail.entries_in(&offsets));
         // The ingester may still have a seal's rows as checkpoints, which are larger.
         let most_bytes = match end {
@@ -390,6 +425,9 @@ impl Mirror {
                 self.changed.notify_waiters();
             }
         };
+        if is_far_behind {
+            note_late(true);
+        }
         let is_copied = match timeout(LONGEST_WAIT, &mut copy).await {
             Ok(is_copied) => is_copied,
             Err(_) => {
@@ -397,7 +435,7 @@ impl Mirror {
                 copy.await
             }
         };
-        note_late(!is_copied);
+        note_late(!is_copied || is_far_behind);
         if !is_copied {
             sleep(RETRY_PAUSE).await;
         }
@@ -419,7 +457,9 @@ impl Mirror {
             }
             while broker.busy.memory.is_full() && self.drop_oldest() {}
             metrics::gauge!("baton_broker_mirror_bytes").set(self.all_bytes.load(Relaxed) as f64);
-            self.bundle(broker, table).await;
+            if !self.bundle(broker, table).await && self.has_caught_up(table, &broker.busy.memory) {
+                *self.level_at.lock() = Some(Instant::now());
+            }
             if indexed_at.elapsed() >= INDEX_INTERVAL {
                 let index = BundleIndex::new(|add| {
                     (0..).zip(self.runs.read().iter()).for_each(|(number, run)| add(Partition(number), run.batches()));
@@ -441,7 +481,8 @@ impl Mirror {
         oldest.inspect(|(_, partition, end)| self.change(Partition(*partition), |run| run.drop_before(*end))).is_some()
     }
 
-    async fn bundle(&self, broker: &Broker, table: &Table) {
+    /// Returns whether there was a bundle to write.
+    async fn bundle(&self, broker: &Broker, table: &Table) -> bool {
         let mut members = Vec::new();
         for ((partition, tail), run) in table.partitions().zip(self.runs.read().iter()) {
             let member = |batch: &Arc<TailBatch>| BundleMember {
@@ -457,8 +498,20 @@ impl Mirror {
         let place = |member: &BundleMember<Partition>, place| {
             self.change(member.owner, |run| run.place(&member.batch.offsets, place))
         };
+        let has_work = !bundling.gather.is_empty();
         bundling.carry_out(&*broker.env, &table.physical.spec, budget, place).await;
+        has_work
     }
+}
+
+/// Where the next copy ends, if a partition that lacks these entries is far behind.
+fn catch_up_step(lacking: &[Arc<TailEntry>]) -> Option<Offset> {
+    let mut bytes = 0;
+    let last = lacking.iter().find(|entry| {
+        bytes += entry_bytes([*entry]);
+        bytes >= CATCH_UP_COPY_BYTES
+    });
+    last.or(lacking.last()).filter(|_| lacking.len() > MAX_AWAITED_CHECKPOINTS).map(|entry| entry.offsets.end)
 }
 
 /// The tail's leader, if checkpoints can be copied from it ahead of their commits.

@@ -92,6 +92,11 @@ impl BusyTables {
         Self { config, memory: MirrorMemory::new(mirror_bytes), traffic: RwLock::default() }
     }
 
+    /// Whether each mirror has had its whole tail, in bundles, at some moment `since` then.
+    pub fn were_mirrors_level(&self, since: Instant) -> bool {
+        self.traffic.read().values().all(|it| it.shortcuts.read().mirror.as_ref().is_none_or(|it| it.was_level(since)))
+    }
+
     /// Counts a plan that is about to be read, and returns the table's shortcuts.
     pub fn observe(&self, table: TableId, plan: &ScanPlan) -> Shortcuts {
         let known = self.traffic.read().get(&table).cloned();

@@ -66,7 +66,7 @@ impl PinRounds {
         _ = self.ended.subscribe().wait_for(|ended| *ended >= round).await;
     }
 
-    pub(super) fn under_way_since(&self) -> Option<Instant> {
+    pub fn under_way_since(&self) -> Option<Instant> {
         self.state.lock().under_way_since
     }
 

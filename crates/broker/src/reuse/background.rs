@@ -115,6 +115,11 @@ pub(super) async fn keep_refreshing(broker: Arc<Broker>) {
             return;
         };
         let last = window.credit.updated_at.filter(|at| at.elapsed() < windows.refresh_period(&window));
+        // Without the cells that are still to come, a member would read their rows.
+        let awaits_cells = last.is_none() && window.member().is_some_and(|member| member.has_backlog());
+        if awaits_cells && windows.refreshes.add(Instant::now() + windows.feeds.review_interval(), &shared) {
+            return;
+        }
         if last.is_none() {
             window = Box::pin(refresh(broker, window)).await;
         }

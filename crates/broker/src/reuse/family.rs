@@ -30,6 +30,8 @@ const EVENTS_PER_CHECKPOINT: f64 = 50.0;
 const FOLD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most commits that a family is folding at a time. A panel that needs further ones reads them by itself.
 const MAX_PENDING_FOLDS: usize = 64;
+/// The same for the commits of a backlog, which wait for their turns.
+const MAX_BACKLOG_FOLDS: usize = 1_024;
 
 /// If the members want more values of a selector than this, a fold takes all its values.
 const MAX_LISTED_VALUES: usize = 16_384;
@@ -69,7 +71,8 @@ struct State {
     /// When a fold last had too many cells, or failed in another way that would recur.
     unfit_at: Option<Instant>,
     deltas: BTreeMap<Version, Arc<Delta>>,
-    pending: usize,
+    /// How many folds have not ended: of commits that are no backlog, and of those that are.
+    pending: [usize; 2],
     /// The commits up to this one are too old to be folded.
     dropped_to: Version,
 }
@@ -103,10 +106,15 @@ impl Member {
     /// The cells of a commit's appends, which may still be on their way. `None` if it must read those rows by itself.
     pub fn delta(&self, commit: &Arc<Commit>) -> Option<Arc<Delta>> {
         let mut state = self.family.state.lock();
-        if let Some(delta) = state.deltas.get(&commit.version) {
-            return (delta.admissions >= self.since && !delta.has_failed()).then(|| delta.clone());
-        }
-        self.family.start_fold(&mut state, commit)
+        let delta = match state.deltas.get(&commit.version) {
+            Some(delta) => (delta.admissions >= self.since && !delta.has_failed()).then(|| delta.clone()),
+            None => self.family.start_fold(&mut state, commit),
+        };
+        delta.filter(|delta| !commit.is_backlog || delta.cells.initialized())
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.family.has_backlog()
     }
 }
 
@@ -154,7 +162,9 @@ impl Family {
     }
 
     fn start_fold(self: &Arc<Self>, state: &mut State, commit: &Arc<Commit>) -> Option<Arc<Delta>> {
-        let may_fold = state.is_worthwhile && state.unfit_at.is_none() && state.pending < MAX_PENDING_FOLDS;
+        let lane = usize::from(commit.is_backlog);
+        let has_room = state.pending[lane] < [MAX_PENDING_FOLDS, MAX_BACKLOG_FOLDS][lane];
+        let may_fold = state.is_worthwhile && state.unfit_at.is_none() && has_room;
         if !may_fold || commit.version <= state.dropped_to {
             return None;
         }
@@ -162,8 +172,12 @@ impl Family {
         let scan = state.limited_scan(&self.scan);
         self.folds.send(Fold { family: self.clone(), scan, commit: commit.clone(), delta: delta.clone() }).ok()?;
         state.deltas.insert(commit.version, delta.clone());
-        state.pending += 1;
+        state.pending[lane] += 1;
         Some(delta)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().pending[usize::from(true)] > 0
     }
 
     pub fn has_members(&self) -> bool {
@@ -208,6 +222,10 @@ pub(super) struct Fold {
 }
 
 impl Fold {
+    pub fn is_backlog(&self) -> bool {
+        self.commit.is_backlog
+    }
+
     pub async fn run(self, broker: Arc<Broker>, most_bytes: usize) {
         let cells = timeout(FOLD_TIMEOUT, self.read(&broker)).await.unwrap_or(Err(QueryError::Deadline));
         let is_unfit = match &cells {
@@ -218,7 +236,7 @@ impl Fold {
         let outcome = if cells.is_some() { "done" } else { "failed" };
         metrics::counter!("baton_broker_family_folds_total", "outcome" => outcome).increment(1);
         let mut state = self.family.state.lock();
-        state.pending -= 1;
+        state.pending[usize::from(self.is_backlog())] -= 1;
         state.unfit_at = is_unfit.then(Instant::now).or(state.unfit_at);
         drop(state);
         _ = self.delta.cells.set(cells);

@@ -3,12 +3,13 @@
 use super::{
     BackgroundRefresh, MAX_AGE,
     family::{Family, Fold, Member},
-    history::History,
+    history::{History, Rates},
 };
 use crate::{Broker, gather::Reader, route::stable_hash};
 use baton_catalog::Catalog;
 use baton_scan::Panel;
 use baton_types::{EnvExt, Millis, TableId, Version, scan::Scan};
+use futures::future::OptionFuture;
 use parking_lot::{Mutex, RwLock};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -16,7 +17,10 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    sync::{
+        Semaphore,
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    },
     time::sleep,
 };
 
@@ -31,6 +35,10 @@ const REVIEWS_PER_PERIOD: u32 = 20;
 const CELLS_PERIODS: u32 = 2;
 /// Offsets are kept for 15 minutes, which is longer than rows stay in a tail.
 const OFFSETS_PERIODS: u32 = 45;
+/// Families are judged by the median of the rates at so many reviews.
+const RATES_KEPT: usize = 60;
+/// So many folds of a backlog run at a time, so that queries and the newest commits do not queue behind them.
+const BACKLOG_FOLDS_AT_ONCE: usize = 3;
 
 /// One table's history and families.
 #[derive(Default)]
@@ -38,6 +46,23 @@ pub(super) struct Feed {
     pub history: RwLock<History>,
     /// By the hash of their scans. Each has a member, so the cache's size bounds their number.
     families: Mutex<BTreeMap<u64, Arc<Family>>>,
+    /// The rates at the last reviews that found any events, oldest first.
+    rates: Mutex<VecDeque<Rates>>,
+}
+
+impl Feed {
+    /// The rates that the table usually has. By the `latest` alone, every family would fold after an outage, and none while
+    /// ingestion catches up.
+    fn usual_rates(&self, latest: Rates) -> Rates {
+        let mut rates = self.rates.lock();
+        rates.extend(Some(latest).filter(|it| it.events > 0.0));
+        if rates.len() > RATES_KEPT {
+            rates.pop_front();
+        }
+        let mut sorted = Vec::from(rates.clone());
+        sorted.sort_by(|one, other| one.events.total_cmp(&other.events));
+        sorted.get(sorted.len() / 2).copied().unwrap_or(latest)
+    }
 }
 
 pub(super) struct Feeds {
@@ -77,6 +102,14 @@ impl Feeds {
         (family.scan == shared).then(|| family.admit(panel))
     }
 
+    pub fn has_backlog(&self) -> bool {
+        self.tables.read().values().any(|feed| feed.families.lock().values().any(|family| family.has_backlog()))
+    }
+
+    pub fn review_interval(&self) -> Duration {
+        self.config.every / REVIEWS_PER_PERIOD
+    }
+
     /// How often a member must take its cells, if no query has it do so.
     pub fn member_period(&self) -> Duration {
         *self.cells_lifetime.lock() / CELLS_PERIODS
@@ -98,7 +131,7 @@ impl Feeds {
             feed.families.lock().retain(|_, family| family.has_members());
             let families: Vec<_> = feed.families.lock().values().cloned().collect();
             let history = feed.history.read();
-            let rates = history.rates(every / 4);
+            let rates = feed.usual_rates(history.rates(every / 4));
             for family in families.iter().filter(|family| family.review(rates, fewest_in_family, every)) {
                 let new = history.up_to(catalog.version).take_while(|commit| commit.version > folded_to);
                 new.filter(|commit| !commit.appends.is_empty()).for_each(|commit| family.fold(commit));
@@ -134,7 +167,7 @@ impl Feeds {
 pub(super) async fn keep_reviewing(broker: Arc<Broker>) {
     let (feeds, mut reviews) = (&broker.windows.feeds, VecDeque::new());
     loop {
-        sleep(feeds.config.every / REVIEWS_PER_PERIOD).await;
+        sleep(feeds.review_interval()).await;
         let catalog = broker.newest();
         // A fold that has failed gets a second try.
         let folded_to = reviews.iter().nth_back(1).copied().unwrap_or(catalog.version);
@@ -150,7 +183,29 @@ pub(super) async fn keep_reviewing(broker: Arc<Broker>) {
 pub(super) async fn keep_folding(broker: Arc<Broker>) {
     let feeds = &broker.windows.feeds;
     let mut folds = feeds.folds.1.lock().await;
+    let backlog_turns = Arc::new(Semaphore::new(BACKLOG_FOLDS_AT_ONCE));
     while let Some(fold) = folds.recv().await {
-        broker.env.start(fold.run(broker.clone(), feeds.cache_bytes / CELLS_SHARE / LARGEST_DELTA_SHARE));
+        let turn = OptionFuture::from(fold.is_backlog().then(|| backlog_turns.clone().acquire_owned()));
+        let (owner, most_bytes) = (broker.clone(), feeds.cache_bytes / CELLS_SHARE / LARGEST_DELTA_SHARE);
+        broker.env.start(async move {
+            let _turn = turn.await;
+            Box::pin(fold.run(owner, most_bytes)).await;
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_and_its_backlog_leave_the_usual_rate_alone_and_a_lasting_change_does_not() {
+        let feed = Feed::default();
+        let after = |reviews, events| {
+            Vec::from_iter((0..reviews).map(|_| feed.usual_rates(Rates { events, checkpoints: 40.0 }).events))
+        };
+        let usual = [after(60, 6e5), after(100, 0.0), after(15, 2e6), after(60, 6e5)].concat();
+        assert!(usual.iter().all(|events| *events == 6e5));
+        assert_eq!(after(31, 1e3).last(), Some(&1e3));
     }
 }

@@ -13,11 +13,17 @@ use tokio::time::Instant;
 const MAX_SPANS: usize = 64;
 /// Time that is older than this is taken to have rows.
 const OCCUPIED_AGE: Millis = 5 * MINUTE;
+/// A commit is part of a *backlog* if, when it is first seen, newer ones have more than so many events, and more than so many
+/// checkpoints for each partition.
+const BACKLOG_EVENTS: u64 = 200_000;
+const BACKLOG_ROUNDS: usize = 2;
 
 /// All that one version changed in the table's rows.
 pub(super) struct Commit {
     pub version: Version,
     pub seen_at: Instant,
+    /// No query waits for such a commit to be folded, since it would wait for the whole backlog.
+    pub is_backlog: bool,
     /// Includes the spans of all its changes.
     pub spans: Intervals,
     /// Its changes that appended events, newest first.
@@ -45,6 +51,10 @@ impl Commit {
 
 fn spans_of<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Intervals {
     changes.into_iter().flat_map(|change| change.spans.iter()).collect::<Intervals>().coarsen(MAX_SPANS)
+}
+
+fn events_of(changes: &[&Change]) -> u64 {
+    changes.iter().flat_map(|change| &change.appended).map(|(_, offsets)| offsets.end.0 - offsets.start.0).sum()
 }
 
 /// How fast a table is being appended to, by the second.
@@ -94,7 +104,11 @@ impl History {
         }
         // A replacement may name all time, so only the table can say where the rows are after it.
         let asks_table = starts_over || changes.iter().any(|it| it.appended.is_none() && !it.only_removes);
+        let (mut newer_events, mut newer_changes) = (events_of(&changes), changes.len());
         for of_commit in changes.chunk_by(|a, b| a.version == b.version).rev() {
+            newer_events -= events_of(of_commit);
+            newer_changes -= of_commit.len();
+            let is_backlog = newer_events > BACKLOG_EVENTS && newer_changes > BACKLOG_ROUNDS * table.tails.len();
             let (version, spans) = (of_commit[0].version, spans_of(of_commit.iter().copied()));
             let occupied = if asks_table && version == changes[0].version {
                 table.occupied_time(old_time.to)
@@ -104,7 +118,7 @@ impl History {
             };
             let (appends, others) = of_commit.iter().copied().cloned().partition(|it| it.appended.is_some());
             let occupied = occupied.coarsen(MAX_SPANS);
-            let commit = Commit { version, seen_at: Instant::now(), spans, appends, others, occupied };
+            let commit = Commit { version, seen_at: Instant::now(), is_backlog, spans, appends, others, occupied };
             self.new_bytes += commit.bytes();
             self.commits.push_back(Arc::new(commit));
         }

@@ -8,57 +8,21 @@ use super::{
     update::Cached,
     window::{RECENT, Window},
 };
-use crate::{Broker, gather::Reader, route::stable_hash};
+use crate::{Broker, gather::Reader, peers::SILENCE_TIMEOUT, route::stable_hash};
 use baton_catalog::Role;
 use baton_scan::Partial;
 use baton_types::Format;
-use baton_wire::{LendWindow, LentPart, LentWindow, TransportExt};
+use baton_wire::{LendWindow, LentPart, LentWindow};
 use futures::{StreamExt, stream::FuturesUnordered};
-use parking_lot::Mutex;
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 /// A larger window is not lent.
 const MAX_LENT_BYTES: usize = 4 << 20;
 /// So many brokers are asked for a window, at most.
 const MAX_LENDERS: usize = 16;
-/// A broker that takes longer to reply is not asked again for the second of these times.
+/// A broker that answers pings is waited for this long.
 const LENDING_TIMEOUT: Duration = Duration::from_millis(400);
-const SILENT_LENDER_REST: Duration = Duration::from_secs(10);
-
-/// What a broker remembers of borrowing.
-pub(super) struct Borrowing {
-    started: Instant,
-    /// By name, when each other broker last replied and when it was last found silent.
-    lenders: Mutex<BTreeMap<String, Lender>>,
-}
-
-#[derive(Default)]
-struct Lender {
-    replied_at: Option<Instant>,
-    silent_at: Option<Instant>,
-}
-
-impl Borrowing {
-    pub fn new() -> Self {
-        Self { started: Instant::now(), lenders: Mutex::default() }
-    }
-
-    fn is_resting(&self, name: &str) -> bool {
-        self.lenders.lock().get(name).and_then(|it| it.silent_at).is_some_and(|at| at.elapsed() < SILENT_LENDER_REST)
-    }
-
-    /// One slow reply among others does not make a broker silent.
-    fn note(&self, name: &str, has_replied: bool) {
-        let mut lenders = self.lenders.lock();
-        let lender = lenders.entry(name.to_owned()).or_default();
-        if has_replied {
-            *lender = Lender { replied_at: Some(Instant::now()), silent_at: None };
-        } else if lender.replied_at.is_none_or(|at| at.elapsed() >= LENDING_TIMEOUT) {
-            lender.silent_at = Some(Instant::now());
-        }
-    }
-}
 
 /// Fills a window that has no rows with those of a borrowed one. `None` if it does not.
 pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentWindow) -> Option<()> {
@@ -74,7 +38,7 @@ pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentW
 
 impl WindowCache {
     pub(super) fn is_warming_up(&self) -> bool {
-        self.borrowing.started.elapsed() < self.background.watched_for()
+        self.started.elapsed() < self.background.watched_for()
     }
 
     /// A copy of the window, from the first broker that has it.
@@ -85,19 +49,25 @@ impl WindowCache {
         }
         let request = &LendWindow { owner: broker.replica.owner(), table, scan, anchor, summaries };
         let mut replies = FuturesUnordered::new();
-        for node in reader.catalog.nodes.values() {
-            let is_lender = node.role == Role::Broker && node.name != broker.name;
-            if is_lender && replies.len() < MAX_LENDERS && !self.borrowing.is_resting(&node.name) {
+        let (peers, now) = (&broker.peers, Instant::now());
+        for (id, node) in reader.catalog.nodes.iter() {
+            if node.role == Role::Broker
+                && node.name != broker.name
+                && replies.len() < MAX_LENDERS
+                && let Some(peer) = peers.get(reader.catalog, *id).filter(|it| peers.health_penalty(it, now) == 0)
+            {
                 replies.push(async move {
-                    let reply = broker.transport.call(&node.address, request.clone(), LENDING_TIMEOUT).await;
-                    self.borrowing.note(&node.name, reply.is_ok());
-                    reply
+                    tokio::select! {
+                        biased;
+                        reply = timeout(LENDING_TIMEOUT, peers.call(&peer, request.clone())) => reply.ok()?.ok()?,
+                        () = peers.until_silent(&peer, SILENCE_TIMEOUT) => None,
+                    }
                 });
             }
         }
         while let Some(reply) = replies.next().await {
-            if let Ok(Some(lent)) = reply {
-                return Some(lent);
+            if reply.is_some() {
+                return reply;
             }
         }
         None

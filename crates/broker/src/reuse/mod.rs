@@ -120,7 +120,7 @@ pub(crate) struct WindowCache {
     /// Windows that slide by a multiple of this are prefetched.
     least_step: Millis,
     prefetches: Schedule,
-    borrowing: lending::Borrowing,
+    started: Instant,
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
@@ -226,8 +226,13 @@ impl WindowCache {
             refreshes: Schedule::new(bytes),
             least_step,
             prefetches: Schedule::new(bytes),
-            borrowing: lending::Borrowing::new(),
+            started: Instant::now(),
         }
+    }
+
+    /// Whether commits are waiting to be folded, or windows are overdue for their background refresh.
+    pub fn is_behind(&self) -> bool {
+        self.feeds.has_backlog() || self.refreshes.is_late_by(self.feeds.review_interval())
     }
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.

@@ -42,6 +42,10 @@ impl Schedule {
         has_room
     }
 
+    pub fn is_late_by(&self, delay: Duration) -> bool {
+        self.queue.lock().windows.keys().next().is_some_and(|(due, _)| due.elapsed() >= delay)
+    }
+
     /// Waits until a window that is still cached is due, and takes it out. It looks one to four times in each `tick`.
     pub async fn next(&self, tick: Duration) -> SharedWindow {
         let take_due =
