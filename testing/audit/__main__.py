@@ -24,6 +24,7 @@ from .plants import PLANTS
 from .portal import episode as portal
 from .record import Record
 from .table import Table
+from .together import episode as together
 
 # A run that has none of one of these has not tested what it claims to.
 EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in partitions", "HAVING answered in partitions",
@@ -95,6 +96,7 @@ def parse_options():
             ("replays", 0, "times a round that rejected events are replayed beside deletions and replacements"),
             ("users", 0, "times a round that several users share a table during a storm; the cluster then asks for tokens"),
             ("portals", 0, "times a round that tenants with signed tokens ask joins of a table that drops repeats, under faults of their own"),
+            ("together", 0, "times a round that busy dashboards join Kafka's repeats and keys, beside most other features; needs --kafka and three ingesters"),
             ("disk-faults", 0, "times a round that a mount is lost, a disk is full or reads fail, as also happens in storms; not with --s3"),
             ("keep-local", 0, "seconds after which the tables' raw rows are in deep storage alone; 0 for never"),
             ("erasure-gap", 0.0, "mean seconds between deletions of a few rows from all of a table's time; 0 for none"),
@@ -120,7 +122,7 @@ def parse_options():
     options = parser.parse_args()
     for flag, given, needs in [
             ("outages", options.outages, ["s3"]), ("blackouts", options.blackouts, ["s3", "etcd"]),
-            ("kafka-faults", options.kafka_faults, ["kafka"]), ("s3-faults", options.s3_faults, ["s3"]),
+            ("kafka-faults", options.kafka_faults, ["kafka"]), ("s3-faults", options.s3_faults, ["s3"]), ("together", options.together, ["kafka"]),
             ("intruders", options.intruders, ["s3", "etcd"]), ("no-conditional-writes", not options.conditional_writes, ["s3", "etcd"])]:
         if given and not all(getattr(options, need) for need in needs):
             parser.error(f"--{flag} needs --{' and --'.join(needs)}")
@@ -235,7 +237,7 @@ def needed_evidence(options):
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
     needed += ["right answers from a table that is rolled up", "refusals as rows_gone", "right answers about a forgotten value"] * bool(options.roll_ups)
     needed += (shaping.EVIDENCE + ["changes: definition, with SQL"] * bool(options.redefine_gap)) * bool(options.shaping)
-    for option, episode in dict(relational=relational, prepared=prepared, files=awkward_files, users=tenants, portals=portal).items():
+    for option, episode in dict(relational=relational, prepared=prepared, files=awkward_files, users=tenants, portals=portal, together=together).items():
         needed += episode.EVIDENCE * bool(getattr(options, option))
     needed += replays.EVIDENCE * (options.replays >= len(replays.KINDS))
     needed += ["erasures that rewrote one file"] * bool(options.erasures)
@@ -257,7 +259,7 @@ def main():
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         options.dir = options.dir or Path(tempfile.mkdtemp(prefix="baton-audit-"))
         print(f"seed {options.seed}, record in {options.dir}", flush=True)
-        settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups or options.retention)
+        settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups or options.retention or options.together)
         if options.drills:
             settings = schedule.SETTINGS
         with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates) as cluster:

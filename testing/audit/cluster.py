@@ -93,7 +93,7 @@ class Cluster:
             clocks.install(self)
         for node in self.of("broker"):
             node.argv += ["--pg-port", PG] + ["--stop-delay", "3s"] * bool(options.upgrade_from)
-        self.admin_token = secrets.token_hex(32) if options.users or options.portals else None
+        self.admin_token = secrets.token_hex(32) if options.users or options.portals or options.together else None
         if self.admin_token:
             self.env["BATON_TOKEN_FILE"] = str(self.dir / "admin.token")
             Path(self.env["BATON_TOKEN_FILE"]).write_text(self.admin_token)

@@ -15,6 +15,7 @@ from .data import LOADED
 from .drills import expiry, rules
 from .model import NEVER, Model, differs, millis, parse
 from .portal import rules as portal_rules
+from .together import rules as together_rules
 
 ANSWERS, MODELS, PLAUSIBLE_SAMPLES = [], {}, {}  # Shared with the processes that judge answers.
 EXPECTED_ERRORS = {"no_reply", "overloaded", "missing_data", "unavailable", "outcome_unknown", "deadline", "export_failed"}
@@ -177,6 +178,7 @@ def judge(directory):
     findings += check_errors(history)
     findings += expiry.check(history, counts)
     findings += portal_rules.check(history, counts)
+    findings += together_rules.check(directory, history, counts)
     versions = Progress([e for e in history if e["kind"] != "change"], "version")
     for table in [e["table"] for e in history if e["kind"] == "table"]:
         entries = [e for e in history if e.get("table") == table]

@@ -12,6 +12,7 @@ from . import clocks, faults, losses, outages, questions, web
 from .episodes import (awkward_files, disks, erasure, intruders, kafka_faults, prepared, relational, repeats, replays, retention, roll_up, rot,
                        s3_faults, shaping, tenants)
 from .portal import episode as portal
+from .together import episode as together
 from .waiting import wait
 
 NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
@@ -19,7 +20,7 @@ NETWORK = [faults.isolate, faults.one_way, faults.some_links, faults.split]
 EPISODES = dict(intruders=intruders.KINDS, kafka_faults=kafka_faults.KINDS, s3_faults=s3_faults.KINDS, rot=rot.KINDS,
                 retention=retention.KINDS, repeats=repeats.KINDS, roll_ups=roll_up.KINDS, erasures=erasure.KINDS, shaping=shaping.KINDS,
                 relational=relational.KINDS, prepared=prepared.KINDS, files=awkward_files.KINDS, replays=replays.KINDS, users=tenants.KINDS,
-                portals=portal.KINDS, disk_faults=disks.KINDS)
+                portals=portal.KINDS, disk_faults=disks.KINDS, together=together.KINDS)
 
 
 class Nemesis:
