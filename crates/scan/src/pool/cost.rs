@@ -46,6 +46,8 @@ const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_mil
 const SMALL_SECTION_ROWS: usize = 1 << 16;
 /// An estimate looks at no more than this many inputs, and in each at so many zones' bounds and so many blocks' rows.
 const SAMPLED_INPUTS: usize = 8;
+/// It looks at fewer inputs if opening them would take more nanoseconds than this, since its thread has other requests to answer.
+const MOST_SAMPLING: f64 = 500_000.0;
 /// What binding and trying out the filter on one input may take, in the steps of [`work_budget`].
 const STEPS_PER_SAMPLE: u64 = 2 << 20;
 const SAMPLED_ZONES: usize = 64;
@@ -195,8 +197,9 @@ impl<'a> CostModel<'a> {
     /// Looks closely at a few inputs, and takes the others to be like them.
     pub fn estimate(&self, inputs: &[Input]) -> Result<Estimate> {
         let blocks_of = |input: &Input| input.section().map_or(0, Section::blocks) as f64;
+        let samples = (MOST_SAMPLING / self.per_input).floor().clamp(1.0, SAMPLED_INPUTS as f64);
         // Each sample stands for an equal share of all the blocks, so large inputs are the likely ones.
-        let share = inputs.iter().map(blocks_of).sum::<f64>() / SAMPLED_INPUTS as f64;
+        let share = inputs.iter().map(blocks_of).sum::<f64>() / samples;
         let (mut blocks, mut selected, mut groups, mut passed) = (0.0, 0.0, 1.0f64, share / 2.0);
         let (mut likely_groups, mut may_have_bitmaps) = (0.0f64, false);
         for input in inputs {
