@@ -32,6 +32,8 @@ struct Rig {
     state: Mutex<Option<Ingestion>>,
     lost_files: Mutex<usize>,
     sealers: Mutex<Vec<u64>>,
+    /// Commits wait while a test holds this.
+    committing: tokio::sync::Mutex<()>,
     /// As a coordinator does once the cluster has finished its upgrade from release 0.2.
     tells_definitions: Mutex<bool>,
     /// Ingesters of other names are assigned nothing.
@@ -66,6 +68,7 @@ impl Transport for Rig {
                 );
             }
             (_, Request::Save(save)) => {
+                drop(self.committing.lock().await);
                 self.commit(Op::Table(TABLE, save.op))?;
                 return answer::<Save>(self.tail());
             }
@@ -268,6 +271,26 @@ async fn until<T>(look: impl AsyncFn() -> Option<T>) -> T {
         }
     };
     timeout(TIMEOUT, wait).await.expect("it never happened")
+}
+
+#[tokio::test]
+async fn what_piled_up_while_nothing_was_committed_is_saved_in_small_checkpoints() {
+    // A fetch brings one such append.
+    const EVENTS: u64 = 1_200;
+    let interval = Duration::from_millis(400);
+    let rig = Rig::start(|config| config.checkpoint_interval = interval).await;
+    rig.append_long(EVENTS as usize, 1_000).await;
+    rig.saved(EVENTS).await;
+    let outage = rig.committing.lock().await;
+    for _ in 0..8 {
+        rig.append_long(EVENTS as usize, 1_000).await;
+    }
+    // A new epoch begins with the whole backlog in the log, however slow this machine is.
+    rig.alter(TableOp::Assign { partition: PARTITION, leader: Some(NodeId(2)), follower: None });
+    drop(outage);
+    rig.saved(9 * EVENTS).await;
+    assert_eq!(rig.tail().entries_in(&(Offset(EVENTS)..Offset(9 * EVENTS)))[0].offsets.end, Offset(2 * EVENTS));
+    assert_eq!(rig.count(0..9 * EVENTS).await, Ok(9 * EVENTS as i64));
 }
 
 #[tokio::test]
