@@ -719,7 +719,9 @@ impl Handler for Broker {
     async fn handle(&self, request: Request) -> Result<Bytes, CallError> {
         match request {
             Request::Ping(Ping) => answer::<Ping>(()),
-            Request::IsServing(_) => answer::<baton_wire::IsServing>(self.has_started() && !self.readiness.is_behind()),
+            Request::IsServing(_) => {
+                answer::<baton_wire::IsServing>(self.has_started() && self.readiness.can_replace())
+            }
             Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
             Request::GetNewest(request) => request.answer(&self.name, &self.replica),
             Request::LendWindow(request) => answer::<baton_wire::LendWindow>(self.windows.lend(self, request).await),

@@ -33,6 +33,7 @@ struct State {
     is_behind: bool,
     /// While it is behind: whether another broker serves, as far as is known.
     is_replaced: bool,
+    is_leaving: bool,
 }
 
 impl State {
@@ -44,12 +45,13 @@ impl State {
 
 impl Readiness {
     pub fn new() -> Self {
-        Self(Mutex::new(State { ran_at: Instant::now(), is_behind: false, is_replaced: false }))
+        Self(Mutex::new(State { ran_at: Instant::now(), is_behind: false, is_replaced: false, is_leaving: false }))
     }
 
-    pub fn is_behind(&self) -> bool {
+    /// Whether another broker may stand back for this one.
+    pub fn can_replace(&self) -> bool {
         let state = self.0.lock();
-        state.is_behind || state.was_paused()
+        !(state.is_behind || state.was_paused() || state.is_leaving)
     }
 
     pub fn stands_back(&self, broker: &impl Subject) -> bool {
@@ -124,6 +126,11 @@ pub(crate) trait Subject {
 }
 
 impl Broker {
+    /// Notes that `/ready` fails from now on, because the node is about to stop.
+    pub fn note_leaving(&self) {
+        self.readiness.0.lock().is_leaving = true;
+    }
+
     /// Their addresses. Brokers of an earlier release cannot say whether they serve, so they do not count.
     fn other_brokers(&self) -> Vec<String> {
         let catalog = self.newest();
@@ -244,7 +251,7 @@ mod tests {
     async fn it_stands_back_only_while_another_broker_serves() {
         let rig = Rig::start(Fake { is_cut_off: true.into(), is_lacking: true.into(), ..Fake::default() }).await;
         assert_eq!(rig.unready_of(30_000).await, 0, "nobody can pin a version, or nobody can be reached");
-        assert!(rig.0.0.is_behind());
+        assert!(!rig.0.0.can_replace());
 
         rig.fake().is_cut_off.store(false, Relaxed);
         rig.fake().is_another_serving.store(true, Relaxed);

@@ -22,7 +22,7 @@ use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
 use baton_types::Span;
 use baton_wire::{Credentials, TcpTransport, Tls};
-use futures::future::OptionFuture;
+use futures::{FutureExt, future::OptionFuture};
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -181,6 +181,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
         drop(starting);
+        if let Some(service) = service.clone() {
+            tokio::spawn(leaving.clone().cancelled_owned().map(move |()| service.broker.note_leaving()));
+        }
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
         let postgres = postgres.zip(service.clone());
         let postgres =
