@@ -48,6 +48,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [one-meaning](one-meaning.md) | Reading a rolled-up summary after its text has changed its meaning |
 | [identity](identity.md) | Which cluster a deep storage belongs to, restores, and what a store must do |
 | [last-copy](last-copy.md) | Why a server looks at the original before it deletes a copy |
+| [returns](returns.md) | A broker that comes back with old state, and ingestion that catches up |
 | [cut-off](cut-off.md) | Nodes that reach everybody but deep storage |
 | **Answering** | |
 | [functions](functions.md) | Scalar functions where the data is, once for each value |
