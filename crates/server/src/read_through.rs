@@ -84,7 +84,7 @@ impl Server {
             plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {
             match read {
-                Ok(excerpt) => round.open.push((asked, OpenSegment::Excerpt(excerpt))),
+                Ok(excerpt) => round.open.push((asked, excerpt)),
                 Err(error) => round.failed.push((asked, reason(&error))),
             }
         }

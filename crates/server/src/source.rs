@@ -20,29 +20,35 @@ pub enum OpenSegment {
     Disk(Arc<MappedSegment>),
     DeepStore(Segment),
     /// What one scan needs of one section.
-    Excerpt(Segment),
+    Excerpt {
+        segment: Segment,
+        /// The piece's blocks, by their numbers here. It is made of whole pages, which may also have a neighbouring piece's.
+        blocks: Option<std::ops::Range<usize>>,
+    },
 }
 
 impl OpenSegment {
     pub fn segment(&self) -> &Segment {
         match self {
             Self::Disk(mapped) => &mapped.segment,
-            Self::DeepStore(segment) | Self::Excerpt(segment) => segment,
+            Self::DeepStore(segment) | Self::Excerpt { segment, .. } => segment,
         }
     }
 
     pub fn on_disk(&self) -> Option<&Arc<MappedSegment>> {
         match self {
             Self::Disk(mapped) => Some(mapped),
-            Self::DeepStore(_) | Self::Excerpt(_) => None,
+            Self::DeepStore(_) | Self::Excerpt { .. } => None,
         }
     }
 
     pub fn input(&self, piece: &SegmentPiece) -> Input {
         let SegmentPiece { file: _, section, intervals, offsets, hidden, blocks: _ } = piece.clone();
-        let section = if matches!(self, Self::Excerpt(_)) { 0 } else { section.into() };
-        // An excerpt has no other blocks than the piece's, and numbers them anew.
-        let only = piece.block_range().filter(|_| !matches!(self, Self::Excerpt(_))).map(|blocks| {
+        let (section, blocks) = match self {
+            Self::Excerpt { blocks, .. } => (0, blocks.clone()),
+            Self::Disk(_) | Self::DeepStore(_) => (section.into(), piece.block_range()),
+        };
+        let only = blocks.map(|blocks| {
             let rows = self.segment().sections().get(section).map_or(0, |it| it.rows());
             RowMask::of_range(blocks.start * BLOCK..rows.min(blocks.end * BLOCK)).into()
         });

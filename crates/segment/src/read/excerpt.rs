@@ -108,6 +108,13 @@ impl Excerpt {
         self.pages.retain(|&page| format::blocks_of_page(page, blocks).any(&is_wanted));
     }
 
+    /// The numbers that these blocks of the section have in the assembled segment, as far as their pages are chosen.
+    pub fn renumber(&self, blocks: Range<usize>) -> Range<usize> {
+        let chosen = || self.pages.iter().flat_map(|&page| format::blocks_of_page(page, self.blocks()));
+        let before = |block: usize| chosen().take_while(|it| *it < block).count();
+        before(blocks.start)..before(blocks.end)
+    }
+
     /// The extents with the directories of the chosen columns and the checksums of their pages. For a column without
     /// pages, the extent is all its blocks.
     pub fn heads(&self) -> impl Iterator<Item = Extent> {

@@ -8,13 +8,14 @@ mod prune;
 
 pub use fetch::{CacheSizes, cache_of};
 
+use crate::source::OpenSegment;
 use baton_catalog::SegmentPiece;
 use baton_holder::{DeepStore, FetchError};
-use baton_segment::{Excerpt, Extent, Segment};
+use baton_segment::{Excerpt, Extent};
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, FileRef, OFFSET, TIME, json::path_column, scan::Expr, scan::Scan};
 use fetch::Fetcher;
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 /// Fetched bytes are in memory twice at most: as they came, and put together.
 const COPIES: u64 = 2;
@@ -24,6 +25,8 @@ pub struct ReadPlan {
     file: FileRef,
     excerpt: Excerpt,
     extents: Vec<Extent>,
+    /// See [`SegmentPiece::blocks`].
+    blocks: Option<Range<usize>>,
 }
 
 impl ReadPlan {
@@ -83,24 +86,27 @@ impl RangeReader {
         outlines.extend(excerpt.heads());
         let memory = self.memory.reserve(memory_for(&outlines)).await;
         let fetched = self.fetcher.extents(file, &outlines).await?;
-        let (scan, intervals, blocks) =
-            (scan.clone(), piece.intervals.clone(), piece.block_range().unwrap_or(0..usize::MAX));
+        let (scan, intervals, blocks) = (scan.clone(), piece.intervals.clone(), piece.block_range());
         let planned = self.env.compute(move || {
             let _until_done = memory;
             if is_pruned {
                 let candidates = prune::candidate_blocks(&excerpt, &fetched, &intervals, scan.filter.prunable())?;
-                excerpt.retain_blocks(|block| candidates[block] && blocks.contains(&block));
+                excerpt
+                    .retain_blocks(|block| candidates[block] && blocks.as_ref().is_none_or(|it| it.contains(&block)));
             }
             let extents = excerpt.extents(&fetched)?;
-            Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpt, extents }))
+            Ok((!excerpt.is_empty()).then_some(ReadPlan { file, excerpt, extents, blocks }))
         });
         planned.await.map_err(|error| damaged(file, error))
     }
 
     /// A file with one section, which has all the rows of the piece that the scan can select.
-    pub async fn read(&self, ReadPlan { file, excerpt, extents }: ReadPlan) -> Result<Segment, FetchError> {
+    pub async fn read(&self, ReadPlan { file, excerpt, extents, blocks }: ReadPlan) -> Result<OpenSegment, FetchError> {
         let fetched = self.fetcher.extents(file, &extents).await?;
-        self.env.compute(move || excerpt.assemble(&fetched)).await.map_err(|error| damaged(file, error))
+        let blocks = blocks.map(|blocks| excerpt.renumber(blocks));
+        let segment =
+            self.env.compute(move || excerpt.assemble(&fetched)).await.map_err(|error| damaged(file, error))?;
+        Ok(OpenSegment::Excerpt { segment, blocks })
     }
 }
 
