@@ -1,7 +1,7 @@
 //! `baton sql-worker`: the process in which a broker runs the SQL, and reads the files, that it may have to kill.
 //! Servers run their share of large joins and windows in `baton fragment-worker`.
 
-use std::process::ExitCode;
+use std::{path::PathBuf, process::ExitCode};
 
 const ARGUMENT: &str = "sql-worker";
 const FRAGMENTS_ARGUMENT: &str = "fragment-worker";
@@ -9,13 +9,13 @@ const FRAGMENTS_ARGUMENT: &str = "fragment-worker";
 const FRAGMENT_NICENESS: i32 = 12;
 
 /// How a broker starts its workers, which may take `memory` bytes together.
-pub fn config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
-    Ok(baton_sql::process::Config { program: crate::machine::this_program()?, argument: ARGUMENT, memory })
+pub fn config(memory: usize, swap_folder: PathBuf) -> std::io::Result<baton_sql::process::Config> {
+    Ok(baton_sql::process::Config { program: crate::machine::this_program()?, argument: ARGUMENT, memory, swap_folder })
 }
 
 /// How a server starts its workers, which may take `memory` bytes together.
 pub fn fragment_config(memory: usize) -> std::io::Result<baton_sql::process::Config> {
-    Ok(baton_sql::process::Config { argument: FRAGMENTS_ARGUMENT, ..config(memory)? })
+    Ok(baton_sql::process::Config { argument: FRAGMENTS_ARGUMENT, ..config(memory, PathBuf::new())? })
 }
 
 fn was_started_with(argument: &str) -> bool {

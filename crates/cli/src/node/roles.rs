@@ -124,7 +124,7 @@ pub async fn start(
             let broker = Broker::start(env, config, transport.clone(), replica, deep, log.clone(), pool.into());
             baton_types::in_flight::set_limit(plan.in_flight_bytes());
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
-            let workers = crate::sql_worker::config(plan.sql_worker_bytes())?;
+            let workers = crate::sql_worker::config(plan.sql_worker_bytes(), args.dir.clone())?;
             let engine = Engine::with_processes(Limits { query_memory: settings.query_memory(), threads }, workers);
             let authenticator =
                 Authenticator::new(settings.security.admin_token()?.as_deref(), memory / VERIFIED_TOKENS_IN_MEMORY);

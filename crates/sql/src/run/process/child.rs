@@ -87,17 +87,32 @@ fn process_cpu_time(_: u32) -> Option<Duration> {
 }
 
 /// Keeps a process from running until this is dropped. It must not outlive the [`Child`], whose id could be reused.
-pub struct Paused(Option<u32>);
+pub struct Paused {
+    pid: Option<u32>,
+    /// The signal that resumes it.
+    resume: libc::c_int,
+}
 
 impl Paused {
     pub fn new(pid: Option<u32>) -> Self {
-        let paused = Self(pid);
+        let paused = Self { pid, resume: libc::SIGCONT };
         paused.signal(libc::SIGSTOP);
         paused
     }
 
+    /// Has the process keep its heap on disk for the rest of the pause. Its memory shows how far it has come.
+    pub fn swap_out(&mut self) {
+        #[cfg(target_os = "linux")]
+        if self.resume == libc::SIGCONT {
+            let [out, back_in] = super::swap::signals();
+            self.signal(out);
+            self.signal(libc::SIGCONT);
+            self.resume = back_in;
+        }
+    }
+
     fn signal(&self, signal: libc::c_int) {
-        if let Some(pid) = self.0 {
+        if let Some(pid) = self.pid {
             // SAFETY: takes plain integers.
             unsafe { libc::kill(pid as libc::pid_t, signal) };
         }
@@ -106,7 +121,7 @@ impl Paused {
 
 impl Drop for Paused {
     fn drop(&mut self) {
-        self.signal(libc::SIGCONT);
+        self.signal(self.resume);
     }
 }
 
@@ -116,6 +131,7 @@ impl Child {
         // The environment is cleared, since the worker needs none of the broker's secrets. The worker gets a process
         // group of its own, so that a terminal's Ctrl-C does not kill it while the broker finishes its queries.
         command.arg(config.argument).env_clear().process_group(0).kill_on_drop(true);
+        command.env(protocol::SWAP_FOLDER, &config.swap_folder);
         let mut process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let to = BufWriter::new(process.stdin.take().expect("it was piped"));
         let from = BufReader::new(process.stdout.take().expect("it was piped"));

@@ -5,9 +5,12 @@
 //! killed, and the job starts again later. It is then guaranteed a run twice as long, up to the lane's maximum. Jobs of
 //! similar length do not preempt each other. No tenant starts two jobs in a row while a new job of another waits.
 //!
-//! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, though not the memory
-//! that it holds, and has it back when the borrower leaves. It is killed only for an ordinary query's job that needs the
-//! whole slot, and its runs then double without a maximum.
+//! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, and has it back
+//! when the borrower leaves. It is killed only for an ordinary query's job that needs the whole slot, since the paused
+//! job's memory could not go to disk. Its runs then double without a maximum.
+//!
+//! An ordinary job that has proved slow lends its slot too, so that no new job waits for its guaranteed run. It has a
+//! deadline, so it preempts a borrower as it would from the queue.
 
 use baton_types::{AccountId, cpu_usage};
 use parking_lot::Mutex;
@@ -42,6 +45,8 @@ pub struct Applicant {
     pub ran_before: Duration,
     /// Whether it belongs to a long query.
     pub is_long: bool,
+    /// Whether it has run so long before that it should be paused rather than be guaranteed twice that.
+    pub is_slow: bool,
     /// Whether a borrowed slot will not do for it.
     pub needs_whole_slot: bool,
     /// Whose it is. [`Lane::enter`] sets this.
@@ -76,6 +81,8 @@ struct Running {
     since: Instant,
     /// The job is not preempted before this time.
     turn_ends: Instant,
+    /// An ordinary job is not killed before this time, though it may be paused.
+    run_ends: Instant,
     /// Whether it has been told to make way.
     is_leaving: bool,
     lender: Option<Box<Lender>>,
@@ -85,8 +92,6 @@ struct Running {
 struct Lender {
     key: Key,
     job: Running,
-    /// The memory that it holds meanwhile.
-    bytes: usize,
 }
 
 impl Running {
@@ -95,7 +100,12 @@ impl Running {
     }
 
     fn can_lend(&self) -> bool {
-        self.job.is_long && self.lender.is_none()
+        (self.job.is_long || self.job.is_slow) && self.lender.is_none()
+    }
+
+    /// Whether its turn is over, and it has run far longer than `waiting`.
+    fn is_due_for(&self, waiting: &Applicant) -> bool {
+        Instant::now() >= self.turn_ends && self.attained() > waiting.ran_before * PREEMPTION_RATIO
     }
 
     /// Whether preempting this job after its turn is allowed, and would give `waiting` a slot that it can use.
@@ -104,6 +114,7 @@ impl Running {
             _ if !waiting.needs_whole_slot => true,
             Self { lender: Some(_), .. } => false,
             Self { job, since, .. } if job.is_long => !waiting.is_long && since.elapsed() >= job.ran_before * 2,
+            Self { job, run_ends, .. } if job.is_slow => Instant::now() >= *run_ends,
             _ => true,
         }
     }
@@ -126,16 +137,23 @@ impl State {
         }
     }
 
+    /// Preempts the job that has borrowed the slot of an ordinary job, once it is due.
+    fn reclaim_for(&mut self, key: Key) {
+        for borrower in self.running.values_mut() {
+            let lender = borrower.lender.as_ref().filter(|lender| lender.key == key).map(|lender| lender.job.job);
+            if lender.is_some_and(|lender| !lender.is_long && borrower.is_due_for(&lender)) {
+                borrower.is_leaving = true;
+                borrower.orders.stop.cancel();
+            }
+        }
+    }
+
     /// Preempts the job that has run longest, if it must give way to `waiting`.
     fn preempt_for(&mut self, waiting: &Applicant) {
         if self.running.values().any(|running| running.is_leaving) {
             return;
         }
-        let may_go = |running: &&mut Running| {
-            Instant::now() >= running.turn_ends
-                && running.attained() > waiting.ran_before * PREEMPTION_RATIO
-                && running.makes_way_for(waiting)
-        };
+        let may_go = |running: &&mut Running| running.is_due_for(waiting) && running.makes_way_for(waiting);
         if let Some(running) = self.running.values_mut().filter(may_go).max_by_key(|running| running.attained()) {
             running.is_leaving = true;
             if running.can_lend() && !waiting.needs_whole_slot {
@@ -152,8 +170,8 @@ pub struct Slot<'a> {
     lane: &'a Lane,
     key: Key,
     orders: Arc<Orders>,
-    /// If the slot is borrowed, the part of its memory that the paused job holds.
-    pub lenders_bytes: Option<usize>,
+    /// Whether a paused job may hold some of the slot's memory.
+    pub is_borrowed: bool,
 }
 
 impl Lane {
@@ -172,12 +190,12 @@ impl Lane {
             state.waiting.insert(key, (job, orders.clone()));
             key
         };
-        let mut slot = Slot { lane: self, key, orders, lenders_bytes: None };
+        let mut slot = Slot { lane: self, key, orders, is_borrowed: false };
         loop {
             let changed = self.changed.notified();
             self.try_start(key, &job);
             if let Some(running) = self.state.lock().running.get(&key) {
-                slot.lenders_bytes = running.lender.as_ref().map(|lender| lender.bytes);
+                slot.is_borrowed = running.lender.is_some();
                 return slot;
             }
             _ = timeout(RECHECK_INTERVAL, changed).await;
@@ -196,9 +214,11 @@ impl Lane {
 
     fn start(&self, state: &mut State, key: Key, lender: Option<Box<Lender>>) {
         let (job, orders) = state.waiting.remove(&key).expect("only a waiting job is next");
-        let is_paused_at_no_loss = job.is_long && lender.is_none();
-        let turn_ends = self.end_of_turn(if is_paused_at_no_loss { MIN_RUN } else { job.ran_before * 2 });
-        state.running.insert(key, Running { job, orders, since: Instant::now(), turn_ends, is_leaving: false, lender });
+        // A long job that is killed in a borrowed slot gets one of its own next.
+        let needs_no_guarantee = job.is_long || job.is_slow && lender.is_none();
+        let (since, run_ends) = (Instant::now(), self.end_of_turn(job.ran_before * 2));
+        let turn_ends = if needs_no_guarantee { self.end_of_turn(MIN_RUN) } else { run_ends };
+        state.running.insert(key, Running { job, orders, since, turn_ends, run_ends, is_leaving: false, lender });
         state.newest_goes_next = !state.newest_goes_next;
         state.last_account = job.account;
         self.changed.notify_waiters();
@@ -211,27 +231,28 @@ impl Lane {
 
 impl Slot<'_> {
     /// Returns once the job must be killed. Meanwhile it pauses the job whenever the lane says so. `pause` returns a
-    /// guard that resumes the job when it is dropped, and the bytes that the job holds.
-    pub async fn until_preempted<Guard>(&self, pause: impl Fn() -> (Guard, usize)) {
+    /// guard that resumes the job when it is dropped.
+    pub async fn until_preempted<Guard>(&self, pause: impl Fn() -> Guard) {
         while self.orders.stop.run_until_cancelled(self.orders.pause.notified()).await.is_some() {
-            let (_paused, bytes) = pause();
-            self.lend(bytes);
+            let _paused = pause();
+            self.lend();
             loop {
                 let changed = self.lane.changed.notified();
                 if self.lane.state.lock().running.contains_key(&self.key) {
                     break;
                 }
-                changed.await;
+                self.lane.state.lock().reclaim_for(self.key);
+                _ = timeout(RECHECK_INTERVAL, changed).await;
             }
         }
     }
 
     /// Lends the slot to the next job that can use it, if one still waits.
-    fn lend(&self, bytes: usize) {
+    fn lend(&self) {
         let mut state = self.lane.state.lock();
         let job = Running { is_leaving: false, ..state.running.remove(&self.key).expect("only a running job pauses") };
         match state.next(|waiting| !waiting.needs_whole_slot) {
-            Some(next) => self.lane.start(&mut state, next, Some(Box::new(Lender { key: self.key, job, bytes }))),
+            Some(next) => self.lane.start(&mut state, next, Some(Box::new(Lender { key: self.key, job }))),
             None => drop(state.running.insert(self.key, job)),
         }
     }
@@ -278,7 +299,7 @@ mod tests {
             tokio::select! {
                 biased;
                 () = work => return arrived.elapsed(),
-                () = slot.until_preempted(|| (pauses.clone(), 0)) => {}
+                () = slot.until_preempted(|| pauses.clone()) => {}
             }
             job.ran_before = job.ran_before.max(started.elapsed());
             job.needs_whole_slot |= job.is_long;
@@ -327,6 +348,18 @@ mod tests {
     async fn a_long_job_ends_beside_a_dashboard_that_needs_its_memory() {
         let (took, _) = beside(1, Applicant { needs_whole_slot: true, ..Applicant::default() }, 4 * SECOND).await;
         assert!(took[0] < 200 * SECOND, "{took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_job_lets_a_dashboard_in_at_once_and_does_not_wait_for_the_end_of_a_slower_one() {
+        let (lane, slow) = (Lane::new(1, 10 * SECOND), Applicant { is_slow: true, ..Applicant::default() });
+        let others = async {
+            sleep(SECOND).await;
+            assert!(job(&lane, SECOND).await < SECOND + MIN_RUN);
+            job(&lane, 600 * SECOND).await
+        };
+        let (took, _) = tokio::join!(run(&lane, 9 * SECOND, Applicant { ran_before: 5 * SECOND, ..slow }), others);
+        assert!(took < (9 + 1 + 5 * PREEMPTION_RATIO + 1) * SECOND, "{took:?}");
     }
 
     #[tokio::test(start_paused = true)]

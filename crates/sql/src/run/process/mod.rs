@@ -11,6 +11,8 @@ mod child;
 mod fragments;
 mod lane;
 mod protocol;
+#[cfg(target_os = "linux")]
+mod swap;
 mod worker;
 
 pub use fragments::{FragmentPool, serve_fragments};
@@ -51,6 +53,8 @@ const MAX_IDLE_BYTES: usize = 24 << 20;
 const MIN_JOB_BYTES: usize = 24 << 20;
 /// How often a busy worker's resident memory is read. That catches what its allocator cannot see, such as its stack.
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A paused job that has freed no memory for this long is taken to be unable to swap out, as when its disk is full.
+const SWAP_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Each new hostile job holds a light slot for a tenth of a second, so a flood of them must not find only one or two.
 const MIN_LIGHT_SLOTS: usize = 4;
 /// The heavy lane's part of the workers' memory.
@@ -72,6 +76,8 @@ pub struct Config {
     pub argument: &'static str,
     /// Bytes for all worker processes together. There is always room for four light jobs and a heavy one.
     pub memory: usize,
+    /// Where a paused job's heap goes while another job needs the memory.
+    pub swap_folder: PathBuf,
 }
 
 /// A scan that the broker has read before the worker asks for it.
@@ -93,6 +99,8 @@ pub(crate) struct Pool {
     idle: Mutex<Vec<Child>>,
     /// The resident memory of each worker that has a job, by its process id, as it was last read.
     busy_bytes: Mutex<BTreeMap<Option<u32>, usize>>,
+    /// The workers that have lent their slots, by their process ids.
+    lenders: Mutex<BTreeMap<Option<u32>, Paused>>,
 }
 
 /// How one attempt at a job ended.
@@ -116,6 +124,15 @@ impl Drop for Busy<'_> {
     }
 }
 
+/// A worker's entry in [`Pool::lenders`], which keeps it paused until this is dropped.
+struct Lending<'a>(&'a Busy<'a>);
+
+impl Drop for Lending<'_> {
+    fn drop(&mut self) {
+        self.0.pool.lenders.lock().remove(&self.0.pid);
+    }
+}
+
 /// About what these scans take in memory.
 pub(crate) fn scan_bytes(scans: &[TableScan]) -> usize {
     postcard::experimental::serialized_size(scans).unwrap_or(0) * protocol::SCAN_EXPANSION
@@ -135,6 +152,7 @@ impl Pool {
             query_memory: limits.query_memory,
             idle: Mutex::default(),
             busy_bytes: Mutex::default(),
+            lenders: Mutex::default(),
             config,
         }
     }
@@ -284,6 +302,7 @@ impl Pool {
             let JobClass { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
             applicant.is_long = is_heavy && snapshot.is_some_and(|snapshot| snapshot.is_long());
+            applicant.is_slow = is_heavy && applicant.ran_before >= LIGHT_RUN;
             if applicant.is_long {
                 gate.close().await;
             }
@@ -313,7 +332,10 @@ impl Pool {
         let mut cpu = child.cpu_meter();
         let pid = child.pid();
         let busy = Busy { pool: self, pid };
-        let pause = || (Paused::new(pid), child.memory.private_bytes().unwrap_or(0));
+        let pause = || {
+            self.lenders.lock().insert(pid, Paused::new(pid));
+            Lending(&busy)
+        };
         let ended = tokio::select! {
             biased;
             ended = host.serve_job(&mut child.pipes, job) => ended.map(Attempt::Finished),
@@ -339,7 +361,7 @@ impl Pool {
     /// Returns once the worker holds more memory than it may. Meanwhile it charges its CPU time to the user's account.
     ///
     /// A job in a borrowed slot is sure only of what the paused job leaves. It may go beyond that for as long as the other
-    /// slots leave enough of the workers' memory unused, so that neither of the two jobs has to wait for the other's end.
+    /// slots leave enough of the workers' memory unused, and then paused jobs swap out. So neither job waits for the other's end.
     async fn watch_memory(
         &self,
         busy: &Busy<'_>,
@@ -348,7 +370,10 @@ impl Pool {
         slot: &Slot<'_>,
         cpu: &mut Option<CpuMeter>,
     ) -> Attempt {
-        let assured = job.memory_limit.saturating_sub(slot.lenders_bytes.unwrap_or(0)).max(MIN_JOB_BYTES);
+        let is_crowded = |bytes| {
+            let assured = job.memory_limit.saturating_sub(self.largest_lender()).max(MIN_JOB_BYTES);
+            bytes > resident_limit(assured) && self.resident_bytes() > self.config.memory
+        };
         loop {
             sleep(MEMORY_CHECK_INTERVAL).await;
             if let Some(cpu) = cpu {
@@ -359,10 +384,35 @@ impl Pool {
             if bytes > resident_limit(job.memory_limit) {
                 return Attempt::OutOfMemory;
             }
-            if bytes > resident_limit(assured) && self.resident_bytes() > self.config.memory {
-                return Attempt::CrowdedOut;
+            if slot.is_borrowed && is_crowded(bytes) {
+                let _until_there_is_room = Paused::new(busy.pid);
+                if !self.swap_lenders_out(|| !is_crowded(bytes)).await {
+                    return Attempt::CrowdedOut;
+                }
             }
         }
+    }
+
+    /// Returns true once there is room, or false if the paused jobs free no more memory.
+    async fn swap_lenders_out(&self, has_room: impl Fn() -> bool) -> bool {
+        let (mut least, mut fell_at) = (usize::MAX, Instant::now());
+        while !has_room() {
+            self.lenders.lock().values_mut().for_each(Paused::swap_out);
+            let held = self.largest_lender();
+            if held < least {
+                (least, fell_at) = (held, Instant::now());
+            } else if fell_at.elapsed() > SWAP_STALL_TIMEOUT {
+                return false;
+            }
+            sleep(MEMORY_CHECK_INTERVAL).await;
+        }
+        true
+    }
+
+    /// The most memory that any paused job holds.
+    fn largest_lender(&self) -> usize {
+        let (lenders, busy_bytes) = (self.lenders.lock(), self.busy_bytes.lock());
+        lenders.keys().filter_map(|pid| busy_bytes.get(pid)).max().copied().unwrap_or(0)
     }
 
     /// What all workers hold together.

@@ -30,6 +30,9 @@ pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// How many times larger a scan can be in memory than in a message.
 pub const SCAN_EXPANSION: usize = 16;
 
+/// The one variable in a worker's environment. See [`super::Config::swap_folder`].
+pub const SWAP_FOLDER: &str = "SWAP_FOLDER";
+
 /// A task, with the query's time and the memory limits to run it under.
 #[derive(Serialize, Deserialize)]
 pub struct Job<'a> {

@@ -44,6 +44,8 @@ const PLAN_CACHE_BYTES: usize = 2 << 20;
 /// Runs jobs until the broker goes. `limit_memory` must make the process exit with [`protocol::OUT_OF_MEMORY`] rather
 /// than hold more than so many bytes.
 pub fn serve(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    super::swap::block_signals();
     until_parent_goes(move || serve_jobs(limit_memory, handler))
 }
 
@@ -76,6 +78,8 @@ pub(super) fn until_parent_goes(work: impl FnOnce() -> io::Result<()> + Send + U
 fn serve_jobs(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().build()?;
     let link = Arc::new(Mutex::new(Link::new()?));
+    #[cfg(target_os = "linux")]
+    super::swap::enable(std::env::var_os(protocol::SWAP_FOLDER).unwrap_or_default().as_ref());
     let mut engine = None;
     loop {
         let (Job { task, now, memory_limit, query_memory }, _) = link.lock().receive()?;
