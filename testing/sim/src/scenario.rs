@@ -1,6 +1,7 @@
 //! What a seed is about. Each turns on a different few faults, since all at once would hide each other.
 
 use crate::{
+    clients::joins::Operators,
     outages::Outages,
     world::{Dice, Weather, ms},
 };
@@ -10,7 +11,7 @@ use baton_types::{
     Millis,
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use std::{ops::Range, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Fault {
@@ -92,6 +93,8 @@ pub struct Scenario {
     pub outages: Option<Outages>,
     /// Several tenants watch dashboards, beside the other queries.
     pub dashboards: bool,
+    /// A further client joins the table to itself.
+    pub joins: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -114,6 +117,9 @@ pub const REROUTING_SEEDS: Range<u64> = 53_000..55_000;
 pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
+
+/// In each five thousand seeds, these have joins.
+pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
 
 /// In each ten thousand seeds, these have dashboards.
 pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
@@ -191,6 +197,7 @@ impl Scenario {
             has_tenants: false,
             outages: None,
             dashboards: false,
+            joins: false,
         }
     }
 
@@ -270,6 +277,7 @@ impl Scenario {
             read_through_disk_bytes: 8 << 20,
             key_bytes: open_file_bytes,
             scrub_pause: ms(300),
+            fragments: Some(baton_server::FragmentConfig { workers: Arc::new(Operators), memory_bytes: None }),
             ..baton_server::Config::new(node, coordinators)
         }
     }

@@ -3,6 +3,7 @@
 pub mod admin;
 pub mod dashboards;
 pub mod events;
+pub mod joins;
 pub mod queries;
 mod repeats;
 pub mod samples;

@@ -4,6 +4,7 @@ use super::{
     TABLE,
     dashboards::Panel,
     events::{HAUNT_LENGTH, HAUNTS, Row},
+    joins::Join,
     samples::{Sample, any_sample, choice_for},
 };
 use crate::{
@@ -42,6 +43,7 @@ pub enum Shape {
     /// For each origin how many of its values have one row, and their sum: a group-by of a group-by.
     Singles,
     Panel(Panel),
+    Join(Join),
 }
 
 /// One query in so many is also asked as a long query. That waits for up to twice the longest grace period before it reads.
@@ -67,7 +69,7 @@ pub fn key_is(key: i64) -> Filter {
     Filter::In(column("key"), vec![Value::String(key.to_string())])
 }
 
-fn unfiltered(functions: [Function; 2]) -> Vec<Aggregate> {
+pub fn unfiltered(functions: [Function; 2]) -> Vec<Aggregate> {
     functions.map(|function| Aggregate { function, filter: Filter::TRUE }).into()
 }
 
@@ -100,6 +102,7 @@ impl Shape {
             Self::Singles => (Filter::TRUE, groups(Some(column("value")), "value")),
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
             Self::Panel(panel) => return panel.scan(),
+            Self::Join(join) => return join.dimension(),
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
         Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }), sieve: None }
@@ -109,14 +112,18 @@ impl Shape {
     pub fn outlives_raw_rows(self) -> bool {
         match self {
             Self::Panel(panel) => panel.outlives_raw_rows(),
-            _ => matches!(self, Self::Totals | Self::ByKey | Self::Top | Self::Series(DAY)),
+            _ => {
+                matches!(self, Self::Totals | Self::ByKey | Self::Top | Self::Series(DAY) | Self::Join(Join::LookUpKey))
+            }
         }
     }
 
     /// The right answer, worked out row by row.
     pub fn expected(self, rows: impl Iterator<Item = Row>) -> Lines {
-        if let Self::Panel(panel) = self {
-            return panel.expected(rows.collect());
+        match self {
+            Self::Panel(panel) => return panel.expected(rows.collect()),
+            Self::Join(join) => return join.expected(rows.collect()),
+            _ => {}
         }
         let (mut groups, mut lines) = (BTreeMap::<_, (i64, Option<i64>)>::new(), Lines::new());
         for row in rows {
@@ -127,7 +134,7 @@ impl Shape {
                 Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
                 Self::Extra => (None, row.extra),
                 Self::Distinct | Self::Singles => (Some(row.value), Some(row.value)),
-                Self::Panel(_) => unreachable!("it has its own"),
+                Self::Panel(_) | Self::Join(_) => unreachable!("it has its own"),
                 Self::EveryRow => {
                     lines.push([row.origin, row.time, row.value].map(Some).into());
                     continue;
@@ -159,7 +166,7 @@ impl Shape {
     }
 }
 
-fn lines(batch: &RecordBatch) -> Lines {
+pub fn lines(batch: &RecordBatch) -> Lines {
     let cell = |column: &dyn Array, row: usize| match (
         column.as_string_opt::<i32>(),
         column.as_primitive_opt::<Int64Type>(),
@@ -176,7 +183,7 @@ fn lines(batch: &RecordBatch) -> Lines {
 }
 
 #[derive(Clone, Copy)]
-enum Window {
+pub enum Window {
     Fixed(Interval),
     /// From `length` ago, rounded down to `step`, until now.
     Sliding {
@@ -186,7 +193,7 @@ enum Window {
 }
 
 impl Window {
-    fn draw(world: &World) -> Self {
+    pub fn draw(world: &World) -> Self {
         let (dice, now) = (&world.dice, world.now());
         let instant = || match dice.chance(0.6) {
             true => now - dice.below(now.abs_diff(world.origin) + 1) as Millis,
@@ -201,7 +208,7 @@ impl Window {
         }
     }
 
-    fn at(self, now: Millis) -> Interval {
+    pub fn at(self, now: Millis) -> Interval {
         match self {
             Self::Fixed(interval) => interval,
             Self::Sliding { length, step } => Interval::new((now - length) / step * step, now),
@@ -255,11 +262,14 @@ type Read = (Lines, Option<Sampling>, Vec<String>);
 async fn read(
     snapshot: Arc<dyn Snapshot>,
     mut scan: TableScan,
-    sample: Option<Sample>,
+    (sample, join): (Option<Sample>, Option<Join>),
     options: QueryOptions,
 ) -> Result<Read, QueryError> {
     if options.is_long {
         sleep(ms(options.id.0 % LONG_QUERY_MAX_WAIT_MS)).await;
+    }
+    if let Some(join) = join {
+        return join.run(&*snapshot, scan).await.map(|(lines, explained)| (lines, None, explained));
     }
     let sampling = match sample {
         None => None,
@@ -288,10 +298,10 @@ async fn read(
 pub async fn run(
     broker: Arc<Broker>,
     scan: TableScan,
-    sample: Option<Sample>,
+    (sample, join): (Option<Sample>, Option<Join>),
     options: QueryOptions,
 ) -> Result<Answer<Read>, QueryError> {
-    let query = |snapshot| read(snapshot, scan.clone(), sample.clone(), options);
+    let query = |snapshot| read(snapshot, scan.clone(), (sample.clone(), join), options);
     if !options.is_long {
         return broker.query(options, query).await;
     }
@@ -326,7 +336,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     }
     let scan =
         TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(scan), stages: shape.stages() };
-    let Some((answer, head)) = cluster.query(|broker| run(broker, scan, sample.clone(), options)).await else {
+    let join = if let Shape::Join(join) = shape { Some(join) } else { None };
+    let Some((answer, head)) = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await else {
         return;
     };
     let head = head.max(acknowledged.unwrap_or_default());
@@ -339,6 +350,13 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             world.count("answers from an old version");
         } else if had_no_sequence && has_no_sequence() {
             world.count("answers without the sequence");
+        }
+        match join {
+            Some(Join::InStages { .. }) => world.count("answers of joins in stages"),
+            Some(_) if explained.iter().any(|line| line.starts_with("cache:")) => {
+                world.count("joins that used a cache")
+            }
+            _ => {}
         }
         if options.is_long {
             world.count("answers of long queries");

@@ -113,7 +113,9 @@ impl Clients {
             stages: Vec::new(),
         };
         let at = world.elapsed();
-        let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, None, options)).await else { return };
+        let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, (None, None), options)).await else {
+            return;
+        };
         let outcome = answer.map(|answer| {
             let ((mut lines, _, explained), catalog) = (answer.value, answer.as_of.catalog);
             if explained.iter().any(|line| line.starts_with("cache:")) {

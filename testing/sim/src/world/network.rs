@@ -141,6 +141,8 @@ impl Transport for Socket {
             Ok(Request::Propose(proposal)) if matches!(proposal.op, Op::Table(_, TableOp::Tune { .. })) => {
                 self.network.tunings.lock().insert(proposal.id, proposal.op.clone());
             }
+            Ok(Request::KeepLookup(_)) => world.count("look-up tables sent"),
+            Ok(Request::FetchRuns(probe)) if probe.first_run == u32::MAX => world.count("probes after failed stages"),
             Ok(Request::GetNewest(_)) => *self.network.polls.lock().entry(self.process.name).or_default() += 1,
             _ => {}
         }

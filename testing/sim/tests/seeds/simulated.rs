@@ -1,6 +1,6 @@
 use baton_sim::{
     DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, KEYED_SEEDS, REROUTING_SEEDS, run, run_all,
+    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS, run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -156,6 +156,18 @@ fn the_promises_hold_when_each_ingester_has_many_partitions() {
         .map(|range| range + FIRST_WIDE_SEED)
     {
         assert_promises_hold(first..first + WIDE_SEEDS, &must_happen, 4);
+    }
+}
+
+#[test]
+fn joins_are_right_by_look_ups_and_in_stages() {
+    let must_happen =
+        ["answers of joins in stages", "probes after failed stages", "look-up tables sent", "joins that used a cache"];
+    for first in
+        [0, FIRST_ROLL_UP_SEED + DASHBOARD_SEEDS.start, FIRST_BUSY_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED]
+            .map(|range| range + JOIN_SEEDS.start)
+    {
+        assert_promises_hold(first..first + 8, &must_happen, 5);
     }
 }
 
