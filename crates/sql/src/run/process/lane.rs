@@ -22,7 +22,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 /// A job is never preempted before it has run for this long.
-const MIN_RUN: Duration = Duration::from_millis(100);
+pub const MIN_RUN: Duration = Duration::from_millis(100);
 /// A running job is preempted only if it has run more than this many times as long as the waiting job has.
 const PREEMPTION_RATIO: u32 = 4;
 /// How often a waiting job looks whether a running one has become due for preemption.
@@ -232,9 +232,9 @@ impl Lane {
 impl Slot<'_> {
     /// Returns once the job must be killed. Meanwhile it pauses the job whenever the lane says so. `pause` returns a
     /// guard that resumes the job when it is dropped.
-    pub async fn until_preempted<Guard>(&self, pause: impl Fn() -> Guard) {
+    pub async fn until_preempted<F: Future>(&self, pause: impl Fn() -> F) {
         while self.orders.stop.run_until_cancelled(self.orders.pause.notified()).await.is_some() {
-            let _paused = pause();
+            let _paused = pause().await;
             self.lend();
             loop {
                 let changed = self.lane.changed.notified();
@@ -299,7 +299,7 @@ mod tests {
             tokio::select! {
                 biased;
                 () = work => return arrived.elapsed(),
-                () = slot.until_preempted(|| pauses.clone()) => {}
+                () = slot.until_preempted(|| async { pauses.clone() }) => {}
             }
             job.ran_before = job.ran_before.max(started.elapsed());
             job.needs_whole_slot |= job.is_long;

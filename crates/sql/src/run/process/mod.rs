@@ -332,7 +332,9 @@ impl Pool {
         let mut cpu = child.cpu_meter();
         let pid = child.pid();
         let busy = Busy { pool: self, pid };
-        let pause = || {
+        let pause = || async {
+            #[cfg(target_os = "linux")]
+            until_swapped_in(pid).await;
             self.lenders.lock().insert(pid, Paused::new(pid));
             Lending(&busy)
         };
@@ -429,6 +431,18 @@ impl Pool {
         }
         Child::start(&self.config)
             .map_err(|error| QueryError::Overloaded(format!("cannot start a SQL worker process: {error}")))
+    }
+}
+
+/// Lets a job that is reading its heap back end that and run a little. Otherwise jobs that follow each other closely would starve it.
+#[cfg(target_os = "linux")]
+async fn until_swapped_in(pid: Option<u32>) {
+    let (is_swapping, give_up) = (|| pid.is_some_and(swap::is_under_way), Instant::now() + HEAVY_RUN);
+    if is_swapping() {
+        while is_swapping() && Instant::now() < give_up {
+            sleep(MEMORY_CHECK_INTERVAL).await;
+        }
+        sleep(lane::MIN_RUN).await;
     }
 }
 

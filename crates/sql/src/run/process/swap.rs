@@ -13,7 +13,10 @@ use std::{
     ops::Range,
     os::{
         fd::{AsRawFd, FromRawFd},
-        unix::{ffi::OsStrExt, fs::FileExt},
+        unix::{
+            ffi::OsStrExt,
+            fs::{FileExt, MetadataExt},
+        },
     },
     path::Path,
     ptr::null_mut,
@@ -34,6 +37,12 @@ static SETUP: OnceLock<(CString, usize)> = OnceLock::new();
 /// The signals to swap out, and to swap in. Real-time signals are queued, so each of the first meets its second.
 pub fn signals() -> [c_int; 2] {
     [libc::SIGRTMIN(), libc::SIGRTMIN() + 1]
+}
+
+/// Whether this worker's heap is not all back yet. Its only other file without a name can be its standard error.
+pub fn is_under_way(pid: u32) -> bool {
+    let mut open = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    open.any(|it| it.file_name() != "2" && it.path().metadata().is_ok_and(|file| file.is_file() && file.nlink() == 0))
 }
 
 fn set_of(signals: &[c_int]) -> libc::sigset_t {
@@ -66,7 +75,7 @@ pub fn enable(folder: &Path) {
 }
 
 extern "C" fn swap_out_and_in(_: c_int) {
-    let ([out, back_in], Some((folder, page_bytes))) = (signals(), SETUP.get()) else { return };
+    let ([_, back_in], Some((folder, page_bytes))) = (signals(), SETUP.get()) else { return };
     // SAFETY: these calls take plain data, and `errno` is this thread's own.
     unsafe {
         let errno = *libc::__errno_location();
@@ -74,16 +83,10 @@ extern "C" fn swap_out_and_in(_: c_int) {
         let mut swapped = file.ok().map(|file| Swapped { file, bytes: 0, checksum: 0 });
         // What a full disk does not take stays in memory, which the broker sees.
         _ = swapped.as_mut().map(|swapped| swapped.take_heap(*page_bytes));
-        let is_told_again = || libc::sigtimedwait(&set_of(&[out]), null_mut(), &zeroed()) == out;
-        loop {
-            while libc::sigwaitinfo(&set_of(&[back_in]), null_mut()) != back_in {}
-            match swapped.as_ref().map_or(Ok(true), |swapped| swapped.restore(is_told_again)) {
-                Ok(true) => break,
-                Ok(false) => {}
-                Err(_) => libc::_exit(1),
-            }
+        while libc::sigwaitinfo(&set_of(&[back_in]), null_mut()) != back_in {}
+        if swapped.is_some_and(|swapped| swapped.restore().is_err()) {
+            libc::_exit(1);
         }
-        drop(swapped);
         *libc::__errno_location() = errno;
     }
 }
@@ -150,36 +153,22 @@ impl Swapped {
         Ok(())
     }
 
-    /// Reads all pages back. If it `is_told_again` to swap out meanwhile, it frees them again and returns false.
-    fn restore(&self, is_told_again: impl Fn() -> bool) -> io::Result<bool> {
+    /// Reads all pages back.
+    fn restore(self) -> io::Result<()> {
         let (mut position, mut checksum) = (0, 0);
         while position < self.bytes {
-            if is_told_again() {
-                let mut freed = 0;
-                while freed < position {
-                    self.next_run(&mut freed)?.free();
-                }
-                return Ok(false);
-            }
-            let run = self.next_run(&mut position)?;
-            let from = (position - run.bytes) as libc::off_t;
+            let mut header = [[0; HEADER_BYTES / 2]; 2];
+            self.file.read_exact_at(header.as_flattened_mut(), position as u64)?;
+            let [start, bytes] = header.map(|it| u64::from_ne_bytes(it) as usize);
+            let (run, from) = (Run { start, bytes }, (position + HEADER_BYTES) as libc::off_t);
             // SAFETY: these pages were taken from there. If the file says otherwise, the checksum ends the process.
             let read = unsafe { libc::pread(self.file.as_raw_fd(), run.start as *mut c_void, run.bytes, from) };
             if read != run.bytes as isize {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            checksum = run.checksum(checksum);
+            (position, checksum) = (position + HEADER_BYTES + bytes, run.checksum(checksum));
         }
-        if checksum == self.checksum { Ok(true) } else { Err(io::ErrorKind::InvalidData.into()) }
-    }
-
-    /// Reads the header at `position`, and moves that to the end of its run.
-    fn next_run(&self, position: &mut usize) -> io::Result<Run> {
-        let mut header = [[0; HEADER_BYTES / 2]; 2];
-        self.file.read_exact_at(header.as_flattened_mut(), *position as u64)?;
-        let [start, bytes] = header.map(|it| u64::from_ne_bytes(it) as usize);
-        *position += HEADER_BYTES + bytes;
-        Ok(Run { start, bytes })
+        if checksum == self.checksum { Ok(()) } else { Err(io::ErrorKind::InvalidData.into()) }
     }
 }
 
