@@ -203,6 +203,10 @@ impl FragmentWorkers for Operators {
 
 /// Runs until it is dropped. Each analyst waits for its answers, since a simulated server runs only two tasks at once.
 pub async fn keep_joining(cluster: &Arc<Cluster>) {
+    // A new cluster refuses stages until its first server has joined.
+    while !cluster.ledger.catalog().nodes.values().any(|node| node.role == baton_catalog::Role::Server) {
+        sleep(ms(10)).await;
+    }
     tokio::join!(biased; analyse(cluster), analyse(cluster));
 }
 

@@ -316,7 +316,7 @@ pub async fn run(
 
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, window: Interval, options: QueryOptions) {
     let acknowledged = cluster.history.lock().proposals.iter().filter_map(|proposal| proposal.acknowledged).max();
-    let world = &cluster.world;
+    let (world, witnessed) = (&cluster.world, cluster.ledger.witnessed());
     let has_no_sequence =
         || cluster.with_role(baton_catalog::Role::Broker).all(|it| world.is_cut(it.name, crate::outages::SEQUENCE));
     let had_no_sequence = has_no_sequence();
@@ -340,7 +340,6 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     let Some((answer, head)) = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await else {
         return;
     };
-    let head = head.max(acknowledged.unwrap_or_default());
     let outcome = answer.map(|answer| {
         let (lines, sampling, explained) = answer.value;
         if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {
@@ -417,5 +416,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         Err(QueryError::Stale(_)) => "queries refused as stale",
         Err(_) => "errors",
     });
+    // A query that failed, or got an old version, may have neither polled nor read the head.
+    let is_current = outcome.as_ref().is_ok_and(|answered| !answered.is_of_old_version());
+    let head = if is_current { head } else { witnessed }.max(acknowledged.unwrap_or_default());
     cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });
 }
