@@ -142,7 +142,7 @@ impl Column {
     fn check_read(&self, blocks: &[usize]) -> Result<()> {
         let Some((first, last)) = blocks.first().zip(blocks.last()) else { return Ok(()) };
         self.check_entries(*first..last + 1)?;
-        self.check_blocks(blocks)
+        self.check_blocks(blocks.iter().copied())
     }
 }
 
@@ -195,7 +195,7 @@ impl<'a, const N: usize> SortedKeys<'a, N> {
     pub fn check_reads(&self) -> Result<()> {
         for WatchedColumn { column, was_read } in self.columns.iter().chain(self.numbers.iter().flatten()) {
             column.check_entries(0..was_read.len())?;
-            column.check_blocks(&(0..was_read.len()).filter(|block| was_read[*block]).collect::<Vec<_>>())?;
+            column.check_blocks((0..was_read.len()).filter(|block| was_read[*block]))?;
             column.check_lookups()?;
         }
         Ok(())

@@ -21,7 +21,7 @@ mod rows;
 mod write;
 
 pub use block_filters::{BlockFilters, Fingerprint};
-pub use dictionary::{Dictionary, Needle, split_at_ends};
+pub use dictionary::{Dictionary, LOOKALIKES, Needle, split_at_ends};
 pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use keys::{KeyBatch, KeyHash, KeyPart, SortedKeys};
 pub use mask::Mask;

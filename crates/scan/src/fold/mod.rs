@@ -293,6 +293,8 @@ impl<'a> Aggregator<'a> {
         selector.will_read(|| ColumnsRead::of_output(&scan.output));
         let Some((_, conditions)) = scan.filter.as_restricted() else {
             selector.check_cost(self.memory_bytes)?;
+            // Not under a row filter: which lines have a checksum follows from the rows that other users have selected.
+            selector.may_check_lines(self.hashes);
             return Ok(BoundScan { partners: split::Partners::of(input)?, ..self.bind(scan, selector)? });
         };
         let own_rows = Some(Box::new(OwnRows::new(input, scan, conditions, &mut selector)?));

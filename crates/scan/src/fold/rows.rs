@@ -15,6 +15,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 /// Searching a dictionary twice takes about as long as reading this many of its strings.
 const MANY_STRINGS: usize = 64;
+/// Fewer rows than this that tie in the order are left to the next pruning, which compares their other columns one by one.
+const MANY_TIES: usize = 8;
 
 #[derive(Default)]
 pub(super) struct RowScratch {
@@ -59,19 +61,22 @@ fn contenders(
     scratch: &mut RowScratch,
 ) -> Result<Mask> {
     let (mut ahead, mut tied) = (Mask::NONE, Mask::first(batch.len()));
-    for (nth, &order) in top.order.iter().enumerate() {
+    let columns = if top.order.is_empty() { 0 } else { bound_exprs.len() };
+    for (nth, order) in top::whole_order(top, columns).enumerate() {
+        if nth >= top.order.len() && tied.count() < MANY_TIES {
+            break;
+        }
         let last = partial.columns[order.column].get(top::limit(top) - 1);
         let values = &mut scratch.columns[order.column];
         if nth == 0 {
             (ahead, tied) = compare_expr(&mut bound_exprs[order.column], batch, last, order, may_search, values)?;
         } else {
             let room = &mut [0; BLOCK];
-            let positions = std::mem::replace(&mut tied, Mask::NONE).list(room);
-            batch.subset(positions, &mut scratch.subset);
+            batch.subset(tied.list(room), &mut scratch.subset);
             let (before, equal) =
                 compare_expr(&mut bound_exprs[order.column], &scratch.subset, last, order, may_search, values)?;
-            before.for_each(|row| ahead.insert(positions[row].into()));
-            equal.for_each(|row| tied.insert(positions[row].into()));
+            ahead |= &tied.at_ranks(&before);
+            tied = tied.at_ranks(&equal);
         }
         if tied.is_empty() {
             break;

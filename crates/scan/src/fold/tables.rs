@@ -1,7 +1,7 @@
 //! Caches of lookup tables that have an entry for each code of a column. A table is kept from scan to scan, for as long
 //! as its column is open.
 
-use crate::key_hash::hash_of_each_code;
+use crate::{key_hash::hash_of_each_code, select::LineChecksums};
 use baton_segment::Column;
 use baton_types::scan::LookupId;
 use parking_lot::Mutex;
@@ -76,6 +76,8 @@ pub(crate) struct CodeHashes {
     /// The entries that sketches of distinct values use, and classes plus 1. They are 0 until a scan meets their code.
     pub entries: CodeTables<AtomicU32>,
     lengths: CodeTables<AtomicU16>,
+    /// These have an entry for each line of a column, and not for each code.
+    line_checksums: CodeTables<AtomicU32>,
     /// Once the tables take this many bytes, no further table of `entries` is cached.
     budget: usize,
 }
@@ -86,7 +88,7 @@ impl CodeHashes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.of_keys.bytes() + self.entries.bytes() + self.lengths.bytes()
+        self.of_keys.bytes() + self.entries.bytes() + self.lengths.bytes() + self.line_checksums.bytes()
     }
 
     /// The hashes of a column's strings, if they are known or so many `groups` make them worth keeping.
@@ -127,6 +129,17 @@ impl CodeHashes {
         match self.bytes() < self.budget {
             true => Some(self.entries.get_or_make(column, || no_entries(column))),
             false => self.entries.get(column),
+        }
+    }
+}
+
+impl LineChecksums for CodeHashes {
+    fn of(&self, column: &Column, is_worthwhile: bool) -> Option<Arc<[AtomicU32]>> {
+        let make = || (0..column.lines()).map(|_| AtomicU32::new(0)).collect();
+        // They leave room for the other tables, which save more time for their size.
+        match is_worthwhile && self.bytes() < self.budget / 2 {
+            true => Some(self.line_checksums.get_or_make(column, make)),
+            false => self.line_checksums.get(column),
         }
     }
 }

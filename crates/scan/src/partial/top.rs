@@ -14,6 +14,12 @@ pub(crate) fn limit(top: &Top) -> usize {
     top.limit.map_or(usize::MAX, |limit| usize::try_from(limit).unwrap_or(usize::MAX))
 }
 
+/// The order that was asked for, and then that of the other columns, which break ties.
+pub(crate) fn whole_order(top: &Top, columns: usize) -> impl Iterator<Item = Order> {
+    let others = (0..columns).filter(|&column| top.order.iter().all(|it| it.column != column));
+    top.order.iter().copied().chain(others.map(|column| Order { column, descending: false, nulls_first: false }))
+}
+
 /// Maps a cell to an integer that never decreases along the sort order. Different cells may have the same rank.
 #[inline]
 pub(crate) fn rank(cell: Cell, order: Order) -> i64 {
@@ -37,8 +43,7 @@ pub(crate) fn candidates<E>(
     column: impl Fn(usize, Option<&[u32]>) -> Result<Vector, E>,
 ) -> Result<Vec<u32>, E> {
     let (mut sure, mut tied) = (Vec::new(), None::<Vec<u32>>);
-    let others = (0..columns).map(|column| Order { column, descending: false, nulls_first: false });
-    for order in top.order.iter().copied().chain(others) {
+    for order in whole_order(top, columns) {
         let wanted = limit(top) - sure.len();
         if tied.as_ref().map_or(groups, Vec::len) / 2 <= wanted {
             break;

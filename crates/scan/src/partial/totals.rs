@@ -4,7 +4,7 @@ use crate::{
     codec::{Malformed, Reader, Writer},
     select::batch::compress,
 };
-use baton_segment::{BLOCK, Mask, count_bytes, vectorized};
+use baton_segment::{BLOCK, Mask, count_bytes, prefetch, vectorized};
 use std::ops::Range;
 
 /// Up to this many neighbouring groups are [`Targets::Few`].
@@ -123,12 +123,32 @@ impl<'a> Targets<'a> {
                     totals[group] = copies.iter().fold(totals[group], |total, copy| fold(total, copy[group % FEW]));
                 }
             }
-            Self::Each(groups) => groups.iter().zip(items).for_each(|(&group, &item)| {
-                let total = &mut totals[group as usize];
-                *total = fold(*total, value(item));
-            }),
+            Self::Each(groups) => {
+                update_each(totals, groups, items, |_, total, item| *total = fold(*total, value(item)))
+            }
         }
     }
+}
+
+/// Calls `update` with each item, its group and that group's total.
+///
+/// The processor overlaps the cache misses of only a few dozen rows, and those are often of a few groups, such as one visit's
+/// events. So totals that are not in its cache are prefetched much further ahead.
+#[inline(always)]
+fn update_each<I: Copy, T>(totals: &mut [T], groups: &[u32], items: &[I], mut update: impl FnMut(u32, &mut T, I)) {
+    const CACHED_BYTES: usize = 512 << 10;
+    const AHEAD: usize = 128;
+    let mut rows = groups.iter().zip(items);
+    if size_of_val(totals) > CACHED_BYTES {
+        let (first, later) = groups.split_at(groups.len().min(AHEAD));
+        first.iter().for_each(|&group| prefetch(totals, group as usize));
+        for (&later, (&group, &item)) in later.iter().zip(rows) {
+            prefetch(totals, later as usize);
+            update(group, &mut totals[group as usize], item);
+        }
+        rows = groups[later.len()..].iter().zip(items.get(later.len()..).unwrap_or_default());
+    }
+    rows.for_each(|(&group, &item)| update(group, &mut totals[group as usize], item));
 }
 
 /// If few of `values` matter, finds them with vector instructions, visits them with their groups, and returns true.
@@ -372,16 +392,16 @@ impl Sums {
             }
             Targets::Few { each, .. } | Targets::Each(each) => each,
         };
-        let mut add = |group: u32, value: i64| {
-            let (sum, wrapped) = low[group as usize].overflowing_add(value);
-            low[group as usize] = sum;
+        let mut add = |group: u32, sum: &mut i64, value: i64| {
+            let wrapped;
+            (*sum, wrapped) = sum.overflowing_add(value);
             if wrapped {
                 std::hint::cold_path();
                 self.carry.add(group, value.signum());
             }
         };
-        if !visit_if_few(each, values, |value| value != 0, &mut add) {
-            each.iter().zip(values).for_each(|(&group, &value)| add(group, value));
+        if !visit_if_few(each, values, |value| value != 0, |group, value| add(group, &mut low[group as usize], value)) {
+            update_each(low, each, values, add);
         }
     }
 

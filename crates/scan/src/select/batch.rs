@@ -130,9 +130,9 @@ impl Batch {
         self.runs.len()
     }
 
-    /// Those blocks, in order.
-    pub fn block_numbers(&self) -> impl Iterator<Item = usize> {
-        self.runs.iter().map(|run| run.block as usize)
+    /// Those blocks, in order, with their rows.
+    pub fn selected_rows(&self) -> impl Iterator<Item = (usize, &[u16])> {
+        self.runs.iter().map(|&run| (run.block as usize, self.rows_of(run)))
     }
 
     fn restart(&mut self) {

@@ -11,7 +11,7 @@ use super::{
     batch::{Batch, Picked},
     cost::RowCost,
     find_column,
-    like::Pattern,
+    like::{Case, Pattern},
     predicate::{Predicate, passing_bits, stream},
 };
 use crate::error::Result;
@@ -70,7 +70,7 @@ fn wanted_by(filter: &Filter) -> Option<(&baton_types::Column, SmallVec<[Wanted<
         Filter::Range(Expr::Column(column), low, high) => (column, one(Wanted::Between(low.as_ref(), high.as_ref()))),
         Filter::IsNull(Expr::Column(column)) => (column, one(Wanted::Between(Bound::Unbounded, Bound::Unbounded))),
         Filter::Like { value: Expr::Column(column), pattern, ignore_case } if column.kind == ColumnType::String => {
-            let (prefix, suffices) = Pattern::new(pattern, *ignore_case).prefix();
+            let (prefix, suffices) = Pattern::new(pattern, Case::ignored_if(*ignore_case)).prefix();
             (column, suffices.then(|| one(Wanted::Prefix(prefix)))?)
         }
         _ => return None,

@@ -3,10 +3,27 @@
 //! A pattern is split into the parts between its `%`s. Taking the first match of each part in turn never needs
 //! backtracking, so a pattern without `_` takes time linear in the length of the text.
 
-use memchr::memmem::Finder;
+use baton_segment::LOOKALIKES;
+use memchr::memmem::{self, Finder};
 
 /// Folding the case of a string costs about as much as searching it this many times.
 const PASSES_TO_FOLD: usize = 16;
+
+/// What is done about case before a text is matched.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Case {
+    Kept,
+    /// Both the text and the pattern are [folded](fold).
+    Ignored,
+    /// The text is put in lower case, as by SQL's `LOWER`, and the pattern stays as it is.
+    Lowered,
+}
+
+impl Case {
+    pub fn ignored_if(is_ignored: bool) -> Self {
+        if is_ignored { Self::Ignored } else { Self::Kept }
+    }
+}
 
 pub(crate) struct Pattern {
     /// What the text must start with.
@@ -15,7 +32,7 @@ pub(crate) struct Pattern {
     middle: Vec<Part>,
     /// What the text must end with. Without one the pattern has no `%`, and the head must be the whole text.
     tail: Option<Part>,
-    ignore_case: bool,
+    case: Case,
     folded: String,
 }
 
@@ -88,8 +105,8 @@ impl Part {
 }
 
 impl Pattern {
-    pub fn new(pattern: &str, ignore_case: bool) -> Self {
-        let exactly = |c| Some(if ignore_case { fold(c) } else { c });
+    pub fn new(pattern: &str, case: Case) -> Self {
+        let exactly = |c| Some(if case == Case::Ignored { fold(c) } else { c });
         let (mut parts, mut current) = (Vec::new(), Vec::new());
         let mut chars = pattern.chars();
         while let Some(c) = chars.next() {
@@ -103,14 +120,18 @@ impl Pattern {
         }
         let last = Part::new(current);
         let (head, tail) = if parts.is_empty() { (last, None) } else { (parts.remove(0), Some(last)) };
-        Self { head, middle: parts, tail, ignore_case, folded: String::new() }
+        Self { head, middle: parts, tail, case, folded: String::new() }
+    }
+
+    pub fn changes_case(&self) -> bool {
+        self.case != Case::Kept
     }
 
     /// Returns the prefix that every match has, and whether every text with that prefix matches.
     pub fn prefix(&self) -> (String, bool) {
         let is_open_ended = self.middle.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
         match &self.head {
-            head if self.ignore_case => (String::new(), head.is_empty() && is_open_ended),
+            head if self.changes_case() => (String::new(), head.is_empty() && is_open_ended),
             Part::Literal(finder) => (String::from_utf8_lossy(finder.needle()).into_owned(), is_open_ended),
             Part::WithWildcards(chars) => (chars.iter().map_while(|c| *c).collect(), false),
         }
@@ -124,7 +145,7 @@ impl Pattern {
             Part::Literal(_) => 1,
             Part::WithWildcards(chars) => PASSES_PER_CHAR * chars.len(),
         };
-        let folding = if self.ignore_case { PASSES_TO_FOLD } else { 0 };
+        let folding = if self.changes_case() { PASSES_TO_FOLD } else { 0 };
         self.middle.iter().map(passes).max().unwrap_or(1) + folding
     }
 
@@ -133,8 +154,13 @@ impl Pattern {
         (self.middle.len() + 2) * size_of::<Finder>()
     }
 
-    /// Calls `on_match` with the position of each text that matches. The texts are end to end in `bytes`.
-    pub fn for_each_match(&mut self, bytes: &[u8], ends: &[i64], mut on_match: impl FnMut(usize)) {
+    /// Calls `on_match` with the position of each text that matches. The texts are end to end in `bytes`, whose case it may change.
+    pub fn for_each_match(&mut self, bytes: &mut [u8], ends: &[i64], mut on_match: impl FnMut(usize)) {
+        if self.changes_case() {
+            bytes.make_ascii_lowercase();
+        }
+        let may_search =
+            !self.changes_case() || LOOKALIKES.iter().all(|it| memmem::find(bytes, it.1.as_bytes()).is_none());
         let start_of = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
         let has_no_ends = self.head.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
         let is_one_part = has_no_ends && self.middle.len() == 1;
@@ -142,7 +168,7 @@ impl Pattern {
         while i < ends.len() {
             let mut has_the_part = false;
             // One search through all the texts passes over those that lack the literal.
-            if let Some(literal) = self.required_literal() {
+            if let Some(literal) = self.required_literal().filter(|_| may_search) {
                 let Some(found) = literal.find(&bytes[start_of(i)..]).map(|at| start_of(i) + at) else { return };
                 i += ends[i..].iter().take_while(|&&end| (end as usize) < found + literal.needle().len()).count();
                 has_the_part = is_one_part && found >= start_of(i);
@@ -156,22 +182,25 @@ impl Pattern {
     }
 
     /// A literal that every match contains. The head is not used for this, since a sorted dictionary finds a prefix by
-    /// binary search.
+    /// binary search. If case is changed it is ASCII, and a match may have capitals or [`LOOKALIKES`] for its letters.
     pub fn required_literal(&self) -> Option<&Finder<'static>> {
         match self.middle.first().or(self.tail.as_ref())? {
-            Part::Literal(finder) if !self.ignore_case && !finder.needle().is_empty() => Some(finder),
+            Part::Literal(finder) if self.changes_case() && !finder.needle().is_ascii() => None,
+            Part::Literal(finder) if !finder.needle().is_empty() => Some(finder),
             _ => None,
         }
     }
 
     pub fn matches(&mut self, text: &str) -> bool {
-        if !self.ignore_case {
+        if !self.changes_case() {
             return self.matches_exactly(text);
         }
         self.folded.clear();
         if text.is_ascii() {
             self.folded.push_str(text);
             self.folded.make_ascii_lowercase();
+        } else if self.case == Case::Lowered {
+            self.folded = text.to_lowercase();
         } else {
             self.folded.extend(text.chars().map(fold));
         }
@@ -182,5 +211,19 @@ impl Pattern {
         let rest = self.head.strip_from_start(text);
         let rest = rest.and_then(|rest| self.middle.iter().try_fold(rest, |rest, part| part.find_in(rest)));
         rest.is_some_and(|rest| self.tail.as_ref().map_or(rest.is_empty(), |tail| tail.ends(rest)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_lookalikes_become_ascii_in_another_case() {
+        for c in '\u{80}'..=char::MAX {
+            for letter in c.to_lowercase().chain([fold(c)]).filter(char::is_ascii) {
+                assert!(LOOKALIKES.contains(&(letter as u8, &c.to_string())), "{c:?}");
+            }
+        }
     }
 }

@@ -4,7 +4,11 @@
 //! dictionary is *swept* in order, which is cheaper for each value. The sweep advances with the rows, so that no step
 //! of the scan gets long. After it, blocks and whole files that have no matching code are skipped.
 
-use super::{batch::Batch, cost::RowCost, like::Pattern};
+use super::{
+    batch::Batch,
+    cost::RowCost,
+    like::{Case, Pattern},
+};
 use baton_segment::{BLOCK, Column, Mask, Needle};
 use parking_lot::Mutex;
 use std::{
@@ -47,8 +51,8 @@ struct Verdicts {
     matching: OnceLock<Vec<RangeInclusive<i64>>>,
 }
 
-/// A column's serial, a pattern's text, and whether it ignores case.
-type VerdictsKey = (u64, String, bool);
+/// A column's serial, a pattern's text, and what it does about case.
+type VerdictsKey = (u64, String, Case);
 
 /// The verdicts that running scans hold. Each scan counts them as its own memory, and they are freed when the last such
 /// scan ends.
@@ -96,7 +100,7 @@ impl Verdicts {
 pub(crate) struct LikeCodes<'a> {
     column: &'a Column,
     pattern: Box<Pattern>,
-    source: (&'a str, bool),
+    source: (&'a str, Case),
     /// The codes whose values start as the pattern does. No other can match.
     candidates: Range<u32>,
     /// Without room for verdicts, each row is tested anew.
@@ -104,18 +108,18 @@ pub(crate) struct LikeCodes<'a> {
     /// Made when the first row comes.
     verdicts: Option<Arc<Verdicts>>,
     /// Made once so many values are tested at a time that it pays.
-    needle: Option<Needle>,
+    needle: Option<Box<Needle>>,
     /// What [`baton_segment::Dictionary::gather`] writes to.
     ends: Vec<i64>,
     bytes: Vec<u8>,
 }
 
 impl<'a> LikeCodes<'a> {
-    /// `source` is the text of `pattern`, and whether it ignores case.
+    /// `source` is the text of `pattern`, and what it does about case.
     pub fn new(
         column: &'a Column,
         pattern: Box<Pattern>,
-        source: (&'a str, bool),
+        source: (&'a str, Case),
         candidates: &RangeInclusive<i64>,
     ) -> Self {
         let candidates = *candidates.start() as u32..*candidates.end() as u32 + 1;
@@ -274,8 +278,9 @@ impl<'a> LikeCodes<'a> {
     /// Calls `on_match` with the position of each of `codes` that matches.
     fn test(&mut self, codes: &[u32], mut on_match: impl FnMut(usize)) {
         let dictionary = self.column.dictionary();
-        if self.needle.is_none() && codes.len() >= BLOCK / 2 {
-            self.needle = self.pattern.required_literal().and_then(|literal| dictionary.needle(literal.needle()));
+        if self.needle.is_none() && codes.len() >= BLOCK / 8 {
+            let literal = self.pattern.required_literal();
+            self.needle = literal.and_then(|it| dictionary.needle(it.needle(), self.pattern.changes_case()));
         }
         let Some(needle) = &self.needle else { return self.decode_and_test(codes, on_match) };
         let mut likely = Vec::new();
@@ -294,7 +299,7 @@ impl<'a> LikeCodes<'a> {
             self.ends.extend(codes.iter().map(|&code| i64::from(code)));
             self.bytes.clear();
             dictionary.gather(&mut self.ends, &mut self.bytes);
-            self.pattern.for_each_match(&self.bytes, &self.ends, |i| on_match(first + i));
+            self.pattern.for_each_match(&mut self.bytes, &self.ends, |i| on_match(first + i));
         }
     }
 }

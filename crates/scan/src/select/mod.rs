@@ -25,6 +25,7 @@ mod sample;
 pub(crate) mod slots;
 
 pub use like::fold as fold_case;
+pub(crate) use rot::LineChecksums;
 pub use row_mask::RowMask;
 
 use crate::{ScanError, error::Result, frame::Frame};
@@ -381,6 +382,13 @@ impl<'a> Selector<'a> {
         }
     }
 
+    /// Lets it check less than whole blocks, where it selects few of their rows.
+    pub fn may_check_lines(&mut self, checksums: &'a dyn LineChecksums) {
+        if let Some(reads) = &mut self.reads {
+            (reads.tested.line_checksums, reads.selected.line_checksums) = (Some(checksums), Some(checksums));
+        }
+    }
+
     /// Says that the caller is about to read these rows, which [`Self::pick`] has given.
     pub fn note_read(&mut self, rows: &[Picked]) -> Result<()> {
         let Some(reads) = &mut self.reads else { return Ok(()) };
@@ -455,7 +463,7 @@ impl<'a> Selector<'a> {
             true => self.test(rows, blocks).inspect(|_| batch.select(&self.picked)),
             false => self.look_up(rows, blocks, batch),
         }?;
-        self.reads.iter_mut().for_each(|reads| reads.selected.note_blocks(batch.block_numbers()));
+        self.reads.iter_mut().for_each(|reads| reads.selected.note_selected(batch));
         Ok(effort)
     }
 
@@ -539,7 +547,7 @@ impl<'a> Selector<'a> {
             indexed: listed.len() as u64,
         };
         if !matches!(predicate, Predicate::Always(true)) {
-            reads.iter_mut().for_each(|reads| reads.tested.note_blocks(batch.block_numbers()));
+            reads.iter_mut().for_each(|reads| reads.tested.note_selected(batch));
             batch.retain(|batch| predicate.passing(batch, Mask::first(batch.len())))?;
         }
         Ok(effort)

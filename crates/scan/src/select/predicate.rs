@@ -8,7 +8,7 @@ use super::{
     bound_expr::{BoundExpr, can_fail, same_kind},
     cost::RowCost,
     key_set::KeySet,
-    like::Pattern,
+    like::{Case, Pattern},
     like_codes::LikeCodes,
     memo::{Inputs, Memo},
     sample,
@@ -30,6 +30,8 @@ use std::{
     ops::{Bound, RangeBounds, RangeInclusive},
 };
 
+/// The function that puts a string in lower case. BI tools write their searches with it.
+const LOWER: &str = "lower";
 /// Up to this many keys are each compared with the packed block; more are looked up row by row.
 const FEW_KEYS: usize = 6;
 /// How many blocks ahead of the one being tested a column is prefetched.
@@ -81,7 +83,7 @@ enum Check<'a> {
 
 impl<'a> Predicate<'a> {
     pub fn bind(filter: &'a Filter, columns: Columns<'a>) -> Result<Self> {
-        keep_binding()?;
+        keep_binding(1)?;
         if let Columns::Shared(section) = columns
             && let Some(predicate) = BlindTest::bind(filter, section)?
         {
@@ -105,13 +107,23 @@ impl<'a> Predicate<'a> {
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
             }
             Filter::Like { value, pattern, ignore_case } => {
-                if let BoundExpr::Column(column) = BoundExpr::bind(value, columns)?
+                let case = Case::ignored_if(*ignore_case);
+                let (text, case_of_text) = match value {
+                    Expr::Call(call)
+                        if let (LOWER, [text @ Expr::Column(_)], Case::Kept) =
+                            (call.name.as_str(), &call.arguments[..], case) =>
+                    {
+                        (text, Case::Lowered)
+                    }
+                    _ => (value, case),
+                };
+                if may_search
+                    && let BoundExpr::Column(column) = BoundExpr::bind(text, columns)?
                     && column.kind().is_coded()
-                    && may_search
                 {
-                    return Self::like(column, pattern, *ignore_case);
+                    return Self::like(column, pattern, case_of_text);
                 }
-                (value, Check::Like(Box::new(Pattern::new(pattern, *ignore_case))))
+                (value, Check::Like(Box::new(Pattern::new(pattern, case))))
             }
             Filter::Equal(left, right) | Filter::Less(left, right) => {
                 same_kind(left, right)?;
@@ -151,26 +163,26 @@ impl<'a> Predicate<'a> {
         if covers { Self::Always(true) } else { Self::Between(column, low..=high) }
     }
 
-    fn like(column: &'a Column, text: &'a str, ignore_case: bool) -> Result<Self> {
-        let pattern = Box::new(Pattern::new(text, ignore_case));
+    fn like(column: &'a Column, text: &'a str, case: Case) -> Result<Self> {
+        let pattern = Box::new(Pattern::new(text, case));
         let (prefix, suffices) = pattern.prefix();
         let candidates = column.dictionary().with_prefix(prefix.as_bytes());
         let starts = Self::between(column, candidates.clone());
         if suffices {
             return Ok(starts);
         }
-        let rest = Self::Like(Box::new(LikeCodes::new(column, pattern, (text, ignore_case), &candidates)));
+        let rest = Self::Like(Box::new(LikeCodes::new(column, pattern, (text, case), &candidates)));
         Self::all([Ok(starts), Ok(rest)].into_iter())
     }
 
     fn any_of(column: &'a Column, values: &[Value]) -> Result<Self> {
         let mut keys = SmallVec::<[i64; 4]>::new();
-        for value in values {
-            keep_binding()?;
-            if let Some(key) = column.key_of(value)
-                && column.may_contain(key)?
-            {
-                keys.push(key);
+        for values in values.chunks(column.dictionary().values_per_search()) {
+            keep_binding(values.len())?;
+            for key in column.keys_of(values) {
+                if column.may_contain(key)? {
+                    keys.push(key);
+                }
             }
         }
         keys.sort_unstable();
@@ -371,9 +383,9 @@ impl<'a> Predicate<'a> {
 }
 
 /// Fails if the searches of dictionaries so far have used up the thread's budget, or if nobody waits for the scan.
-fn keep_binding() -> Result<()> {
+fn keep_binding(conditions: usize) -> Result<()> {
     const STEPS_PER_CONDITION: usize = 100;
-    Ok(work_budget::spend(STEPS_PER_CONDITION)?)
+    Ok(work_budget::spend(conditions * STEPS_PER_CONDITION)?)
 }
 
 /// Whether searching a column's dictionary for all `values` takes less time than a step may. The search happens while
@@ -546,6 +558,17 @@ impl Check<'_> {
                     },
                 );
                 passed &= &right.present();
+                passed
+            }
+            Self::In(values, _) if values.len() <= FEW_KEYS => {
+                let mut passed = Mask::NONE;
+                for value in *values {
+                    let Cell::Word(wanted) = value.into() else { return None };
+                    passed |= &vectorized(
+                        #[inline(always)]
+                        || Mask::of(&left.words, |word| word == wanted),
+                    );
+                }
                 passed
             }
             Self::In(..) | Self::Like(_) => return None,

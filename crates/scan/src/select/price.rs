@@ -6,7 +6,7 @@
 use super::{
     blind,
     cost::{RowCost, StepBudget},
-    like::Pattern,
+    like::{Case, Pattern},
 };
 use crate::LookupTable;
 use baton_segment::Kind;
@@ -82,7 +82,9 @@ impl Price {
             Filter::Restricted { .. } => return None,
             Filter::IsNull(value) | Filter::Range(value, ..) => (value, 2),
             Filter::In(value, values) => (value, values.len().max(2).ilog2() as usize),
-            Filter::Like { value, pattern, ignore_case } => (value, Pattern::new(pattern, *ignore_case).passes()),
+            Filter::Like { value, pattern, ignore_case } => {
+                (value, Pattern::new(pattern, Case::ignored_if(*ignore_case)).passes())
+            }
             Filter::Equal(left, right) | Filter::Less(left, right) => self.add_value(left).map(|_| (right, 1))?,
         };
         let longest = self.add_value(value)?;

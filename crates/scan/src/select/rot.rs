@@ -3,14 +3,32 @@
 //! Blocks are checked soon after they were read, while they are still in the processor's cache. Directories, dictionaries
 //! and indexes are checked when the scan leaves the input.
 
-use super::columns_read::ColumnsRead;
+use super::{
+    batch::{Batch, is_cached},
+    columns_read::ColumnsRead,
+};
 use crate::error::Result;
 use baton_segment::{Column, Section};
 use baton_types::{Interval, TIME};
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicU32},
+};
 
 /// Blocks wait for their check until there are so many, so that short steps do not check the same block again and again.
 const BLOCKS_AT_ONCE: usize = 32;
+/// A block is *thin* if no more of its rows than this are read. Only their lines of the cache then need a check.
+const THIN_ROWS: usize = 24;
+/// Looking up a column's checksums of lines pays for so many thin blocks at once.
+const LEAST_THIN_BLOCKS: usize = 4;
+/// Clearing those checksums for so many blocks costs as much as checking one whole.
+const BLOCKS_PER_THIN_BLOCK: usize = 16;
+
+/// Keeps the tables for [`Column::check_rows`] from scan to scan.
+pub(crate) trait LineChecksums: Sync {
+    /// If the column has none, it is made if that `is_worthwhile` and there is room.
+    fn of(&self, column: &Column, is_worthwhile: bool) -> Option<Arc<[AtomicU32]>>;
+}
 
 /// Some columns, and those of their blocks that have been read and not yet checked.
 #[derive(Default)]
@@ -18,7 +36,13 @@ pub(crate) struct Unchecked<'a> {
     pub columns: ColumnsRead<'a>,
     /// Set unless times may be read in any block. They are compared with these intervals, in the blocks that lie in none.
     pub window: Option<&'a [Interval]>,
-    blocks: Vec<usize>,
+    /// Without these, every block is checked whole.
+    pub line_checksums: Option<&'a dyn LineChecksums>,
+    /// Each with its place in `rows`, which is empty unless it is thin.
+    blocks: Vec<(usize, Range<usize>)>,
+    rows: Vec<u16>,
+    /// The thin blocks so far, checked or not.
+    thin_blocks: usize,
     /// Covers the blocks whose entries in the directories may have been read.
     entries: Option<Range<usize>>,
 }
@@ -30,12 +54,23 @@ impl Unchecked<'_> {
     }
 
     pub fn note_blocks(&mut self, blocks: impl Iterator<Item = usize>) {
-        for block in blocks {
-            if self.blocks.last() != Some(&block) {
-                self.note_entries(block..block + 1);
-                self.blocks.push(block);
-            }
+        blocks.for_each(|block| self.note(block, &[]));
+    }
+
+    /// Notes the selected rows of all batches.
+    pub fn note_selected(&mut self, batch: &Batch) {
+        let most = if self.line_checksums.is_some() { THIN_ROWS } else { 0 };
+        batch.selected_rows().for_each(|(block, rows)| self.note(block, if rows.len() <= most { rows } else { &[] }));
+    }
+
+    #[inline]
+    fn note(&mut self, block: usize, rows: &[u16]) {
+        if let Some((_, known)) = self.blocks.last_mut().filter(|last| last.0 == block) {
+            return *known = 0..0;
         }
+        self.note_entries(block..block + 1);
+        self.blocks.push((block, self.rows.len()..self.rows.len() + rows.len()));
+        self.rows.extend(rows);
     }
 
     /// Call this only when the reading of the blocks that have been noted is over.
@@ -50,20 +85,29 @@ impl Unchecked<'_> {
 
     fn check_with(&mut self, section: &Section, more: impl Fn(&Column) -> baton_segment::Result<()>) -> Result<()> {
         let time = section.open_column(TIME).map(Column::serial);
+        let thin_blocks = self.blocks.iter().filter(|(_, rows)| !rows.is_empty()).count();
+        self.thin_blocks += thin_blocks;
+        let tables = self.line_checksums.filter(|_| thin_blocks >= LEAST_THIN_BLOCKS);
+        let is_worthwhile = self.thin_blocks * BLOCKS_PER_THIN_BLOCK >= section.blocks();
         for column in self.columns.open_in(section) {
-            if let Some(window) = self.window.filter(|_| Some(column.serial()) == time) {
-                let is_read = |&block: &usize| {
+            let window = self.window.filter(|_| Some(column.serial()) == time);
+            let is_read = |block: usize| {
+                window.is_none_or(|window| {
                     let (min, max) = column.block_bounds(block);
                     self.columns.reads_times((min, max))
                         || !window.iter().any(|it| it.contains(min) && it.contains(max))
-                };
-                column.check_blocks(&Vec::from_iter(self.blocks.iter().copied().filter(is_read)))?;
-            } else {
-                column.check_blocks(&self.blocks)?;
+                })
+            };
+            let read =
+                self.blocks.iter().filter(|it| is_read(it.0)).map(|(block, rows)| (*block, &self.rows[rows.clone()]));
+            match tables.filter(|_| !is_cached(column)).and_then(|tables| tables.of(column, is_worthwhile)) {
+                Some(checksums) => column.check_rows(read, &checksums)?,
+                None => column.check_blocks(read.map(|(block, _)| block))?,
             }
             more(column)?;
         }
         self.blocks.clear();
+        self.rows.clear();
         Ok(())
     }
 }

@@ -9,9 +9,11 @@ mod partitioned;
 mod reference;
 mod rot;
 mod row_filters;
+mod searches;
 mod sieve;
 mod sums;
 mod tenants;
+mod thin_rot;
 
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use arrow_schema::DataType;

@@ -45,6 +45,10 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
         Expr::Column(column) => row.get(column.name.as_str()).cloned().unwrap_or(Value::Null),
         Expr::Literal(value, _) => value.clone(),
         Expr::TimeFloor(grain) => Value::Long(grain.floor(long(row, TIME))),
+        Expr::Call(call) if call.name == "lower" => match value(&call.arguments[0], row)? {
+            Value::String(text) => Value::String(text.to_lowercase()),
+            null => null,
+        },
         Expr::Call(_) => unreachable!("the tests of SQL draw calls, since the functions are there"),
         Expr::Lookup(_) => unreachable!("none is drawn"),
         Expr::Sample(call) => {

@@ -12,11 +12,15 @@ mod symbols;
 #[cfg(test)]
 mod tests;
 
-use crate::{Compression, Error, Kind, MAX_SECTION_ROWS, Result, check, pack::SLACK, rot::Lookups};
+use crate::{
+    Compression, Error, Kind, MAX_SECTION_ROWS, Result, check,
+    pack::{SLACK, Simd},
+    rot::Lookups,
+};
 use baton_types::work_budget;
 use bytes::Bytes;
 use ids::Ids;
-pub use needle::Needle;
+pub use needle::{LOOKALIKES, Needle};
 use pages::Pages;
 use plain::Plain;
 use std::{
@@ -219,8 +223,10 @@ impl Dictionary {
     }
 
     /// A way to look for `literal` that is faster than decoding, if the encoding has one. Making it takes some microseconds.
-    pub fn needle(&self, literal: &[u8]) -> Option<Needle> {
-        if let Encoding::Symbols(symbols) = &self.encoding { Some(symbols.needle(literal)) } else { None }
+    /// The literal must not be empty. To ignore case, it must be ASCII in lower case.
+    pub fn needle(&self, literal: &[u8], ignores_case: bool) -> Option<Box<Needle>> {
+        let Encoding::Symbols(symbols) = &self.encoding else { return None };
+        Some(Box::new(symbols.needle(literal, ignores_case)))
     }
 
     /// Calls `visit` with the positions of all `codes` whose values contain the literal of one of its [needles](Self::needle),
@@ -228,7 +234,7 @@ impl Dictionary {
     pub fn search(&self, needle: &Needle, codes: &[i64], visit: impl FnMut(usize)) {
         let Encoding::Symbols(symbols) = &self.encoding else { panic!("it has no needles") };
         assert!(codes.iter().fold(0, |most, &code| most.max(code as u64)) <= self.len.into());
-        symbols.search(needle, codes, visit);
+        symbols.search(Simd::best(), needle, codes, visit);
         self.lookups().inspect(|lookups| self.note(lookups, codes));
     }
 
@@ -297,6 +303,36 @@ impl Dictionary {
     pub fn code(&self, value: &[u8]) -> Option<u32> {
         let code = self.partition_point(|it| it < value);
         (code <= self.len && self.test(code, &mut Vec::new(), |it| it == value)).then_some(code)
+    }
+
+    /// How many values to give [`Self::codes_of`] at a time.
+    pub fn values_per_search(&self) -> usize {
+        self.values_per_chunk().min(2 * LOOKAHEAD)
+    }
+
+    /// The codes of those `values` that it has. Their binary searches keep in step, so that each round decodes a batch. That is
+    /// charged as in [`Self::test`].
+    pub(crate) fn codes_of(&self, values: &[&[u8]]) -> Vec<i64> {
+        if self.is_empty() || values.is_empty() || matches!(self.encoding, Encoding::Plain(_)) {
+            return values.iter().filter_map(|value| self.code(value)).map(i64::from).collect();
+        }
+        // A value can only have one of the `count` codes from its first on.
+        let (mut firsts, mut count) = (vec![1; values.len()], i64::from(self.len));
+        let (mut ends, mut bytes) = (Vec::new(), Vec::new());
+        loop {
+            let half = count / 2;
+            ends.clear();
+            ends.extend(firsts.iter().map(|first| first + half));
+            bytes.clear();
+            self.gather(&mut ends, &mut bytes);
+            _ = work_budget::spend(values.len() * self.decoding_nanos() + bytes.len());
+            let probes = firsts.iter_mut().zip(split_at_ends(&bytes, &ends).zip(values.iter().copied()));
+            if half == 0 {
+                return probes.filter(|(_, (probed, value))| probed == value).map(|(first, _)| *first).collect();
+            }
+            probes.for_each(|(first, (probed, value))| *first += half * i64::from(probed <= value));
+            count -= half;
+        }
     }
 
     /// The codes of the values that start with `prefix`, as keys.

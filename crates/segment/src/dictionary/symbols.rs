@@ -3,10 +3,10 @@
 //! Values come in groups. The first of a group, its *head*, is stored as it is. Each of the others is the length of the
 //! prefix that it shares with the head, and then the rest as symbols: bytes that each stand for up to eight bytes.
 
-use super::{LOOKAHEAD, Needle, append_start, clamped_value, clamped_word};
+use super::{LOOKAHEAD, Needle, append_start, clamped_value, clamped_word, needle::Prefixes};
 use crate::{
     format::word,
-    pack::{SLACK, pack, width_for},
+    pack::{SLACK, Simd, pack, width_for},
     prefetch, vectorized,
 };
 use bytes::Bytes;
@@ -129,14 +129,14 @@ impl Symbols {
         );
     }
 
-    pub fn needle(&self, literal: &[u8]) -> Needle {
+    pub fn needle(&self, literal: &[u8], ignores_case: bool) -> Needle {
         let texts = self.bytes.as_chunks::<SYMBOL_BYTES>().0;
-        Needle::new(literal, |symbol| &texts[usize::from(symbol)][..self.lengths[usize::from(symbol)].into()])
+        let text_of = |symbol: u8| &texts[usize::from(symbol)][..self.lengths[usize::from(symbol)].into()];
+        Needle::new(literal, ignores_case, ESCAPE, text_of)
     }
 
-    pub fn search(&self, needle: &Needle, codes: &[i64], mut visit: impl FnMut(usize)) {
-        // The needle's state after each prefix of one head, as far as any has been needed.
-        let (bytes, mut head, mut states) = (&self.bytes[..], 0, vec![0]);
+    pub fn search(&self, simd: Simd, needle: &Needle, codes: &[i64], mut visit: impl FnMut(usize)) {
+        let (bytes, mut head, mut prefixes) = (&self.bytes[..], 0, Prefixes::default());
         let mut room = [[0; LOOKAHEAD]; 4];
         vectorized(
             #[inline(always)]
@@ -144,17 +144,10 @@ impl Symbols {
                 for (codes, first) in codes.chunks(LOOKAHEAD).zip((0..).step_by(LOOKAHEAD)) {
                     for (value, position) in self.locate_all(codes, &mut room).zip(first..) {
                         if std::mem::replace(&mut head, value.head) != value.head {
-                            states.truncate(1);
+                            prefixes.clear();
                         }
-                        if let Some(more) = bytes[head..].get(states.len() - 1..value.prefix) {
-                            let mut state = states[states.len() - 1];
-                            states.extend(more.iter().map(|&byte| {
-                                state = needle.after_byte(state, byte);
-                                state
-                            }));
-                        }
-                        if needle.is_found(states[value.prefix], &bytes[value.symbols..][..value.symbol_count], ESCAPE)
-                        {
+                        let symbols = (&bytes[value.symbols..], value.symbol_count);
+                        if needle.is_in(simd, &mut prefixes, (&bytes[head..], value.prefix), symbols) {
                             visit(position);
                         }
                     }

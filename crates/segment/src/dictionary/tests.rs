@@ -1,6 +1,7 @@
 //! Every encoding gives back what it was given, and stays within its bounds whatever its bytes are.
 
 use super::*;
+use crate::pack::Level;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 fn distinct(count: usize, mut value: impl FnMut(usize) -> String) -> Vec<String> {
@@ -97,11 +98,46 @@ fn a_needle_finds_the_values_that_contain_its_first_bytes() {
             let value = values[random.random_range(1..values.len())].as_bytes();
             let part = &value[random.random_range(0..value.len())..];
             let (literal, mut found) = (&part[..part.len().min(random.random_range(1..12))], Vec::new());
-            dictionary.search(&dictionary.needle(literal).unwrap(), &codes, |position| found.push(codes[position]));
+            dictionary
+                .search(&dictionary.needle(literal, false).unwrap(), &codes, |position| found.push(codes[position]));
             let first = &literal[..literal.len().min(9)];
             let has_them =
                 |code: &&i64| values[**code as usize - 1].as_bytes().windows(first.len()).any(|it| it == first);
             assert!(codes.iter().filter(has_them).eq(&found), "{literal:?}");
+        }
+    }
+}
+
+#[test]
+fn every_kernel_finds_a_needle_in_any_case_and_across_windows() {
+    let random = &mut StdRng::seed_from_u64(5);
+    // Rare characters are escaped, and values span several windows both in their prefixes and in their symbols.
+    let character = |random: &mut StdRng| match random.random_range(0..300) {
+        0 => random.random_range(' '..'ÿ'),
+        _ => *['a', 'a', 'A', 'b', 'c', 'D', '/', 'é'].choose(random).unwrap(),
+    };
+    let text =
+        |random: &mut StdRng, most| (0..random.random_range(1..most)).map(|_| character(random)).collect::<String>();
+    let starts = distinct(20, |_| text(random, 200));
+    let values = distinct(600, |_| starts.choose(random).unwrap().clone() + &text(random, 500));
+    let (bytes, expanded_bytes) = encode(&values);
+    let dictionary = Dictionary::open(bytes.into(), expanded_bytes).unwrap();
+    let Encoding::Symbols(symbols) = &dictionary.encoding else { panic!("it has another encoding") };
+    let codes: Vec<_> = (1..=values.len() as i64).chain((1..50).map(|nth| nth * 37 % 500 + 1)).collect();
+    for ignores_case in [false, true].repeat(60) {
+        let value = |code: i64| match values[code as usize - 1].as_bytes() {
+            bytes if ignores_case => bytes.to_ascii_lowercase(),
+            bytes => bytes.to_vec(),
+        };
+        let source = value(*codes.choose(random).unwrap());
+        let part = &source[random.random_range(0..source.len())..];
+        let literal = &part[..part.len().min(*[1, 2, 5, 7, 8, 9, 9].choose(random).unwrap())];
+        let expected: Vec<_> =
+            codes.iter().filter(|&&it| value(it).windows(literal.len()).any(|it| it == literal)).collect();
+        for level in [Level::Portable, Level::Avx512] {
+            let (needle, mut found) = (symbols.needle(literal, ignores_case), Vec::new());
+            symbols.search(Simd::up_to(level), &needle, &codes, |position| found.push(&codes[position]));
+            assert_eq!(found, expected, "{literal:?} with {level:?}");
         }
     }
 }

@@ -285,3 +285,13 @@ pub fn extract(rows: &Mask, mask: &Mask, mut rank: usize, ranks: &mut Mask) {
         rank += mask.count_ones() as usize;
     }
 }
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn checksum_of_line(line: &[u8; super::LINE_BYTES]) -> u32 {
+    let mut crc = u32::MAX.into();
+    for &word in line.as_chunks().0 {
+        crc = _mm_crc32_u64(crc, u64::from_le_bytes(word));
+    }
+    crc as u32
+}

@@ -2,6 +2,7 @@
 //!
 //! Each kernel has a portable form here, and faster ones that are picked at run time.
 
+pub mod automaton;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -16,12 +17,16 @@ use crate::{
     format::{MASK_BYTES, word},
 };
 pub use quads::{Quad, add_to_quads};
+#[cfg(test)]
+pub use simd::Level;
 use simd::on;
 pub use simd::{Simd, prefetch, vectorized};
 use std::ops::Range;
 
 /// Kernels may load this many bytes beyond the last value. Files are padded so that they can.
 pub const SLACK: usize = 64;
+/// The size of a line of the processor's cache.
+pub const LINE_BYTES: usize = 64;
 /// Up to this width every value lies within four bytes.
 const NARROW: u8 = 25;
 
@@ -320,4 +325,14 @@ pub fn deposit(simd: Simd, ranks: &Mask, mask: &Mask) -> Mask {
         rank += 1;
     });
     rows
+}
+
+/// A CRC of a few bytes, which is fastest for a whole line. Which CRC it is depends on `simd`.
+#[inline(always)]
+pub fn checksum_of_line(simd: Simd, bytes: &[u8]) -> u32 {
+    if let ([_line], []) = bytes.as_chunks::<LINE_BYTES>() {
+        on!(simd, Avx512 => avx2::checksum_of_line(_line));
+        on!(simd, Avx2 => avx2::checksum_of_line(_line));
+    }
+    crc32fast::hash(bytes)
 }

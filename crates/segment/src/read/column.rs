@@ -7,7 +7,7 @@ use crate::{
     check, double,
     format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
     prefetch,
-    rot::{Chunks, Lookups},
+    rot::{BlockRead, Chunks, Lookups},
 };
 use baton_types::Value;
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use std::{
     ops::{Bound, Range, RangeInclusive},
     sync::{
         Arc, OnceLock, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -128,10 +128,31 @@ impl Column {
     }
 
     /// Fails if the keys of these blocks have changed in a mapped file. Their entries need a check of their own.
-    pub fn check_blocks(&self, blocks: &[usize]) -> Result<()> {
+    pub fn check_blocks(&self, blocks: impl Iterator<Item = usize>) -> Result<()> {
         let Some(chunks) = &self.chunks else { return Ok(()) };
-        let start = |block| if block < self.blocks() { self.entry(block).at as usize } else { chunks.len() };
-        chunks.check(blocks.iter().map(|&block| start(block)..start(block + 1)))
+        chunks.check(blocks.map(|block| self.entry(block).at as usize..self.end_of(block, chunks)))
+    }
+
+    /// As [`Self::check_blocks`], for the keys of some rows of each block, or of all if none is listed. The rows must ascend.
+    /// `checksums` is a table of [`Self::lines`] zeros, which only calls for this column have used since.
+    pub fn check_rows<'a>(
+        &self,
+        blocks: impl Iterator<Item = (usize, &'a [u16])>,
+        checksums: &[AtomicU32],
+    ) -> Result<()> {
+        let Some(chunks) = &self.chunks else { return Ok(()) };
+        let read = |(block, rows)| BlockRead { entry: self.entry(block), end: self.end_of(block, chunks), rows };
+        chunks.check_rows(blocks.map(read), checksums)
+    }
+
+    /// How many lines of the processor's cache its blocks take, if they are mapped.
+    pub fn lines(&self) -> usize {
+        self.chunks.as_ref().map_or(0, |chunks| chunks.lines_holding(0..chunks.len()).end)
+    }
+
+    #[inline(always)]
+    fn end_of(&self, block: usize, chunks: &Chunks) -> usize {
+        if block + 1 < self.blocks() { self.entry(block + 1).at as usize } else { chunks.len() }
     }
 
     /// Fails if the directory's entries for these blocks have changed in a mapped file.
@@ -422,6 +443,17 @@ impl Column {
             return self.dictionary.code(text.as_bytes()).map(i64::from);
         }
         self.keys_between(Bound::Included(value), Bound::Included(value)).next()
+    }
+
+    /// The keys that stand for any of `values`.
+    pub fn keys_of(&self, values: &[Value]) -> impl Iterator<Item = i64> {
+        const LEAST_AT_ONCE: usize = 8;
+        let together = if self.kind == Kind::String && values.len() >= LEAST_AT_ONCE { values.len() } else { 0 };
+        let (together, singly) = values.split_at(together);
+        let texts =
+            together.iter().filter_map(|it| if let Value::String(text) = it { Some(text.as_bytes()) } else { None });
+        let codes = self.dictionary.codes_of(&Vec::from_iter(texts));
+        codes.into_iter().chain(singly.iter().filter_map(|value| self.key_of(value)))
     }
 
     /// The keys of the values within the bounds; never that of null. Empty if a bound is of another kind.

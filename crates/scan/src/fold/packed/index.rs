@@ -1,6 +1,6 @@
 //! Finds the groups of packed keys, without a branch that depends on a row.
 
-use baton_segment::{BLOCK, prefetch, vectorized};
+use baton_segment::{BLOCK, gather_entries, prefetch, vectorized};
 use std::hint::select_unpredictable;
 
 /// A cache starts with this many entries.
@@ -61,8 +61,21 @@ impl Index {
         words * size_of::<u64>() + self.len() * size_of::<u32>()
     }
 
-    /// Writes the group's number for each of up to [`BLOCK`] `packed` keys.
-    pub fn find_or_add(&mut self, packed: &[u64], found: &mut [u32]) {
+    /// Writes the group's number for each of up to [`BLOCK`] `packed` keys, which it may overwrite.
+    pub fn find_or_add(&mut self, packed: &mut [u64], found: &mut [u32]) {
+        let places = &mut [0; BLOCK][..found.len()];
+        let runs = match packed.len() / found.len().max(1) {
+            1 => drop_repeats::<1>(packed, places),
+            2 => drop_repeats::<2>(packed, places),
+            _ => None,
+        };
+        let Some(runs) = runs else { return self.find_or_add_each(packed, found) };
+        let of_runs = &mut [0; BLOCK][..runs];
+        self.find_or_add_each(&packed[..packed.len() / found.len() * runs], of_runs);
+        gather_entries(of_runs, 0, places, found);
+    }
+
+    fn find_or_add_each(&mut self, packed: &[u64], found: &mut [u32]) {
         vectorized(
             #[inline(always)]
             move || match self {
@@ -146,6 +159,23 @@ impl Cache {
             entry[width] = number;
         }
     }
+}
+
+/// If most keys equal the one before, as in the events of one visit, keeps only the first of each run, at the start of `packed`.
+/// Returns how many runs there are, and gives each row the `places` of its own.
+fn drop_repeats<const WIDTH: usize>(packed: &mut [u64], places: &mut [u32]) -> Option<usize> {
+    const SAMPLE: usize = 32;
+    let keys = packed.as_chunks_mut::<WIDTH>().0;
+    if keys.windows(2).take(SAMPLE).filter(|pair| pair[0] == pair[1]).count() <= SAMPLE / 2 {
+        return None;
+    }
+    let (mut last, mut before) = (0, keys[0]);
+    for (row, place) in places.iter_mut().enumerate() {
+        let key = keys[row];
+        last += usize::from(std::mem::replace(&mut before, key) != key);
+        (keys[last], *place) = (key, last as u32);
+    }
+    Some(last + 1)
 }
 
 /// A key's place among so many entries. The hash needs no secret, since keys that collide cost no more than new ones.

@@ -94,7 +94,7 @@ impl<'a> PackedTable<'a> {
     ) -> Result<usize> {
         self.layout.pack(batch, (keys, dictionaries), (scratch, groups), &mut self.packed)?;
         groups.resize(batch.len(), 0);
-        self.index.find_or_add(&self.packed, groups);
+        self.index.find_or_add(&mut self.packed, groups);
         if !self.has_aggregates {
             groups.fill(0);
             return Ok(1);

@@ -437,8 +437,8 @@ impl AggregateState {
         match &self.accumulator {
             Accumulator::Nothing => out.words.extend(groups.map(count)),
             Accumulator::SameAs(_) => unreachable!("`Groups::state` gives the state that is shared"),
-            Accumulator::LongSum(sums) if function.kind() == ColumnType::Double => {
-                groups.for_each(|group| out.push(double(group, sums.get(group) as f64)));
+            Accumulator::LongSum(_) if function.kind() == ColumnType::Double => {
+                groups.for_each(|group| out.push(double(group, self.sum(group))));
             }
             Accumulator::LongSum(sums) if !sums.all_fit_a_long() => {
                 return Err(QueryError::Invalid("a SUM overflows 64 bits; cast its argument to DOUBLE".into()));

@@ -4,6 +4,11 @@
 //! bytes, and before its result counts, only the chunks that hold those are checked. Each checksum is the CRC of all bytes
 //! up to its chunk's end, so a run of chunks is checked in one pass, which is twice as fast as a pass for each.
 
+mod lines;
+mod rows;
+
+pub(crate) use rows::BlockRead;
+
 use crate::{Extent, Result, check};
 use bytes::Bytes;
 use std::{
@@ -55,10 +60,17 @@ impl Chunks {
         place.start / CHUNK_BYTES..place.end.div_ceil(CHUNK_BYTES).min(self.checksums.len())
     }
 
+    fn bytes_of(&self, chunks: &Range<usize>) -> Range<usize> {
+        chunks.start * CHUNK_BYTES..self.bytes.len().min(chunks.end * CHUNK_BYTES)
+    }
+
     fn check_run(&self, chunks: Range<usize>) -> Result<()> {
-        let Some(last) = chunks.clone().last() else { return Ok(()) };
-        let before = chunks.start.checked_sub(1).map_or(0, |chunk| self.checksums[chunk]);
-        let bytes = &self.bytes[chunks.start * CHUNK_BYTES..self.bytes.len().min(chunks.end * CHUNK_BYTES)];
+        if chunks.is_empty() { Ok(()) } else { self.check_bytes(chunks.clone(), &self.bytes[self.bytes_of(&chunks)]) }
+    }
+
+    /// Checks that `bytes` are those of one or more chunks.
+    fn check_bytes(&self, chunks: Range<usize>, bytes: &[u8]) -> Result<()> {
+        let (before, last) = (chunks.start.checked_sub(1).map_or(0, |chunk| self.checksums[chunk]), chunks.end - 1);
         check!(continued(before, bytes) == self.checksums[last], "its bytes have changed since they were checked");
         Ok(())
     }
