@@ -363,6 +363,10 @@ impl FairQueue {
             }
             *floods = backlog.refused_at.is_some() || *running + waiting.len() > 2 * least;
             *usually_running += (*running as f64 - *usually_running) * habit_weight;
+            if backlog.refused_at.is_some() {
+                // A stall's backlog is gone within the grace. One that lasts is a flood, whatever came before it.
+                *usually_running *= 1.0 - elapsed.div_duration_f64(GRACE).min(1.0);
+            }
             let is_large = CATCH_UP_FACTOR * *usually_running >= 1.0;
             *running > 0 || !waiting.is_empty() || backlog.refused_at.is_some() || is_large
         });
