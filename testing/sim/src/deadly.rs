@@ -10,6 +10,7 @@ use crate::{
     world::{Dice, Weather, World, ms},
 };
 use baton_broker::QueryOptions;
+use baton_catalog::Tail;
 use baton_types::{Interval, QueryId, time::MINUTE};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -30,7 +31,9 @@ pub fn nodes_killed_by_a_deadly_scan(seed: u64) -> u64 {
         cluster.start();
         admin::create_table(cluster).await;
         let deadly = async {
-            while cluster.table().tails.first().is_none_or(|tail| tail.entries.is_empty() || tail.follower.is_none()) {
+            // A checkpoint may have only rejected events, and then no node would be asked.
+            let is_ready = |tail: &Tail| tail.rows_in(&(tail.cut..tail.saved)) > 0 && tail.follower.is_some();
+            while !cluster.table().tails.first().is_some_and(|tail| is_ready(tail)) {
                 sleep(ms(10)).await;
             }
             cluster.network.make_scans_deadly();
