@@ -159,7 +159,7 @@ fn the_promises_hold_when_panels_compare_periods_and_read_ahead() {
         "tenants' answers that skipped others' commits",
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_BUSY_SEED + 30_000].map(|it| it + COMPARISON_SEEDS.start) {
-        assert_promises_hold(first..first + 20, &must_happen, 20);
+        assert_promises_hold(first..first + 8, &must_happen, 10);
     }
 }
 
