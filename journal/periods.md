@@ -62,3 +62,5 @@ adding cells 7%, binding the plan 6%, finishing 4%, and encoding 3%.
 - **A run on starved cores had 16 of 21 answers short of rows.** Its producer was 20 s late, and the windows end 15 s ago. With free cores all 21 were right.
 - A keyed table's refresh is unchanged. Its cost is in [the scattered rows that lose](keyed-tables.md), and no small change removes that.
 - Tuning gave `shop` no sort key within 170 s, and left `portal` an index on its sort key's first column.
+- **One summary for an analyst's question under all its filters** was built, and left out. Tuning chose such *cubes* for one or two of `adx`'s five templates. With 20 million
+  rows over 30 days, 1,500 queries/s took 2.4 cores with them and 2.2 without, in one run each on a busy machine. The two dearest templates have too many groups for any summary.
