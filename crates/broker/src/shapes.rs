@@ -85,8 +85,7 @@ pub(crate) struct ObservedScan {
     pub kind: ShapeKind,
     shape: u64,
     history: Arc<Mutex<History>>,
-    /// Whether a scan of its shape has lately had the same filter.
-    pub is_repeat: bool,
+    is_repeat: bool,
 }
 
 impl Default for Shapes {

@@ -9,7 +9,6 @@ mod distinct;
 mod first_row;
 mod joined;
 pub mod long_lists;
-mod open_times;
 mod regroup;
 pub mod template;
 mod totals;
@@ -19,7 +18,6 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use distinct::DistinctCount;
-pub use open_times::OpenTimesGuard;
 pub use translate::Translator;
 pub use upgrade::{FormatGuard, zone_rules};
 
