@@ -74,3 +74,20 @@ The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, s
 - A date that is moved by whole days goes on counting in days, and in a `RANGE` over it 24 hours are a day.
 - `TIME_SHIFT` of a date by days and hours starts from the time at which the date starts.
 - `TIMESTAMPDIFF` counts days on the wall clock, and takes the start of a day for its midnight even if the clocks skipped that.
+
+## Fresh seeds at c1fc2928
+
+Runs of `--queries 2500`, from the seeds 411000 (`dates`), 412000 (`everyday`, `joins`) and 413000 (the others):
+
+| Family | Right | Reported as wrong | Failed |
+|---|---|---|---|
+| `dates` | 167,488 | 8 | 4 |
+| `joins` | 34,331 | 0 | 0 |
+| `subqueries` | 30,750 | 0 | 0 |
+| `everyday` | 17,528 | 0 | 0 |
+| `relational` | 17,233 | 0 | 0 |
+| `nested` | 15,000 | 0 | 0 |
+| `aggregates` | 14,821 | 0 | 0 |
+
+All eight read the clock. The three that were looked into differ by about 30 ms in `NOW()`. The likely cause is in the check, which holds a query's second run, on the servers, against the time of its first.
+At least three of the failures are `a server plans the query otherwise than its broker`, in that second run.

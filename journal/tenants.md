@@ -100,3 +100,6 @@ whether an expression gets a table of its results, and the pace at which the tab
 
 - Tenants get no estimates. A level could be chosen from their own rows, but the bounds go by the table's greatest values.
 - A summary's sums of doubles are made from all rows together, so their last digits depend on where blocks end.
+- **One hidden value can change how a column is compressed,** and so a query's time: an id of another length turns a dictionary of ids into one of symbols. A list of exceptions would end that case, but not the class.
+  One value also sets a block's bit width, whether doubles are scaled, and whether strings go into pages. Any encoding that is chosen from shared rows has such a step. What would end it is a fixed encoding, at
+  [three times the bytes for ids](compression.md), or dictionaries and blocks for each tenant, which no other row filter can have. This was reasoned, not measured, and has not been checked independently.
