@@ -162,3 +162,16 @@ Somebody who had written neither the checks nor their code went through them.
 | The simulation's promise 6 | **Restored.** An answer is held against the head, unless its broker sent a poll while the query ran. That goes for tables with a key too |
 | The simulation's old seeds | **Cannot be restored.** All choices of a run come from one stream, so any change to a role's messages changes the rest of the run, and hundreds have followed that draw. It comes after a seed's faults and features are drawn, so it changed none of those. The tallies in `seeds.rs` are what keeps the coverage |
 | `import/tests/loads.rs` | **Restored.** Small numbers, and an object in place of an array, must be rejected rows. The three cells that are no JSON must fail the load, with their line |
+
+The restored promise 6 was at first too strict, and failed about 6% of fresh seeds with outages. A stale answer must have what earlier queries had to have,
+and a newcomer's failed query had recorded a head that no witness knew. Queries without a current answer now record the witnessed version, as they did before.
+
+## Joins and statements under faults
+
+The simulation's `clients/joins.rs` joins by look-ups and in stages. Its first client did not wait for answers, and 2 of 24 seeds timed out with every task slot
+busy throughout, so analysts now wait. In 384 further seeds no join was wrong. Four were refused in the first 250 ms with "no server is running", so analysts
+now start once a server has joined. Seed 802058 once gave an allowed stale answer at 242 ms, which the checker does not excuse. That is not fixed.
+The three bugs that `scripts/plant-bugs` has for joins fit the code.
+
+From seed 2,000 on, `life_sequences.py` has statements, loads on the servers, views, signed tokens and joins. Three seeds have run, without a wrong answer.
+In 2001, an `INSERT` whose broker died left its load open, so those seeds now have a short `--load-timeout`. In 2002 the script's wait for upkeep did not end, for a reason that is not known.

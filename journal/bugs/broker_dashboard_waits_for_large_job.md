@@ -16,7 +16,24 @@ disk would kill the worker, and the kernel would write it back all the time. Bot
 **Fix.** A long query's heavy jobs have left the broker ([large-joins](../large-joins.md)). Between stages their rows wait on the servers, which spill them, and
 giving way costs a long query one task and not its whole job.
 
-**What remains.** The lane is unchanged. So the wait can still happen before an upgrade is finished, with `"partitioned": false`, for a query that reads
-`INFORMATION_SCHEMA` or is estimated, and for one that the servers have refused.
+**The second fix.** The lane was unchanged, so the wait remained before an upgrade is finished, with `"partitioned": false`, and for estimates.
+So the first way was built after all (`sql/src/run/process/swap.rs`). When a borrower does not fit, the paused worker writes its heap to a nameless file
+and frees it. A checksum over addresses and contents turns a slip into an error, and the file goes when the job resumes or ends.
 
-**Test.** The script. Its control now also accepts a job that runs on the server. So it no longer reaches the lane's rule, which the scripts of the two earlier bugs still do.
+These are single runs on a busy machine, with a broker of 1 GiB. The dashboard takes 0.40 s alone, and the long query 32 s.
+
+| Beside the long query | The dashboard's median and worst | The long query | All workers' peak, of 307 MiB |
+|---|---|---|---|
+| Before, one dashboard | Over its timeout of 6 s | | |
+| A dashboard after each pause of 1 s | 0.38 and 0.42 s | 43 s, right | 325 |
+| Dashboards without a pause | 0.37 and 0.48 s | **Not ended after 100 s** | 325 |
+| As the second, with a full disk | 12 and 36 s, by the old rule | 85 s, right | 317 |
+
+**A wrong guess.** A worker that was reading its heap back gave that up at once for the next dashboard, which starved it in the third row. It now ends
+the read, and runs for 100 ms.
+
+**What remains.** An ordinary query's job is still guaranteed a run of up to 10 s. Pausing those too was built, and removed in the commit
+"sql: only a long query's job lends its slot". It passed the lane's tests, but changes what floods of hostile queries meet, and the hostile audit had not run on it.
+On a server, a long query's task stops giving way at once after 8 kills (`server/src/fragments/turns.rs`).
+
+**Tests.** The script, whose job now runs on the server, and `broker_dashboard_waits_for_large_job_on_broker.py`, which also checks the long query's answer.
