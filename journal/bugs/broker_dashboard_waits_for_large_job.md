@@ -30,7 +30,7 @@ These are single runs on a busy machine, with a broker of 1 GiB. The dashboard t
 | As the second, with a full disk | 12 and 36 s, by the old rule | 85 s, right | 317 |
 
 **A wrong guess.** A worker that was reading its heap back gave that up at once for the next dashboard, which starved it in the third row. It now ends
-the read, and runs for 100 ms.
+the read, and runs for 100 ms. That is not shown to suffice: a query of 25 s had still not ended after 100 s.
 
 **What remains.** An ordinary query's job is still guaranteed a run of up to 10 s. Pausing those too was built, and removed in the commit
 "sql: only a long query's job lends its slot". It passed the lane's tests, but changes what floods of hostile queries meet, and the hostile audit had not run on it.
