@@ -70,7 +70,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [druid-sql](druid-sql.md) | Druid's SQL reference function by function: what was followed, and what was not |
 | [sliding-windows](sliding-windows.md) | Partials cached on brokers against data nodes |
 | [quantile-sketches](quantile-sketches.md) | A bound on the value against a bound on the rank: q-digest, KLL, t-digest and hashed samples |
-| [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [fused-aggregates](fused-aggregates.md), [string-functions](string-functions.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
+| [kernels](kernels.md), [selective-scans](selective-scans.md), [aggregate-kernels](aggregate-kernels.md), [fused-aggregates](fused-aggregates.md), [string-functions](string-functions.md), [searching-symbols](searching-symbols.md), [scheduling](scheduling.md) | From packed blocks to groups, and who runs first |
 | [scan-bounds](scan-bounds.md) | Rows that cost megabytes or seconds, and scans that kill nodes |
 | [changing-tables](changing-tables.md) | Renaming, widening and dropping columns without a rewrite, and replaying rejected events |
 | [sharing](sharing.md) | Limits for each user across the cluster, and traces |

@@ -73,7 +73,7 @@ Large chunks could have hidden a read that nobody noted. The generated test of r
 That is 15% less, where the profile had let us hope for 30%. A single row still costs its whole block.
 
 The CRC now takes 26% of the servers' CPU for these analysts, most of it waiting for cache lines that the scan itself never reads. A checksum for each line would spare those,
-for about 3% of a column's size in memory, and is not built. Blocks of times that a query does not need are no longer read or checked, which made no measurable difference to `adx`.
+and has [since been built](searching-symbols.md). Blocks of times that a query does not need are no longer read or checked, which made no measurable difference to `adx`.
 
 **Still open.** A bit that flips and flips back within one scan of a file leaves nothing to find. Nor does a fault in memory that is not
 mapped, such as an ingester's tail or a partial. No cached partial is therefore used for more than a day.
