@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
 /// A query that allows a stale answer gets one when a round has taken this long.
 const STALE_ANSWER_AFTER: Duration = Duration::from_millis(150);
+/// A broker that has just started may need this long to be made known to the others. That is no outage.
+const JOINING_TIME: Duration = Duration::from_secs(1);
 
 /// How a broker pins versions.
 #[derive(Clone, Copy, Debug)]
@@ -87,7 +89,8 @@ impl Broker {
 
     /// Waits until rounds take too long, and returns the newest version unless the last round is too long ago.
     async fn newest_once_overdue(&self) -> Option<Arc<Catalog>> {
-        sleep_until(self.pins.under_way_since().unwrap_or_else(Instant::now) + STALE_ANSWER_AFTER).await;
+        let overdue_at = self.pins.under_way_since().unwrap_or_else(Instant::now) + STALE_ANSWER_AFTER;
+        sleep_until(overdue_at.max(self.pins.started_at + JOINING_TIME)).await;
         let (age, catalog) = (self.pins.last_began()?.elapsed(), self.newest());
         (age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
     }

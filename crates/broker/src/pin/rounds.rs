@@ -29,6 +29,7 @@ const BURST_ROUNDS: u32 = 64;
 pub(crate) struct PinRounds {
     pub(super) config: PinConfig,
     pub(super) node: Node,
+    pub(super) started_at: Instant,
     state: Mutex<State>,
     /// Notified for a round's first query, and for the one that fills it.
     wanted: Notify,
@@ -50,7 +51,14 @@ struct State {
 
 impl PinRounds {
     pub fn new(config: PinConfig, node: Node) -> Self {
-        Self { config, node, state: Mutex::default(), wanted: Notify::new(), ended: watch::Sender::new(0) }
+        Self {
+            config,
+            node,
+            started_at: Instant::now(),
+            state: Mutex::default(),
+            wanted: Notify::new(),
+            ended: watch::Sender::new(0),
+        }
     }
 
     /// Waits for the end of a round that begins after this call. That may take for ever, so the caller sets a deadline.
