@@ -248,7 +248,7 @@ impl Checkpointer {
             }
             if !has_some {
                 self.wait_for_room(state).await;
-            } else if !self.context.make_room() {
+            } else if !self.context.make_room() && !self.keeps_its_turn(&spec, cursor, charge) {
                 break;
             }
             if let Some(end) = self.end_of_rest(state, cursor, tick).filter(|end| Instant::now() < *end) {
@@ -298,6 +298,16 @@ impl Checkpointer {
             }
         }
         Ok(Due::Now)
+    }
+
+    /// Whether a partition fetches again although memory is full. Kafka may hand out a backlog in small batches, each checkpoint
+    /// costs three commits until its memory is free, and among many partitions the next turn is far away.
+    fn keeps_its_turn(&self, spec: &TableSpec, cursor: &Cursor, charge: &Charge) -> bool {
+        const LEAST_BYTES_A_TURN: usize = 64 << 10;
+        spec.source.kafka.is_some()
+            && cursor.position < cursor.end
+            && charge.bytes() < LEAST_BYTES_A_TURN
+            && self.context.partitions.read().len() > self.context.config.many_partitions
     }
 
     /// Returns when there is memory to read into, and every partition that waited for it before this one has gone on.
