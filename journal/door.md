@@ -73,13 +73,14 @@ catalog's head took 11. So the tenant never caught up. In simulated time, with 1
 | Slow is three times the usual turn, and a flooder may still run eight times what it usually does | 585, in the first of three latencies that failed |
 | The turns are enough for three usual turns too, up to 60 ms | None, at 15 and 30 ms, and when 8 ms become 20 |
 
-What is usual is learnt only while nothing waits, so a flood does not teach it. A second reader showed that a tenant could earn a high limit and then flood, so its habit now fades while it is shed.
+What is usual is learnt only while nothing waits, so a flood does not teach it. A second reader showed that a tenant could earn a high limit and then flood, so its habit now fades while it is shed. That did not help in the model: others' median stayed at 40 ms, against 7 beside a new flooder.
 We had guessed that the number of turns was the cause. It was the smaller one.
 
 A burst of 2,000 long misses again starts within 0.5 s, as under the throttle. Once their queue has stood for 250 ms and nobody is shed, their turns are 2 ms.
 
 ## Still open
 
+- In the model, a flood of refreshes that take 20 ms of the broker's cores each makes others wait 1.2 s.
 - The first second of a flood is the worst, since nothing is shed yet.
 - Misses keep their turn for only 8 ms, so a cold broker still sends 2,000 or more a second to the nodes, whose admission then refuses them.
 - A new user who is shed while others' queries are unusually slow for reasons of their own stays at four queries at a time, until it asks less.

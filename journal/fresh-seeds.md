@@ -1,0 +1,21 @@
+# 27,475 fresh seeds
+
+The aim was 30,000 on the final code. These ran on three earlier builds, and **126 failed.** A seed replays only at its commit.
+
+| Failure | c1fc292: 22,700 seeds | b460ce1 and e6552d8: 4,775 | Verdict |
+|---|--:|--:|---|
+| An event is lost after a divergence of Kafka | 5 | 0 | [Fixed](diverged-logs.md), unless the topic is compacted |
+| An event becomes visible too late | 27 | 8 | Open. 1699454 at c1fc292 is one |
+| An answer is late, old or partial without an excuse | 19 | 2 | Open. 3898590 is one |
+| A false alarm of staleness | 2 | 0 | Open: 416764, 2648674 |
+| Deep storage keeps garbage | 1 | 0 | Open: 2499383 |
+| An answer is one version behind the witnessed one | 1 | 0 | **Unexplained:** 633500 |
+| Promise 6, after its check was made stricter | 0 | 61 | Those that were read were the checker's fault: it bound stale answers by a head that only a newcomer had seen |
+
+Two of CI's own seeds then failed, and each led to a change:
+
+- **800025** asked a broker 54 ms before it had joined, and got the stale answer that it allowed. A broker now gives none in its first second.
+- **In 3858013** 24 partitions worked off a backlog in checkpoints of 1 to 100 events, each sealed at once, as under full memory. Such a partition now reads at least 64 KiB in its turn.
+  That changes the run, so the seed's passing proves little. Whether late events have become rarer was not measured.
+
+The test of a deadly scan now waits until the tail has a row, since one seed's first checkpoint had none. Its seeds and its assertion are the same, and a second reader confirmed that.
