@@ -124,3 +124,59 @@ By that reviewer. The first two were made before the checker's first commit, so 
 | The mix of versions may be caught by `once` or `version` | Yes. A wrong answer is filed under `version` only if a loaded row differs. In round 4's five records the mix went to `once` in the three where only streamed rows were hidden, and to `version` in the other two | Yes. Either fails a run, and the judge is unchanged. The lost replacement went to `version` in all five. The same answer, unfalsified, fails neither, so the plants are not caught for another reason |
 | Nodes have their own sessions | Yes. With `sleep` in place of a node, a paused process ends with SIGHUP when the starting shell ends, and does not in its own session | Yes. An end by SIGHUP, SIGBUS or SIGABRT is still reported |
 | The planted deletion tolerates a file that has gone (821e002) | Yes. Garbage may go at any time, and the checker itself ended on it | Yes in its verdict: if no needed file goes, the plant is not caught and the run fails, and a silent loss fails `once`. The commit also stopped adding the three largest files, which only makes such a false alarm likelier. In round 4, 20 to 66 intervals went missing |
+
+## The features together
+
+Each feature of 0.4.0 had a check of its own, at a rate too low for mirrors. The audit's `--together` runs them on one cluster.
+It too was written from the documents alone. Kafka takes 1,500 events and 150 changes of keys a second, 100 tenants with signed tokens
+refresh joined panels, and views, statements, large joins, cursors, loads, deletions, roll-ups and tuning run beside them.
+
+### Choices
+
+- **DuckDB holds every row that was sent,** with the offsets and changes between which it shows. So a question is asked of the model in nearly the same SQL.
+  Repeats are judged by the producer's own timestamps, which leaves no margin.
+- **A tenant is told no offsets.** The portal's data describe themselves, which allows only counts and sums. Here admins poll each broker for the
+  offsets of each version. Where none was seen, the neighbours' offsets are tried, and an answer that fits none is *undecided*.
+- **Plants are flaws in the model's SQL,** such as a repeat that counts. An answer that comes of one replaces a right one. Each run must find all seven.
+- The new features need a finished upgrade, so with `--upgrade-from` they start after the finish, and only the audit's ordinary load runs beside old nodes.
+
+### The runs
+
+They are `together-services` and `together-upgrade` of `scripts/check-promises`, on a machine with a load average of up to 150. Each ran once.
+*Other answers* are those of the audit's ordinary tables in the same run, and all were right.
+
+| Commit | Seed | Cluster | Faults | Right | Wrong | Undecided | Failed by a fault | Other answers |
+|---|---|---|---|---|---|---|---|---|
+| c1fc2928 | 50101 | S3, etcd | 64 | 23,637 | **1** | 0 | 472 | 2,533 |
+| c1fc2928 | 50102 | Upgraded from 0cc2578 | 115 | 26,768 | 0 | 0 | 399 | 4,608 |
+| b460ce14 | 50103 | S3, etcd, 3 brokers, 4 servers | 50 | 27,946 | 0 | 0 | 153 | 2,984 |
+| e6552d86 | 50333 | Upgraded from 0cc2578 | 104 | 20,981 | 0 | 1 | 664 | 5,011 |
+| The last build | 50104 | Upgraded from 0cc2578, S3, etcd | 101 | 27,126 | 0 | 5 | 93 | 4,963 |
+
+The last five undecided answers were asked within one second, at versions whose offsets no admin saw. Three have counts between their neighbours. The other two depend on keys that change, so they have no such bounds.
+
+At c1fc2928, `scripts/check-promises 50200` also passed `portal-etcd`, `faults-etcd`, `life-1`, `topics`, `freshness`, `second-reading`, and all of `direct`, `stalls` and `clauses`.
+At e6552d86, the seed 50300 passed `large-joins` and `joins`, and **failed `audit-ageing`** (see below).
+
+At c1fc2928 and on the last build, the data that a3c578e and 665e1bf wrote opened whole, and all 16 steps of 0cc2578's tutorial passed.
+
+### Findings
+
+1. **Exports, cursors and `CREATE TABLE ... AS` repeated rows.** One cursor of seed 50101 gave 120,249 rows of 114,025 while two servers were down. Killing
+   servers under cursors showed it in 14 of 153. The first guess, a retry that sends a piece again, was wrong: the repeats were the same blocks of 8,192 rows each time.
+   They came from files that were read from deep storage, so a cold table showed it without any fault or setting. 0cc2578 did not have it. Of 15 forms of export, only
+   plain rows did. Fixed in 9b626dd5, after which 210 of 210 whole cursors were right. Three other runs passed with the bug there: a run has only about 20 cursors.
+2. **Not fixed: two conversions by `AT TIME ZONE` differ from PostgreSQL 15 without an error.** In the zone of Berlin, `__time AT TIME ZONE 'Asia/Tokyo' >= '2026-03-29 02:30'`
+   leaves out an hour's rows, since Berlin skips that time. And `(day + INTERVAL '9 hours') AT TIME ZONE 'Asia/Tokyo'` converts the other way.
+3. **Not fixed: `baton load --replace all` with a file of no bytes empties the table,** and succeeds. An Iceberg table without rows is refused instead.
+4. **Not fixed: inference makes a `double` of a `decimal(20, 2)`,** which rounds 12345678901234567.89.
+
+About 200 other statements on keys, views, first rows, series and funnels, six Iceberg tables and 73 untidy forms of a CSV file showed no other wrong answer, but for
+two small differences from PostgreSQL where the clocks change: a daily series returns to 02:30 after the day that skips it, and `'1.5 weeks'` can be an hour off.
+
+### The checker's own mistakes
+
+- The first verdict on seed 50101 had 1,176 further wrong answers. The model let the first replacement hide late events that came after it. The same record was judged again.
+- **Not mended: the `ledger` of `--retention` is out of date,** which is why `audit-ageing` failed. It expects epoch seconds to count as too old. They are now rejected, as the changelog says, and
+  all 390 were counted so. Its later steps did not run. The run's 11,513 answers under 106 faults were right.
+- `promise_direct.py changes` stopped at a load that now needs `--holds`. It now also requires that refusal. Nobody else has read that change.
