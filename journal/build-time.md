@@ -45,3 +45,12 @@ The guess that the visitors were all that stood in the way of 90 s was wrong. At
 starts a binary once all its libraries are complete. So 3e13e45 moves that crate's code into a library, which compiles beside the other two.
 It gained little: at b367f1a a line in `sql` took 129, 126 and 118 s. `baton-api` began after 24 s and took 78 to 92, but the library could begin only
 after 80, and took 36 to 45.
+
+## What is serial
+
+At a0615ed a new function in `sql` took **168 and 170 s** on the quiet machine. Each crate can begin only once the one before has written its metadata, which one thread does.
+On a busy machine that took 27 s of CPU for `baton-sql`, 54 for `baton-api` and 18 for `baton`, in one run each. So these alone exceed the aim.
+
+**The guess was that `baton-api` compiles the engine's futures again. That was a small part.** Boxing them took it from 89,600 instantiated functions to 74,600,
+but only from 54 to 51 s, so that was not kept. The largest entries of the compiler's profile prove types `Send` and `Sync`. About a sixth of that crate's time went to
+the eight lines of `Service::handle`. To try next: put the broker behind a trait object there, and move the commands that need no API into a crate of their own.

@@ -5,10 +5,10 @@ The aim was 30,000 on the final code. These ran on three earlier builds, and **1
 | Failure | c1fc292: 22,700 seeds | b460ce1 and e6552d8: 4,775 | Verdict |
 |---|--:|--:|---|
 | An event is lost after a divergence of Kafka | 5 | 0 | [Fixed](diverged-logs.md), unless the topic is compacted |
-| An event becomes visible too late | 27 | 8 | Open. 1699454 at c1fc292 is one |
+| An event becomes visible too late | 27 | 8 | Open. These have 24 partitions, and the five that were read have ingesters of 20 to 130 KB |
 | An answer is late, old or partial without an excuse | 19 | 2 | Open. 3898590 is one |
 | A false alarm of staleness | 2 | 0 | Open: 416764, 2648674 |
-| Deep storage keeps garbage | 1 | 0 | Open: 2499383 |
+| Deep storage keeps garbage | 1 | 0 | Open: in 2499383 a summary is renewed again and again |
 | An answer is one version behind the witnessed one | 1 | 0 | **Unexplained:** 633500 |
 | Promise 6, after its check was made stricter | 0 | 61 | Those that were read were the checker's fault: it bound stale answers by a head that only a newcomer had seen |
 
