@@ -44,3 +44,15 @@ its 2025b agrees with `chrono-tz` at every transition up to 2099.
 - `chrono-tz` has no summer time after 2099, and `jiff` has, under either rules. So an expression that was stored earlier changes its value for such times, and old and new
   nodes differ on them. Counting that as a change would have voided the summaries of every zone with summer time.
 - A correction of 1965 makes São Paulo another zone for all time. Its summaries are built again, although they were right.
+
+## Comparisons with a local time
+
+DataFusion gives a local time and a string or a date the common type of an instant. In Berlin on 29 March 2026, Tokyo's 02:00 and 03:00 then became
+one instant, and `l >= '2026-03-29 02:30'` was false for 03:00. So it was for `IN`, `BETWEEN`, `IS DISTINCT FROM`, a simple `CASE`, and a date in Havana.
+Now the other operands become local times if none of them is an instant. Queries in UTC are planned as before.
+
+- A cast of the string to a local time would have been less code. But it refuses offsets, which drivers send, and rounds `02:00:00.0005` down for every operator.
+- The plan cache lifts a `TIMESTAMP '...'` as an instant. Not lifting any near a skipped hour would make every dashboard in that zone plan each refresh then.
+  So a literal stays in the text only if it is not compared with `__time`. That leaves a local time which is itself named `__time`.
+- `date + INTERVAL '9 hours'` is an instant here and a local time in PostgreSQL. Changing its type would change its value on the days when clocks change,
+  so it is refused before `AT TIME ZONE`, as a bare date is.

@@ -48,6 +48,8 @@ pub const FROM_LOCAL_TIME: &str = "from_local_time";
 pub const WITHOUT_ZONE: &str = "without_zone";
 /// Reads a string as a local time.
 pub const WRITTEN_CLOCK: &str = "written_clock";
+/// Reads a string that is compared with a local time. Its second argument is [`ROUND_DOWN`], [`ROUND_UP`] or [`ROUND_NEVER`].
+pub const COMPARED_CLOCK: &str = "compared_clock";
 pub const TO_CHAR: &str = "to_char";
 /// [`TO_CHAR`] of a local time, which has no zone to name.
 pub const LOCAL_TO_CHAR: &str = "local_to_char";
@@ -120,6 +122,7 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(Value::Long(c.query_zone().unwrap_or_default().wall(c.time(0)?)))
     }),
     define(WRITTEN_CLOCK, &[Text], 1..=1, Timestamp, written_clock),
+    define(COMPARED_CLOCK, &[Text, Text], 2..=2, Timestamp, compared_clock),
     define(TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, Some(c.query_zone().unwrap_or_default()))),
     define(LOCAL_TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, None)),
     define(INTERVAL_PART, &[Text, Text], 2..=2, Long, |c| {
@@ -165,14 +168,10 @@ pub const FUNCTIONS: &[Definition] = &[
     define("interval_end", &[Text], 1..=1, Timestamp, |c| {
         Ok(Value::Long(calendar::interval(c.text(0), c.query_zone())?.to))
     }),
-    define(ROUND_DOWN, &[Text], 1..=1, Timestamp, |c| {
-        calendar::round_time(c.text(0), c.query_zone(), |time| time).map(Value::Long)
-    }),
-    define(ROUND_UP, &[Text], 1..=1, Timestamp, |c| {
-        calendar::round_time(c.text(0), c.query_zone(), |time| time + 1).map(Value::Long)
-    }),
+    define(ROUND_DOWN, &[Text], 1..=1, Timestamp, |c| rounded(c.text(0), c.query_zone(), ROUND_DOWN).map(Value::Long)),
+    define(ROUND_UP, &[Text], 1..=1, Timestamp, |c| rounded(c.text(0), c.query_zone(), ROUND_UP).map(Value::Long)),
     define(ROUND_NEVER, &[Text], 1..=1, Timestamp, |c| {
-        calendar::round_time(c.text(0), c.query_zone(), |_| Millis::MIN).map(Value::Long)
+        rounded(c.text(0), c.query_zone(), ROUND_NEVER).map(Value::Long)
     }),
 ];
 
@@ -201,6 +200,22 @@ fn written_clock(call: &Call) -> Result<Value> {
         )));
     }
     Ok(Value::Long(time))
+}
+
+fn rounded(text: &str, zone: Option<Zone>, how: &str) -> Result<Millis> {
+    let round: fn(Millis) -> Millis = match how {
+        ROUND_UP => |time| time + 1,
+        ROUND_NEVER => |_| Millis::MIN,
+        _ => |time| time,
+    };
+    calendar::round_time(text, zone, round)
+}
+
+/// A string with an offset names an instant, which is read from the clocks of the query's zone.
+fn compared_clock(call: &Call) -> Result<Value> {
+    let time = rounded(call.text(0), None, call.text(1))?;
+    let is_instant = time != Millis::MIN && calendar::has_offset(call.text(0));
+    Ok(Value::Long(if is_instant { call.query_zone().unwrap_or_default().wall(time) } else { time }))
 }
 
 fn to_char(call: &Call, zone: Option<Zone>) -> Result<Value> {

@@ -4,11 +4,14 @@
 use crate::{
     functions::{
         self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, ordered_set, quantile,
-        time::{ROUND_DOWN, ROUND_NEVER, ROUND_UP},
+        time::{COMPARED_CLOCK, ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     optimizer::pitfalls,
     pushdown::project_as,
-    typing::{Calendar, Type, casts::CastKind, comparisons, copies, decimals, frames, intervals, map_keeping_names},
+    typing::{
+        Calendar, Type, casts::CastKind, comparisons, copies, decimals, frames, intervals, is_spelled_out,
+        map_keeping_names,
+    },
 };
 use baton_types::scan::Statistic;
 use datafusion::{
@@ -203,6 +206,9 @@ impl Rewriter<'_> {
     /// Rounds a written time that is finer than a millisecond so that comparing with it stays exact.
     fn round(&self, expr: Expr, how: &str) -> Expr {
         match expr {
+            Expr::ScalarFunction(mut call) if call.name() == COMPARED_CLOCK => {
+                self.call(COMPARED_CLOCK, vec![call.args.swap_remove(0), lit(how)])
+            }
             Expr::ScalarFunction(call) if is_written_time(&expr) => self.call(how, call.args),
             other => other,
         }
@@ -233,7 +239,7 @@ fn arguments_of<'e>(expr: &'e Expr, function: &str) -> Option<&'e [Expr]> {
 /// Whether `expr` parses a literal or a placeholder as a time.
 fn is_written_time(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call)
-        if call.name() == ROUND_DOWN && matches!(call.args[..], [Expr::Literal(..) | Expr::Placeholder(_)]))
+        if matches!((call.name(), &call.args[..]), (ROUND_DOWN, [text]) | (COMPARED_CLOCK, [text, _]) if is_spelled_out(text)))
 }
 
 fn is_double(expr: &Expr, schema: &DFSchema) -> bool {

@@ -422,11 +422,11 @@ impl Planner {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         literals::refuse_quoted_numbers(&plan)?;
-        let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?)?)?;
+        let calendar = Calendar { zone, is_druids: dialect.is_druids };
+        let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, calendar)?)?;
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let calendar = Calendar { zone, is_druids: dialect.is_druids };
         let plan = typing::pass::convert(plan, dialect.is_summary)?;
         let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
         let schema = result_schema(plan.schema(), kinds);

@@ -4,6 +4,7 @@
 //! a literal's digits, or of times finer than a millisecond. So wherever that could matter, the form is written out.
 
 use super::{
+    Calendar,
     Type::{self, *},
     decimals, is_spelled_out, map_keeping_names,
     strings::{Converter, to_text},
@@ -21,7 +22,7 @@ use datafusion::{
 use std::{mem, sync::Arc};
 
 /// Rewrites the comparisons of a plan whose types are not resolved yet.
-pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn apply(plan: LogicalPlan, calendar: Calendar) -> Result<LogicalPlan> {
     let node = |plan: LogicalPlan| {
         let converter = Converter { schema: &merge_schema(&plan.inputs()) };
         let mut changes = false;
@@ -33,7 +34,10 @@ pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
         if !changes {
             return Ok(Transformed::no(plan));
         }
-        map_keeping_names(plan, &mut |expr| expr.transform_up(|term| rewrite_term(term, converter)))
+        map_keeping_names(plan, &mut |expr| {
+            let written_out = expr.transform_up(|term| rewrite_term(term, converter))?;
+            written_out.transform_data(|it| it.transform_up(|term| Ok(by_clock(term, calendar, converter))))
+        })
     };
     plan.transform_up_with_subqueries(node).data()
 }
@@ -57,6 +61,19 @@ fn refuse_tuples(term: &Expr, converter: Converter) -> Result<TreeNodeRecursion>
         }
         Ok(TreeNodeRecursion::Continue)
     })
+}
+
+fn by_clock(mut term: Expr, calendar: Calendar, converter: Converter) -> Transformed<Expr> {
+    use Operator::*;
+    let operands = match &mut term {
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | LtEq | GtEq | IsDistinctFrom | IsNotDistinctFrom, right }) => {
+            vec![&mut **left, right]
+        }
+        Expr::InList(InList { expr, list, .. }) => list.iter_mut().chain([&mut **expr]).collect(),
+        _ => Vec::new(),
+    };
+    let changed = calendar.compare_by_clock(operands, converter.schema);
+    Transformed::new_transformed(term, changed)
 }
 
 fn may_change(term: &Expr) -> bool {
@@ -110,6 +127,7 @@ fn rewrite_term(mut term: Expr, converter: Converter) -> Result<Transformed<Expr
         }
         Expr::Between(Between { expr, negated, low, high })
             if is_constant(expr)
+                || [&*expr, low, high].into_iter().any(|it| kind(it) == Local)
                 || converts(expr, low)
                 || converts(expr, high)
                 || (kind(expr) == Text && kind(low).is_number() && kind(high).is_number()) =>

@@ -11,24 +11,52 @@ use super::{
 use crate::{
     error::invalid,
     functions::{
-        Scalar,
-        time::{FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, TO_CHAR},
+        NAMED, Scalar,
+        time::{COMPARED_CLOCK, FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, ROUND_DOWN, TO_CHAR},
     },
 };
 use baton_types::scan::Call;
 use datafusion::{
-    common::DFSchema,
+    common::{
+        DFSchema,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
     error::Result,
-    logical_expr::{Cast, Expr, ScalarUDFImpl, cast},
+    logical_expr::{Cast, Expr, ScalarUDFImpl, cast, lit},
 };
 use std::mem;
 
+/// Whether a time comes from a date plus an interval. That is an instant here and a local time in PostgreSQL, so the two would
+/// convert it in opposite directions.
+fn has_shifted_date(time: &Expr, schema: &DFSchema) -> Result<bool> {
+    let found = time.apply(|term| {
+        Ok(match term {
+            _ if Type::of_expr(term, schema) != Time => TreeNodeRecursion::Jump,
+            Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                (NAMED, [_, label]) if spelled(label).is_some_and(|it| it.ends_with("WITH TIME ZONE")) => {
+                    TreeNodeRecursion::Jump
+                }
+                ("time_shift" | "add_interval", [Expr::Cast(start), ..])
+                    if Type::of_expr(&start.expr, schema).is_day() =>
+                {
+                    TreeNodeRecursion::Stop
+                }
+                _ => TreeNodeRecursion::Continue,
+            },
+            _ => TreeNodeRecursion::Continue,
+        })
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
+}
+
 impl Calendar {
     /// An instant gives a local time, and the other way round.
-    pub(super) fn at_time_zone(time: Operand, zone: Expr) -> Result<Expr> {
+    pub(super) fn at_time_zone(time: Operand, zone: Expr, schema: &DFSchema) -> Result<Expr> {
         match time.kind {
             Local => Ok(Self::UTC.call(FROM_LOCAL_TIME, vec![retyped(time.expr, Time), zone])),
-            Time | Text | Null => Ok(retyped(Self::UTC.call(LOCAL_TIME, vec![time.to(Time).expr, zone]), Local)),
+            Time | Text | Null if !has_shifted_date(&time.expr, schema)? => {
+                Ok(retyped(Self::UTC.call(LOCAL_TIME, vec![time.to(Time).expr, zone]), Local))
+            }
             _ => Err(invalid("AT TIME ZONE takes a time; cast a date to TIMESTAMP for its start in that zone")),
         }
     }
@@ -44,6 +72,33 @@ impl Calendar {
             written = mem::take(value);
         }
         cast(written, Local.arrow())
+    }
+
+    /// A string, a date, or a cast of either to `TIMESTAMP`, as a local time. `None` for an instant.
+    fn clock_reading(self, value: &Expr, schema: &DFSchema) -> Option<Expr> {
+        match (Type::of_expr(value, schema), value) {
+            (Local | Date | Midnight | Null, _) => Some(Operand::new(value.clone(), schema).to(Local).expr),
+            (Text, _) => Some(retyped(self.call(COMPARED_CLOCK, vec![value.clone(), lit(ROUND_DOWN)]), Local)),
+            (Time, Expr::ScalarFunction(named))
+                if let [Expr::Cast(written), label] = &named.args[..]
+                    && spelled(label) == Some("CAST TIMESTAMP(3)") =>
+            {
+                self.clock_reading(&written.expr, schema)
+            }
+            _ => None,
+        }
+    }
+
+    /// Makes local times of the operands of a comparison, if one is a local time and none is an instant. As instants, an hour that
+    /// the query's zone skips would equal the next. Returns whether it did.
+    pub(super) fn compare_by_clock(self, operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+        if self.zone.is_none() || !operands.iter().any(|it| Type::of_expr(it, schema) == Local) {
+            return false;
+        }
+        let readings: Option<Vec<_>> = operands.iter().map(|it| self.clock_reading(it, schema)).collect();
+        let Some(readings) = readings else { return false };
+        operands.into_iter().zip(readings).for_each(|(operand, reading)| *operand = reading);
+        true
     }
 
     /// Plans a call whose times are local ones, or texts and dates beside those. `None` for any other.

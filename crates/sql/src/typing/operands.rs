@@ -24,7 +24,7 @@ use datafusion::{
     common::DFSchema,
     error::Result,
     logical_expr::{
-        Cast, Expr, Operator, TryCast, cast, lit,
+        Cast, Expr, Operator, TryCast, binary_expr, cast, lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
     },
     sql::sqlparser::ast::BinaryOperator,
@@ -70,6 +70,12 @@ impl ExprPlanner for Calendar {
             (left, right) = (keep_fraction(left), keep_fraction(right));
         }
         let kinds = [left.kind, right.kind];
+        if !op.is_numerical_operators()
+            && kinds.contains(&Local)
+            && self.compare_by_clock(vec![&mut left.expr, &mut right.expr], schema)
+        {
+            return Ok(PlannerResult::Planned(binary_expr(left.expr, op, right.expr)));
+        }
         let is_temporal = op.is_numerical_operators() && kinds.iter().any(|it| it.is_day_or_time() || it.is_interval());
         Ok(PlannerResult::Planned(match is_temporal {
             true => self.arithmetic(left, op, right, schema)?,
@@ -96,6 +102,7 @@ impl ExprPlanner for Calendar {
             }
             // These functions return one of their arguments, so all must have one type.
             ("coalesce" | "greatest" | "least" | "nullif", arguments) => {
+                self.compare_by_clock(arguments.iter_mut().collect(), schema);
                 let kinds: Vec<_> = arguments.iter().map(kind).collect();
                 self.unify(arguments.iter_mut().collect(), &kinds);
                 if kinds.contains(&Json) {
@@ -122,7 +129,7 @@ impl ExprPlanner for Calendar {
                 return Ok(PlannerResult::Planned(mem::take(value)));
             }
             (LOCAL_TIME, [time, zone]) => {
-                return Self::at_time_zone(Operand::new(mem::take(time), schema), mem::take(zone))
+                return Self::at_time_zone(Operand::new(mem::take(time), schema), mem::take(zone), schema)
                     .map(PlannerResult::Planned);
             }
             (WITHOUT_ZONE, [time]) => return Ok(PlannerResult::Planned(Self::without_zone(mem::take(time), schema))),

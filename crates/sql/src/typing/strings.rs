@@ -161,6 +161,7 @@ impl Converter<'_> {
         match (kinds, op) {
             ([DayCount, other], _) if other.is_interval() => cast(value, Days.arrow()),
             ([DayCount, other], _) => self.convert_alone(cast(value, Long.arrow()), op, [Long, other]),
+            ([Type::Date | Type::Midnight, Type::Local], _) => cast(value, Type::Local.arrow()),
             ([own, DayCount], _) => self.convert_alone(value, op, [own, Long]),
             ([Text, kind @ (Long | Double)], Operator::Eq | Operator::NotEq) => {
                 let number = with_all_digits(self.read_as(value.clone(), op, kind));
