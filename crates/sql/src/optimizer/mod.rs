@@ -26,7 +26,7 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, lit,
+        Aggregate, Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, lit,
         utils::{merge_schema, split_binary_owned},
     },
     optimizer::{
@@ -153,6 +153,31 @@ fn drop_repeated_keys(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result
 
 fn drop_unused_columns(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     OptimizeProjections::new().rewrite(forget_dependencies(plan)?, config)
+}
+
+/// Puts the columns that only an `ORDER BY` needs in the order of their names. DataFusion adds them to the selected ones in
+/// the order of a hash set, but a server that plans the statement again must arrive at its broker's plan.
+pub fn order_sort_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn order(plan: LogicalPlan, selected: usize) -> Result<Transformed<LogicalPlan>> {
+        match plan {
+            LogicalPlan::Sort(_) | LogicalPlan::Distinct(Distinct::All(_)) => {
+                plan.map_children(|input| order(input, selected))
+            }
+            LogicalPlan::Projection(mut it) if !it.expr.iter().skip(selected).is_sorted_by_key(Expr::try_as_col) => {
+                it.expr[selected..].sort_by(|a, b| a.try_as_col().cmp(&b.try_as_col()));
+                Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(it.expr, it.input)?)))
+            }
+            _ => Ok(Transformed::no(plan)),
+        }
+    }
+    let below_selection = |node: LogicalPlan| match &node {
+        LogicalPlan::Projection(it) if matches!(*it.input, LogicalPlan::Sort(_)) => {
+            let selected = it.expr.len();
+            node.map_children(|sort| order(sort, selected))
+        }
+        _ => Ok(Transformed::no(node)),
+    };
+    plan.transform_up_with_subqueries(below_selection).data()
 }
 
 fn distinct_as_groups(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {

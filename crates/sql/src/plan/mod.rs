@@ -412,6 +412,7 @@ impl Planner {
             }
             tree = kept;
         };
+        let logical = crate::optimizer::order_sort_columns(logical)?;
         let joined = crate::rewrite::lookup_calls::plan(first_rows::distinct_on_as_window(logical)?)?;
         let (is_plain, logical) = (is_plain && !joined.transformed, joined.data);
         Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })

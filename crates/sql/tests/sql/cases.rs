@@ -7,7 +7,7 @@ use crate::fixture::{Fixture, lines};
 use baton_sql::{Dialect, Options, parse_zone};
 use baton_types::ColumnType;
 use datafusion::arrow::datatypes::Field;
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 fn type_name(field: &Field) -> String {
     let kind = ColumnType::of_field(field);
@@ -72,4 +72,28 @@ async fn give_what_their_files_say() {
         }
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A server plans a statement again, and must arrive at its broker's plan.
+#[tokio::test]
+async fn a_sort_by_columns_that_are_not_selected_has_one_plan() {
+    let options = Options { plan_cache: false, ..Options::default() };
+    let rows = "(SELECT * FROM events LIMIT 99)";
+    let mut varying = Vec::new();
+    for query in [
+        format!("SELECT domain FROM {rows} ORDER BY cost + big + price LIMIT 5"),
+        format!("SELECT won, (SELECT domain FROM {rows} ORDER BY cost + big + price LIMIT 1) FROM events"),
+        format!("SELECT domain, RANK() OVER (ORDER BY won) FROM {rows} ORDER BY cost + big + price"),
+        format!("SELECT domain FROM {rows} GROUP BY domain ORDER BY SUM(cost) + MAX(big) + MIN(price)"),
+        format!("SELECT DISTINCT cost AS a, big AS b, price AS c FROM {rows} ORDER BY cost + big + price"),
+        format!("SELECT DISTINCT ON (won) domain FROM {rows} ORDER BY won, cost + big + price"),
+        "SELECT a.domain FROM events a JOIN events b ON a.cost = b.cost ORDER BY a.price + b.price + b.big".into(),
+    ] {
+        let mut plans = BTreeSet::new();
+        for _ in 0..20 {
+            plans.insert(lines(&Fixture::sample().run(&format!("EXPLAIN {query}"), &[], options).await.expect(&query)));
+        }
+        varying.extend((plans.len() > 1).then_some(query));
+    }
+    assert!(varying.is_empty(), "{varying:#?}");
 }
