@@ -30,6 +30,7 @@ EXPLAIN_EVERY = 10
 # One in so many is asked again through views, and made a table of.
 NAMED_EVERY = 50
 TABLE_NAME = re.compile(r"\bt\d+\b")
+CLOCK = re.compile(r"NOW\(\)|CURRENT_DATE")
 # The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
 MECHANISMS = {"summary": "a summary", "copy": "a second copy", "sample": "a sample", "cache": "the cache"}
 MECHANISMS |= {"sieve": "a sieve", "partitioned": "partitioned groups", "corrected": "a corrected summary"}
@@ -283,23 +284,33 @@ class Checker:
         return TABLE_NAME.sub(r"view_of_\g<0>", sql)
 
     def judge_by_name(self, query, direct):
-        """Asks a query again as a view, over views of its tables, and as a table, and compares with its `direct` answer."""
+        """Asks a query again as a view, over views of its tables, and as a table, and compares with its `direct` answer.
+
+        Each has a time of its own. So if the query reads the clock, each is compared with DuckDB's answer for that time.
+        """
         names = ", ".join(f"c{it}" for it in range(len(direct["columns"])))
         # Without an order of all rows, a limit may choose others each time. A view's `*` leaves out the draws.
         if re.search("APPROX|__draw", query.ours) or not query.is_ordered and re.search("LIMIT|OFFSET|FETCH", query.ours):
             return "right", None
-        ways = [[self.over_views(query.ours)]]
+        ways, reads_clock = [[self.over_views(query.ours)]], CLOCK.search(query.ours) and callable(query.theirs)
         if not query.options.keys() & {"parameters", "token", "estimate"}:
             ways.append([f"CREATE OR REPLACE VIEW as_view ({names}) AS {query.ours}", "SELECT * FROM as_view"])
-            ways.append(["DROP TABLE IF EXISTS as_table", f"CREATE TABLE as_table ({names}) AS {query.ours}", f"SELECT {names} FROM as_table"])
+            table = f"({names}, made_at) AS SELECT *, NOW() FROM as_view" if reads_clock else f"({names}) AS {query.ours}"
+            ways.append(["DROP TABLE IF EXISTS as_table", f"CREATE TABLE as_table {table}", f"SELECT {names} FROM as_table"])
         for *changes, last in ways:
             replies = [self.cluster.ask(it, **query.options | {"token": None, "parameters": []}) for it in changes]
             replies.append(self.cluster.ask(last, **query.options))
             if failure := next((it for it in replies if "rows" not in it), None):
                 if failure["code"] not in query.refusals:
                     return "failed", f"after {changes}: {failure['message'][:300]}"
-            elif not is_close(*(sorted(map(comparable, it["rows"])) for it in (replies[-1], direct))):
-                return "wrong", f"after {changes}, the answer is {replies[-1]['rows'][:5]} instead of {direct['rows'][:5]}"
+                continue
+            reply, expected = replies[-1], direct["rows"]
+            if reads_clock:
+                if last.endswith("as_table") and reply["rows"]:
+                    [[reply["as_of"]["now"]]] = self.cluster.ask("SELECT DISTINCT made_at FROM as_table")["rows"]
+                expected = self.oracle.execute(query.theirs(reply)).fetchall()
+            if not is_close(*(sorted(map(comparable, it)) for it in (reply["rows"], expected))):
+                return "wrong", f"after {changes}, the answer is {reply['rows'][:5]} instead of {expected[:5]}"
         return "right", None
 
     def note_mechanisms(self, sql, options):
