@@ -91,3 +91,13 @@ Runs of `--queries 2500`, from the seeds 411000 (`dates`), 412000 (`everyday`, `
 
 All eight read the clock. The three that were looked into differ by about 30 ms in `NOW()`. The likely cause is in the check, which holds a query's second run, on the servers, against the time of its first.
 At least three of the failures are `a server plans the query otherwise than its broker`, in that second run.
+
+## The causes of those two
+
+At 72af2026, the seeds 510001 to 510040 of `dates` with `--queries 5000` gave 199,967 right answers, 23 differences in queries with `NOW()`, 10 failures of such sorts, and nothing else.
+
+**`NOW()` was the check's fault, but not where we guessed.** One query in 50 is asked again as a view and as a table, and those answers were held against the first, which has an earlier time.
+Leaving such queries out would have lost the clock in views. Each answer is now compared with DuckDB's for its own time, which a table keeps in a column. Seed 510002 went from 2 differences to none.
+
+**The other plan was real.** In `SELECT id ... ORDER BY COALESCE(e, t)`, DataFusion adds `e` and `t` to the selected columns in the order of a hash set. A server plans the statement again, and so could get
+another fingerprint than its broker. A looser fingerprint would have been wrong, since nodes name columns by their places. The planner now sorts these columns by name.
