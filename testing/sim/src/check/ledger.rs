@@ -51,7 +51,7 @@ impl Ledger {
     }
 
     pub fn watch(self: &Arc<Self>, node: &'static str, sequence: FileSequence) -> Arc<dyn Sequence> {
-        Arc::new(Watched { node, sequence, ledger: self.clone() })
+        Arc::new(Watched { node, sequence, ledger: self.clone(), refused: Mutex::default() })
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -214,6 +214,8 @@ struct Watched {
     node: &'static str,
     sequence: FileSequence,
     ledger: Arc<Ledger>,
+    /// A commit whose position was taken. Its writer reads that position back before any other task runs.
+    refused: Mutex<Option<Bytes>>,
 }
 
 impl Watched {
@@ -238,19 +240,24 @@ impl Sequence for Watched {
         if appended == Appended::Yes {
             self.ledger.note_commit(position, &commit);
             self.ledger.note_seen_by(self.node, position);
+        } else {
+            *self.refused.lock() = Some(commit);
         }
         Ok(appended)
     }
 
     async fn read(&self, from: Version) -> Result<Read, StoreError> {
+        let refused = self.refused.lock().take();
         let read = self.call(self.sequence.read(from)).await?;
         match &read {
             Read::Commits { commits, .. } => {
                 (from.0..)
                     .zip(commits)
                     .for_each(|(position, commit)| self.ledger.note_commit(Version(position), commit));
-                if !commits.is_empty() {
-                    self.ledger.note_seen_by(self.node, Version(from.0 + commits.len() as u64 - 1));
+                if let Some((first, later)) = commits.split_first() {
+                    // A writer that finds its own commit there does not look at the later ones.
+                    let later_seen = if refused.as_ref() == Some(first) { 0 } else { later.len() };
+                    self.ledger.note_seen_by(self.node, Version(from.0 + later_seen as u64));
                 }
             }
             Read::Trimmed => self.ledger.world.count("readers overtaken by a trim"),
