@@ -67,3 +67,15 @@ Inference joins two spellings of a name only at the end, and only if no record h
 
 Spark writes `\"` for a quote, but in ordinary CSV `"C:\"` is a whole cell. The first cell that the two read differently decides, and it decides for Spark only if it is
 malformed otherwise. So no file that loaded before is read differently, and none is read twice.
+
+## Long decimals, and replacing with a blank file
+
+A Parquet decimal of 123456789012345678.91 became a double. Refusing by the declared precision would refuse `decimal(38,9)` of ordinary prices, so
+a load goes by each value: it must be what a query shows of its double. The load checks, since inference sees only Parquet's first rows.
+
+A fraction in text may be a double that was printed with `%.17g` or `%.18e`, so inference also accepts any correct rounding of the double. Other long fractions
+make a string, and `baton load` does not create that table unasked. A declared `double` still rounds text and a topic's decimals, as the table file's reference says.
+Rejecting those would lose whole events, and need a new decoding.
+
+A replacement by a file without any bytes emptied the table. Refusing every replacement without rows would also end the deliberate ones. So it is refused only if
+all its files are blank once decompressed, which is what a failed export leaves. The command checks before the load begins, wherever that then runs.

@@ -1,7 +1,7 @@
 //! Converts a record's values to the types of the columns that take them.
 
 use crate::{
-    numbers::{MAX_EXACT_WHOLE, is_rounded_as_double, needs_no_time_format},
+    numbers::{MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, needs_no_time_format},
     rejection::{Rejection, Result},
     value::{Text, Value, children, time_text, write_json},
 };
@@ -81,13 +81,8 @@ impl Input {
         {
             return Ok(cell);
         }
-        if self.provenance == Provenance::Load
-            && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray)
-            && tokens.iter().filter(|it| !matches!(it, Value::Double(_))).any(|it| {
-                self.plain_number(*it, text_of(*it, record, scratch)).is_ok_and(|text| is_rounded_as_double(&text))
-            })
-        {
-            return Err(Rejection::new("a double would round this whole number; make the column a long or a string"));
+        if self.provenance == Provenance::Load && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray) {
+            tokens.iter().try_for_each(|value| self.check_digits(*value, record, scratch))?;
         }
         if self.decoding >= Decoding::V0_3_1 {
             match self.kind {
@@ -129,6 +124,23 @@ impl Input {
             _ => self.time(value, text).and_then(|time| self.checked_time(time)).map(Cell::Long),
         };
         cell.map_err(Rejection::expected)
+    }
+
+    /// Refuses an exact number that a double would round. A fraction in text may itself be rounded, so it passes.
+    fn check_digits(&self, value: Value, record: &[u8], scratch: &[u8]) -> Result<()> {
+        // The rows of a batch have no record, and their decimals are declared as such.
+        let (text, is_declared) = (|| text_of(value, record, scratch), record.is_empty());
+        match value {
+            Value::Double(_) => Ok(()),
+            _ if self.plain_number(value, text()).is_ok_and(|text| is_rounded_as_double(&text)) => {
+                Err(Rejection::new("a double would round this whole number; make the column a long or a string"))
+            }
+            Value::Decimal(_) if is_declared && is_changed_as_double(&text()) => Err(Rejection::new(
+                "a double would round this decimal; make the column a string, from which another can be computed with \
+                 \"as\": \"CAST(... AS DOUBLE)\"",
+            )),
+            _ => Ok(()),
+        }
     }
 
     /// A date among longs is its count of days, as it would be alone.

@@ -37,7 +37,9 @@ pub use ids::{EachId, RowGate};
 pub use json::is_meant_as_json;
 pub use kafka_key::{Doubt, KeyEvidence, UnclearKey};
 pub use key_values::Wrapper;
-pub use numbers::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
+pub use numbers::{
+    MAX_EXACT_WHOLE, double_of_float, is_changed_as_double, loses_digits_as_double, needs_no_time_format,
+};
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;
 pub use route::route;

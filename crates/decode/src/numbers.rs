@@ -48,9 +48,54 @@ pub(crate) fn is_rounded_as_double(text: &str) -> bool {
         && digits.parse().is_ok_and(|double: f64| format!("{double}") != digits && format!("{double:.0}") != digits)
 }
 
+/// Whether a number, with or without a fraction or an exponent, would come back from a double with other digits.
+pub fn loses_digits_as_double(text: &str) -> bool {
+    let significant = |text: &str| {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.trim_matches(['-', '+', '0', '.']).replace('.', "")
+    };
+    if text.trim_end_matches('0').len() <= f64::DIGITS as usize {
+        return false;
+    }
+    let digits = significant(text);
+    digits.len() > f64::DIGITS as usize
+        && text.parse().is_ok_and(|double: f64| {
+            significant(&format!("{double:e}")) != digits
+                && significant(&format!("{double:.0$e}", digits.len() - 1)) != digits
+        })
+}
+
+/// Whether a query would show another number than this decimal, which has no exponent, if it were stored as a double.
+pub fn is_changed_as_double(decimal: &str) -> bool {
+    let digits = if decimal.contains('.') { decimal.trim_end_matches('0').trim_end_matches('.') } else { decimal };
+    digits.len() > f64::DIGITS as usize && digits.parse().is_ok_and(|double: f64| double.to_string() != digits)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn text_loses_digits_unless_it_is_some_way_to_write_a_double() {
+        for text in ["19.990000000000000000", "0.30000000000000004", "0.10000000000000001", "-1.000000000000000056e-01"]
+        {
+            assert!(!loses_digits_as_double(text), "{text}");
+        }
+        for text in ["123456789012345678.91", "-1.000000000000000001", "1.2345678901234567891E+20"] {
+            assert!(loses_digits_as_double(text), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_decimal_must_come_back_as_it_is() {
+        for text in ["0.000000000000000000", "-19.990000000000000000", "0.000000000000000001", "100000000000000000.00"]
+        {
+            assert!(!is_changed_as_double(text), "{text}");
+        }
+        for text in ["123456789012345678.91", "-1.000000000000000001", "900719925474099.12", "9007199254740993.00"] {
+            assert!(is_changed_as_double(text), "{text}");
+        }
+    }
 
     #[test]
     fn a_float_becomes_the_double_that_it_was_written_as() {

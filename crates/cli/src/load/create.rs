@@ -48,6 +48,12 @@ async fn infer_table(args: &Args, inputs: &[Input]) -> anyhow::Result<Value> {
          become a double with the format 1,234.5 or 1.234,5",
         proposal.amounts_as_text.join(", ")
     );
+    ensure!(
+        proposal.too_precise.is_empty(),
+        "the numbers in {} have more digits than a double keeps. Create the table from what `baton infer` prints, where \
+         they have the type string",
+        proposal.too_precise.join(", ")
+    );
     let (spec, first) = (with_formulas(TableSpec::from_json(&proposal.table.to_string())?).await?, inputs[0].clone());
     let preview = input::blocking(move || Sample::of_file(first, false, nulls)?.preview(&spec)).await?;
     if let Some(rejection) = preview.tally.rejections.first() {

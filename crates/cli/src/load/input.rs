@@ -62,6 +62,20 @@ pub async fn open_all(found: Vec<Found>, &Reading { format, quoting, .. }: &Read
     stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
 }
 
+/// Fails if all the files of a replacement are blank. One that says that it has no rows, as a lone header does, is not.
+pub async fn refuse_blank_replacement(inputs: &[Input]) -> anyhow::Result<()> {
+    for input in inputs.iter().cloned() {
+        if !blocking(move || input.is_blank().context(input.name)).await? {
+            return Ok(());
+        }
+    }
+    let files = match inputs {
+        [only] => format!("{} is", only.name),
+        _ => format!("all {} files are", inputs.len()),
+    };
+    anyhow::bail!("{files} empty, so --replace would only remove rows; if you mean that, give a JSON file that has []")
+}
+
 /// A load's files, cut into slices for its table.
 pub struct Surveyed {
     /// The table's definition when they were surveyed.

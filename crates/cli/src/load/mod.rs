@@ -135,6 +135,9 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
 
     let objects = objects::of(&listing);
     let inputs = run.prepare(input::open_all(listing.files, &run.args.reading)).await?;
+    if run.args.replace.is_some() {
+        run.prepare(input::refuse_blank_replacement(&inputs)).await?;
+    }
     // A replacement concerns existing rows, so with `--replace` a missing table means a misspelt name and is not
     // created.
     let is_new = run.args.replace.is_none() && run.prepare(create::if_absent(&run.client, &run.args, &inputs)).await?;

@@ -139,6 +139,61 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
 }
 
 #[test]
+fn no_decimal_loses_digits_unasked() {
+    let cluster = cluster(&[]);
+    let decimals = |values: Vec<i128>, scale| {
+        let times = Arc::new(TimestampMillisecondArray::from(vec![0; values.len()]));
+        let values = Decimal128Array::from(values).with_precision_and_scale(38, scale).unwrap();
+        file(&cluster, "a.parquet", parquet(vec![("__time", times), ("x", Arc::new(values))]))
+    };
+    let (long, text) = (12_345_678_901_234_567_891, "123456789012345678.91");
+    let far_down = decimals([vec![1_999; 5_000], vec![long]].concat(), 2);
+    for table in ["t", "inferred"] {
+        refused(cluster.command(), &["load", table, &far_down], &["row 5001", "would round", "string"]);
+    }
+    for path in [
+        decimals(vec![long], 2),
+        file(&cluster, "a.csv", format!("__time,x\n2024-03-01,{text}\n")),
+        file(&cluster, "a.json", format!(r#"{{"__time": "2024-03-01", "x": {text}}}"#)),
+    ] {
+        refused(cluster.command(), &["load", "exact", &path], &["more digits", "string"]);
+        let table = baton(&cluster, &["infer", "--name", "exact", &path]);
+        baton(&cluster, &["table", "create", &file(&cluster, "table.json", table)]);
+        baton(&cluster, &["load", "exact", &path]);
+        assert_eq!(rows(cluster.command(), "SELECT x FROM exact"), json!([[text]]));
+        baton(&cluster, &["table", "drop", "exact", "--yes"]);
+    }
+    baton(&cluster, &["load", "money", &decimals(vec![123_456_789_990_000_000], 9)]);
+    assert_eq!(rows(cluster.command(), "SELECT x FROM money"), json!([[123_456_789.99]]));
+}
+
+#[test]
+fn only_a_file_that_says_it_has_no_rows_replaces_with_nothing() {
+    let cluster = cluster(&[]);
+    let count = |count: u64| assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[count]]));
+    let good = file(&cluster, "good.ndjson", events(0..10));
+    baton(&cluster, &["load", "t", &good]);
+    let blank = [
+        file(&cluster, "a.ndjson", ""),
+        file(&cluster, "b.json", "\u{feff} \r\n\t\n"),
+        file(&cluster, "c.ndjson.gz", gzip("")),
+    ];
+    for interval in ["all", "0/1000"] {
+        for path in &blank {
+            refused(cluster.command(), &["load", "t", path, "--replace", interval], &[path, "is empty"]);
+        }
+        refused(cluster.command(), &["load", "t", &blank[0], &blank[1], "--replace", interval], &["all 2 files"]);
+    }
+    count(10);
+    for (name, text) in [("none.json", "[]"), ("none.csv", "__time,n\n")] {
+        baton(&cluster, &["load", "t", &blank[0], &good, "--replace", "all"]);
+        count(10);
+        baton(&cluster, &["load", "t", &file(&cluster, name, text), "--replace", "all"]);
+        count(0);
+    }
+}
+
+#[test]
 fn destroying_data_says_how_much_and_takes_a_yes() {
     let cluster = cluster(&[]);
     let count = |count: u64| assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[count]]));

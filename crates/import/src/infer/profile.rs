@@ -8,7 +8,7 @@ use crate::input::folded;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
-use baton_decode::{MAX_EXACT_WHOLE, Wrapper};
+use baton_decode::{MAX_EXACT_WHOLE, Wrapper, is_changed_as_double, loses_digits_as_double};
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
@@ -83,6 +83,8 @@ pub struct Field {
     has_large_integers: bool,
     /// Some of Parquet's numbers is not whole.
     has_fractions: bool,
+    /// Some fraction has more digits than a double keeps.
+    has_long_fractions: bool,
     pub members: IndexMap<String, Field>,
     /// The members' names, [`folded`].
     folded_names: BTreeSet<Vec<u8>>,
@@ -280,7 +282,9 @@ impl Field {
         self.is_quoted |= !is_unquoted;
         // Once there is text, the field's type is settled.
         if self.kinds.last() != Some(&Scalar::Text) {
-            self.kinds.insert(Scalar::of(text));
+            let kind = Scalar::of(text);
+            self.has_long_fractions |= kind == Scalar::Fraction && loses_digits_as_double(text);
+            self.kinds.insert(kind);
         }
         self.times.add(text);
         self.spelling.add(text);
@@ -411,6 +415,7 @@ impl Field {
                         match declared_type(kind) {
                             ColumnType::Long => self.add_declared_integer(Scalar::of(text)),
                             ColumnType::Double => {
+                                self.has_long_fractions |= !kind.is_floating() && is_changed_as_double(text);
                                 self.has_fractions |= !text.parse().is_ok_and(|it: f64| it.fract() == 0.0)
                             }
                             _ => {}
@@ -435,6 +440,7 @@ impl Field {
         self.is_binary |= later.is_binary;
         self.has_large_integers |= later.has_large_integers;
         self.has_fractions |= later.has_fractions;
+        self.has_long_fractions |= later.has_long_fractions;
         self.is_open_ended |= later.is_open_ended;
         self.has_unfit_keys |= later.has_unfit_keys;
         self.pair_values.extend(&later.pair_values);
@@ -453,6 +459,14 @@ impl Field {
 
     /// The narrowest type that holds all its scalars without loss. Text that holds times is a string here.
     pub fn scalar_type(&self) -> ColumnType {
+        if self.is_too_precise_for_a_double() { ColumnType::String } else { self.type_with_rounded_fractions() }
+    }
+
+    pub fn is_too_precise_for_a_double(&self) -> bool {
+        self.has_long_fractions && self.type_with_rounded_fractions() == ColumnType::Double
+    }
+
+    fn type_with_rounded_fractions(&self) -> ColumnType {
         let seen = self.kinds.iter().map(|kind| match kind {
             _ if !self.is_unquoted => ColumnType::String,
             Scalar::Letter(it) if !self.kinds.contains(&Scalar::Letter(!it)) => ColumnType::String,

@@ -88,6 +88,8 @@ pub struct Proposal {
     pub lacks_times: bool,
     /// The fields that hold amounts and yet became text. A load creates no such table unasked.
     pub amounts_as_text: Vec<String>,
+    /// The fields that became text because a double would round them. The same holds for these.
+    pub too_precise: Vec<String>,
 }
 
 /// A field that becomes a column.
@@ -222,6 +224,7 @@ struct Proposer<'a> {
     key_value_lists: Vec<String>,
     lacks_times: bool,
     amounts_as_text: Vec<String>,
+    too_precise: Vec<String>,
     decimal_commas: Evidence,
     notes: Vec<String>,
 }
@@ -247,6 +250,7 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         key_value_lists: Vec::new(),
         lacks_times: false,
         amounts_as_text: Vec::new(),
+        too_precise: Vec::new(),
         decimal_commas: profile.evidence_of_decimal_commas(),
         notes,
     };
@@ -287,8 +291,8 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
     if !source.is_null() {
         table["source"] = source;
     }
-    let Proposer { notes, lacks_times, amounts_as_text, .. } = proposer;
-    Ok(Proposal { table, notes, lacks_times, amounts_as_text })
+    let Proposer { notes, lacks_times, amounts_as_text, too_precise, .. } = proposer;
+    Ok(Proposal { table, notes, lacks_times, amounts_as_text, too_precise })
 }
 
 fn column(name: &str, kind: ColumnType, from: Option<String>, format: Option<&str>) -> Value {
@@ -400,10 +404,18 @@ impl<'a> Proposer<'a> {
     /// A column's type and its format.
     fn type_of(&mut self, leaf: &Leaf) -> (ColumnType, Option<&'static str>) {
         let (field, path) = (leaf.field, leaf.path());
-        if !leaf.is_scalar() {
-            return (self.nested_type(leaf), None);
+        let kind = if leaf.is_scalar() { field.scalar_type() } else { self.nested_type(leaf) };
+        if kind != ColumnType::Json && field.elements.as_deref().unwrap_or(field).is_too_precise_for_a_double() {
+            self.notes.push(format!(
+                "{path} stays text and will sort as text, since a double would lose some of its digits. To have them \
+                 rounded, add a double with \"as\": \"CAST(... AS DOUBLE)\"."
+            ));
+            self.too_precise.push(path);
+            return (kind, None);
         }
-        let kind = field.scalar_type();
+        if !leaf.is_scalar() {
+            return (kind, None);
+        }
         if field.is_binary {
             return (kind, Some("hex"));
         }
@@ -426,7 +438,7 @@ impl<'a> Proposer<'a> {
             _ => false,
         };
         if kind == ColumnType::Double && field.declared.iter().any(is_long_decimal) {
-            self.notes.push(format!("{path} is a decimal, of which a double keeps {DOUBLE_DIGITS} digits."));
+            self.notes.push(format!("{path} is a decimal, of which a double keeps {DOUBLE_DIGITS} digits. A value that would lose some fails the load."));
         }
         // Only the first rows of Parquet are looked at, so its strings stay strings.
         let formats = if field.declared.is_empty() { leaf.time_formats(1.0) } else { Vec::new() };

@@ -238,6 +238,19 @@ impl Input {
         }
     }
 
+    /// Whether it has nothing but white space, as the file of an export that failed often has.
+    pub fn is_blank(&self) -> anyhow::Result<bool> {
+        self.with_text(|text| {
+            for byte in text.bytes() {
+                let byte = byte?;
+                if !byte.is_ascii_whitespace() && !json::BYTE_ORDER_MARK.contains(&byte) {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })
+    }
+
     pub fn is_compressed(&self) -> bool {
         self.compression != Compression::None
     }
