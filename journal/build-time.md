@@ -54,3 +54,32 @@ On a busy machine that took 27 s of CPU for `baton-sql`, 54 for `baton-api` and 
 **The guess was that `baton-api` compiles the engine's futures again. That was a small part.** Boxing them took it from 89,600 instantiated functions to 74,600,
 but only from 54 to 51 s, so that was not kept. The largest entries of the compiler's profile prove types `Send` and `Sync`. About a sixth of that crate's time went to
 the eight lines of `Service::handle`. To try next: put the broker behind a trait object there, and move the commands that need no API into a crate of their own.
+
+## Incremental compilation in the release profile
+
+**The guess was that reusing the last build's analysis would meet both aims. It does so only for a change within a function's body.**
+b09c77e7 sets `incremental = true` for `baton-sql`, `baton-api` and `baton` under `[profile.release.package]`, which also gives each up to 256 codegen units instead of 16.
+These are times of `cargo build --release --locked --bin baton` on 32 virtual cores (AMD EPYC) that ran nothing else. Each change gave another binary.
+
+| Seconds | 72af2026 | b09c77e7 | Aim |
+|---|---|---|---|
+| A new statement in a function of `crates/sql/src/parse/bounds.rs` | not run | 54; 44; 46 | 90: met |
+| A new field of `Engine`, and a new function | 145 | 130; 98; 88 | 90: **missed** by the median |
+| Its seconds of CPU | 1,199 | 1,388; 1,243; 1,145 | |
+| `MAX_TOPICS` in `types` | not run | 195 | 180: **missed** |
+
+With the new field, the cache saves no CPU time. Probably too much depends on `Engine`, which `Service` holds, but that was not profiled.
+The cache took 1.9 GB for the binary alone. What it would cost CI, with all test programs, was not measured.
+
+The two binaries took turns, and gave right answers to all of TPC-H:
+
+| At run time | 72af2026 | b09c77e7 |
+|---|---|---|
+| `time-tpch --scale 1` on 8 cores of a lightly used machine: the geometric mean of the latencies over DuckDB's | 1.84; 1.84; 1.86 | 1.87; 1.90; 1.92 |
+| `time-panels --rows 500000 --seconds 0.5`: the mean of six panels, in µs of CPU | 402; 352; 399 | 541; 349; 331 |
+
+TPC-H was 2 to 3% worse in each pair, by a measure that includes DuckDB's noise. The panels' runs were too short to tell.
+
+**It was not kept.** It meets one case of three, and the binary that ships may be slower. So both aims remain open: that for `sql` is missed, and that for any crate
+was last measured at 55912e7. Whoever edits function bodies and needs full optimisation can put the three settings in `.cargo/config.toml`.
+Not tried: incremental compilation with 16 units, `Engine` and `Broker` behind trait objects in `Service`, and a split of `baton-sql`.
