@@ -101,3 +101,9 @@ Leaving such queries out would have lost the clock in views. Each answer is now 
 
 **The other plan was real.** In `SELECT id ... ORDER BY COALESCE(e, t)`, DataFusion adds `e` and `t` to the selected columns in the order of a hash set. A server plans the statement again, and so could get
 another fingerprint than its broker. A looser fingerprint would have been wrong, since nodes name columns by their places. The planner now sorts these columns by name.
+
+## Local times and the plan cache
+
+A lifted `TIMESTAMP '...'` is an instant, and near a skipped hour a local time must meet what was written. The lexer first kept such a literal unless the word `__time` came before it.
+That guess fails for a local time that is named `__time`, and for `__time > ... AND TIMESTAMP '...' > local`. Keeping every such literal would have every sliding dashboard planned anew for two days a year.
+Now a plan says whether it has local times, and only such a plan is not bound to values near a skip. The `dates` family does not draw `AT TIME ZONE`.

@@ -79,3 +79,8 @@ Rejecting those would lose whole events, and need a new decoding.
 
 A replacement by a file without any bytes emptied the table. Refusing every replacement without rows would also end the deliberate ones. So it is refused only if
 all its files are blank once decompressed, which is what a failed export leaves. The command checks before the load begins, wherever that then runs.
+
+Two more ways lost digits. Inference missed a long number that had separators. And a `json` column rounded long fractions and ids of 128 bits. Refusing those would leave no way to load
+the file, and exact numbers in stored JSON would change how every path is read. So such a number becomes a string, as NaN does, and `JSON_VALUE` reads both alike.
+
+The first fix also took the numbers of JSON in a CSV cell for Parquet's decimals, and refused `[1.2345678901234568e-05]` for a `double[]`. They count as text again.

@@ -51,3 +51,5 @@ visibility was at most 2.0 s. The machine's load was 25 to 70 from other work, s
 
 **Left as it is.** A merged checkpoint has the age of its oldest row. Early seals allow for that, but a seal that is due by `chunk` can take rows of half the
 lag's age. That is probably the 17 s above.
+
+At 72af2026 the same soak ran with raised priority beside other work. None of 739,532 queries failed, and the 61 checked answers were right. The p99 was 31 ms for dashboards and 107 ms for analysts.

@@ -1,7 +1,9 @@
 //! Converts a record's values to the types of the columns that take them.
 
 use crate::{
-    numbers::{MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, needs_no_time_format},
+    numbers::{
+        MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, loses_digits_as_double, needs_no_time_format,
+    },
     rejection::{Rejection, Result},
     value::{Text, Value, children, time_text, write_json},
 };
@@ -101,7 +103,7 @@ impl Input {
             if self.kind.element().is_some() && self.decoding >= Decoding::V0_3_1 {
                 self.write_elements(tokens, record, scratch, &mut text)?;
             } else {
-                write_json(tokens, record, scratch, &mut text);
+                write_json(&self.with_long_numbers_quoted(tokens, record, scratch), record, scratch, &mut text);
             }
             return self.of_json(&text, scratch);
         }
@@ -141,6 +143,22 @@ impl Input {
             )),
             _ => Ok(()),
         }
+    }
+
+    /// A `json` column's numbers are doubles or have 64 bits. Any other becomes a string, which keeps its digits.
+    fn with_long_numbers_quoted<'a>(&self, tokens: &'a [Value], record: &[u8], scratch: &[u8]) -> Cow<'a, [Value]> {
+        let mut quoted = Cow::Borrowed(tokens);
+        for (at, token) in tokens.iter().enumerate().filter(|_| self.decoding >= Decoding::V0_4) {
+            if let Value::Decimal(digits) = *token
+                && let text = text_of(*token, record, scratch)
+                && loses_digits_as_double(&text)
+                && text.parse::<u64>().is_err()
+                && text.parse::<i64>().is_err()
+            {
+                quoted.to_mut()[at] = Value::String(digits);
+            }
+        }
+        quoted
     }
 
     /// A date among longs is its count of days, as it would be alone.

@@ -168,6 +168,27 @@ fn no_decimal_loses_digits_unasked() {
 }
 
 #[test]
+fn long_numbers_keep_their_digits_with_separators_and_in_json() {
+    let cluster = cluster(&[]);
+    let grouped = file(&cluster, "a.csv", "__time,x\n2024-03-01,\"123,456,789,012,345,678.91\"\n");
+    refused(cluster.command(), &["load", "grouped", &grouped], &["more digits", "string"]);
+
+    let table = r#"{"name": "nested", "columns": [{"name": "__time", "type": "timestamp"},
+        {"name": "j", "type": "json"}, {"name": "a", "type": "double[]"}]}"#;
+    baton(&cluster, &["table", "create", &file(&cluster, "table.json", table)]);
+    let numbers =
+        "123456789012345678.91, 340282366920938463463374607431768211455, 18446744073709551615, 0.10000000000000001";
+    let csv = format!("__time,j,a\n2024-03-01,\"[{numbers}]\",\"[1.2345678901234568e-05, 0.10000000000000001]\"\n");
+    baton(&cluster, &["load", "nested", &file(&cluster, "b.csv", csv)]);
+    let sql = "SELECT JSON_VALUE(j, '$[0]'), JSON_VALUE(j, '$[1]'), JSON_VALUE(j, '$[2]'), JSON_VALUE(j, '$[3]'), a[1] FROM nested";
+    let digits = "340282366920938463463374607431768211455";
+    let expected = json!([["123456789012345678.91", digits, "18446744073709551615", "0.1", 1.2345678901234568e-05]]);
+    assert_eq!(rows(cluster.command(), sql), expected);
+    let sql = "SELECT SUM(JSON_VALUE(j, '$[0]')), MAX(JSON_VALUE(j, '$[0]' RETURNING DOUBLE)) FROM nested WHERE JSON_VALUE(j, '$[0]') > 5";
+    assert_eq!(rows(cluster.command(), sql), json!([[1.2345678901234568e17, 1.2345678901234568e17]]));
+}
+
+#[test]
 fn only_a_file_that_says_it_has_no_rows_replaces_with_nothing() {
     let cluster = cluster(&[]);
     let count = |count: u64| assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[count]]));

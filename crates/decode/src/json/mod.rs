@@ -90,13 +90,14 @@ impl Writer<'_> {
         let mut cursor = Cursor { record: text.as_bytes(), at: 0 };
         JsonDecoder::default().value(&mut cursor, &mut inner, Place::ALL, 0)?;
         expect_end(cursor)?;
-        let mut tokens = self.stage.tokens.split_off(first_token);
+        let mut tokens = inner.stage.tokens.split_off(first_token);
         for token in &mut tokens {
             if let Value::String(text) | Value::Decimal(text) | Value::Name(text) = token {
                 *text = text.moved_to_scratch(start as u32);
             }
         }
-        self.plain(&tokens, place);
+        // With the text as their record, its numbers are not taken for declared decimals.
+        inner.plain(&tokens, place);
         // A scalar column that reads the same field gets the text.
         for at in (first_cell..self.stage.cells.len()).filter(|_| !place.explodes) {
             let input = self.stage.cells[at].0;

@@ -1,7 +1,9 @@
 //! Which of the point and the comma is the decimal sign in cells such as `1.250` and `1,249.50`.
 
 use super::profile::Scalar;
+use baton_decode::loses_digits_as_double;
 use baton_types::{ColumnType, number_text::DecimalSign};
+use std::borrow::Cow;
 
 /// What spreadsheets put around a number.
 const SIGNS_OF_AMOUNTS: [char; 8] = ['$', '€', '£', '¥', '₹', '%', '(', ')'];
@@ -37,6 +39,8 @@ pub struct Spelling {
     has_bare_number: bool,
     /// Some is like `1.250`, which any other writer of fractions would shorten.
     has_last_zero: bool,
+    /// Some has more digits than a double keeps.
+    pub has_long_numbers: bool,
 }
 
 /// How much says that a file's decimal sign is the comma.
@@ -52,9 +56,9 @@ pub enum Evidence {
 impl Spelling {
     pub fn add(&mut self, text: &str) {
         for (reading, sign) in self.readings.iter_mut().zip(DecimalSign::ALL).filter(|it| *it.0 != Reading::Text) {
-            let is_plain = are_digits(text);
-            let scalar = if is_plain { Some(Scalar::of(text)) } else { sign.plain(text).map(|it| Scalar::of(&it)) };
-            *reading = (*reading).max(match scalar {
+            let plain = if are_digits(text) { Some(Cow::Borrowed(text)) } else { sign.plain(text).map(Cow::Owned) };
+            self.has_long_numbers |= plain.as_deref().is_some_and(loses_digits_as_double);
+            *reading = (*reading).max(match plain.as_deref().map(Scalar::of) {
                 Some(Scalar::Integer) => Reading::Whole,
                 Some(Scalar::Fraction) => Reading::Fractions,
                 _ => Reading::Text,
@@ -88,6 +92,7 @@ impl Spelling {
         self.misfits += other.misfits;
         self.has_bare_number |= other.has_bare_number;
         self.has_last_zero |= other.has_last_zero;
+        self.has_long_numbers |= other.has_long_numbers;
     }
 
     /// What this column of so many `cells` says about a file with this `delimiter`.

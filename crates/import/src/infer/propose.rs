@@ -401,16 +401,20 @@ impl<'a> Proposer<'a> {
         Ok(column(TIME, ColumnType::Timestamp, (path != TIME).then_some(path), format))
     }
 
+    fn note_too_precise(&mut self, path: String) {
+        self.notes.push(format!(
+            "{path} stays text and will sort as text, since a double would lose some of its digits. To have them \
+                 rounded, add a double with \"as\": \"CAST(... AS DOUBLE)\"."
+        ));
+        self.too_precise.push(path);
+    }
+
     /// A column's type and its format.
     fn type_of(&mut self, leaf: &Leaf) -> (ColumnType, Option<&'static str>) {
         let (field, path) = (leaf.field, leaf.path());
         let kind = if leaf.is_scalar() { field.scalar_type() } else { self.nested_type(leaf) };
         if kind != ColumnType::Json && field.elements.as_deref().unwrap_or(field).is_too_precise_for_a_double() {
-            self.notes.push(format!(
-                "{path} stays text and will sort as text, since a double would lose some of its digits. To have them \
-                 rounded, add a double with \"as\": \"CAST(... AS DOUBLE)\"."
-            ));
-            self.too_precise.push(path);
+            self.note_too_precise(path);
             return (kind, None);
         }
         if !leaf.is_scalar() {
@@ -428,6 +432,10 @@ impl<'a> Proposer<'a> {
         let may_be_numbers =
             (may_group || kind == ColumnType::String) && field.is_unquoted && field.declared.is_empty();
         if may_be_numbers && let Some((kind, sign)) = field.spelling.formatted(self.decimal_commas) {
+            if kind == ColumnType::Double && field.spelling.has_long_numbers {
+                self.note_too_precise(path);
+                return (ColumnType::String, None);
+            }
             self.notes.push(format!("{path} is read as numbers that are written like {}.", sign.format()));
             return (kind, Some(sign.format()));
         }

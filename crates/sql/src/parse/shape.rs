@@ -14,7 +14,7 @@ use crate::{
         strings::STAND_INS,
     },
 };
-use baton_types::{ColumnType, TIME, Value, Zone, time::DAY, time_text::day_with_foreign_offset};
+use baton_types::{ColumnType, TIME, Value, Zone, time_text::day_with_foreign_offset};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -81,13 +81,6 @@ pub fn lifted_kind(placeholder: &str) -> Option<ColumnType> {
 /// Whether a string may stand for another day than that of its instant, so that the planner must see it.
 fn may_be_another_day(text: &str, zone: Option<Zone>) -> bool {
     day_with_foreign_offset(text, zone).is_some()
-}
-
-/// Whether the clocks skip ahead within a day of a written time. There it compares with a local time otherwise than its instant does.
-fn is_near_skipped_time(text: &str, zone: Option<Zone>) -> bool {
-    zone.is_some_and(|it| {
-        calendar::parse_time(text, zone).is_some_and(|time| it.wall(time + DAY) - it.wall(time - DAY) > 2 * DAY)
-    })
 }
 
 /// The bytes of a query together with those of its string parameters.
@@ -224,11 +217,7 @@ impl Lexer<'_> {
                 }
                 b'\'' | b'0'..=b'9' => {
                     at = if byte == b'\'' { self.closing(start)? } else { self.number_end(start)? };
-                    let is_typed =
-                        byte == b'\'' && matches!(after, PreviousToken::Timestamp(_) | PreviousToken::Date(_));
-                    let must_be_seen =
-                        || is_typed && !about_time && is_near_skipped_time(&sql[start + 1..at - 1], self.zone);
-                    if here.in_where && !must_be_seen() {
+                    if here.in_where {
                         self.literal(start, at, after, here.opened_after, about_time);
                     }
                     PreviousToken::Other

@@ -11,11 +11,11 @@ use super::{
 use crate::{
     error::invalid,
     functions::{
-        NAMED, Scalar,
+        NAMED, Scalar, calendar,
         time::{COMPARED_CLOCK, FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, ROUND_DOWN, TO_CHAR},
     },
 };
-use baton_types::scan::Call;
+use baton_types::{Value, Zone, scan::Call, time::DAY};
 use datafusion::{
     common::{
         DFSchema,
@@ -25,6 +25,19 @@ use datafusion::{
     logical_expr::{Cast, Expr, ScalarUDFImpl, cast, lit},
 };
 use std::mem;
+
+/// Whether a value may be a time within a day of one that the clocks skip. There it compares with a local time otherwise than its
+/// instant does, so the planner must see how it was written.
+pub fn is_near_skipped_time(value: &Value, zone: Zone) -> bool {
+    let time = match value {
+        Value::Long(time) => Some(*time),
+        Value::String(text) => calendar::parse_time(text, Some(zone)),
+        _ => None,
+    };
+    time.is_some_and(|it| {
+        baton_types::Interval::ALL.contains(it) && zone.wall(it + DAY) - zone.wall(it - DAY) > 2 * DAY
+    })
+}
 
 /// Whether a time comes from a date plus an interval. That is an instant here and a local time in PostgreSQL, so the two would
 /// convert it in opposite directions.

@@ -17,7 +17,7 @@ pub mod decimals;
 pub mod frames;
 pub mod intervals;
 pub mod literals;
-mod local_times;
+pub mod local_times;
 pub mod lower;
 pub mod nested;
 pub mod operands;

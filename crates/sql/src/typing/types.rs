@@ -195,6 +195,18 @@ pub fn retyped_as(value: Expr, kind: DataType) -> Expr {
     Marker::call(format!("{RETYPED}{kind}"), kind, vec![value])
 }
 
+/// Whether a term turns a value into one of this type.
+pub fn converts_to(term: &Expr, kind: Type) -> bool {
+    match term {
+        Expr::Cast(it) => Type::of(it.field.data_type()) == kind,
+        Expr::TryCast(it) => Type::of(it.field.data_type()) == kind,
+        Expr::ScalarFunction(call) => {
+            is_retyped(call) && call.func.return_type(&[]).is_ok_and(|it| Type::of(&it) == kind)
+        }
+        _ => false,
+    }
+}
+
 pub fn is_retyped(call: &ScalarFunction) -> bool {
     call.name().starts_with(RETYPED)
 }

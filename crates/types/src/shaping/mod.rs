@@ -39,6 +39,7 @@ pub enum Decoding {
     /// A field may be spelled otherwise than its column: see [`fold_name`]. A 32-bit float is the double of its shortest
     /// digits, half a surrogate pair is U+FFFD, and PostgreSQL's words are booleans. A column of epoch times also takes times
     /// as text. Kafka's JSON may follow a schema's id, and be several objects. A bare number that could be seconds is no time.
+    /// In a `json` column, a number that a double would round becomes a string.
     V0_4,
 }
 
