@@ -106,4 +106,7 @@ another fingerprint than its broker. A looser fingerprint would have been wrong,
 
 A lifted `TIMESTAMP '...'` is an instant, and near a skipped hour a local time must meet what was written. The lexer first kept such a literal unless the word `__time` came before it.
 That guess fails for a local time that is named `__time`, and for `__time > ... AND TIMESTAMP '...' > local`. Keeping every such literal would have every sliding dashboard planned anew for two days a year.
-Now a plan says whether it has local times, and only such a plan is not bound to values near a skip. The `dates` family does not draw `AT TIME ZONE`.
+
+The second try did not bind a plan with local times to values near a skip. Of 3,339 queries that were drawn independently around 7 changes of the clocks, 10 were wrong and 22 refused. It missed
+the end of a long `IN` list, a `CASE`, and rows on a day that the zone skipped. Now no value is looked at: outside UTC, a plan is not cached if one condition has both a local time and a placeholder.
+The `dates` family does not draw `AT TIME ZONE`.

@@ -10,7 +10,6 @@ use crate::{
     },
     plan::{Attempt, Planner, QueryPlan},
     resolve::catalog::SourceKind,
-    typing::local_times::is_near_skipped_time,
 };
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, ViewSpec, work_budget};
 use datafusion::error::Result;
@@ -190,12 +189,6 @@ impl PlanCache {
                 None if lookup == Lookup::CachedOnly => return None,
                 None => self.plan_and_keep(key.shape, snapshot)?,
             };
-            if let Some(zone) = entry.plan.as_ref().and_then(|plan| plan.local_times_zone)
-                && let [written @ .., _now] = &slots[..]
-                && written.iter().any(|value| is_near_skipped_time(value, zone))
-            {
-                return None;
-            }
             match entry.plan.map(|plan| BoundPlan::new(plan, &slots, &cut_off)) {
                 Some(bound) if bound.is_ok() || cut_off.is_empty() => return bound.ok(),
                 _ => {}

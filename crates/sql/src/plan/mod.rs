@@ -90,8 +90,6 @@ pub struct QueryPlan {
     pub is_projection: bool,
     /// See [`gate::can_be_shared`].
     pub can_be_shared: bool,
-    /// Set if the query has local times: the zone by which they compare with instants, unless that is UTC.
-    pub local_times_zone: Option<Zone>,
     /// See [`bounds::row_bytes`].
     pub row_bytes: usize,
     pub cost: Cost,
@@ -209,7 +207,7 @@ impl Planner {
         // Whether such a function exists depends on the user, and a cached plan serves all users.
         let mut calls_kept = false;
         bounds::for_each_term(&resolved.logical, |term| calls_kept |= Kept::of(term).is_some())?;
-        if calls_kept {
+        if calls_kept || (shape.zone.is_some() && typing::local_times::meet_placeholders(&resolved.logical)?) {
             return Ok(None);
         }
         let plan = self.finish(resolved, shape, Attempt::Shortcuts)?;
@@ -464,8 +462,6 @@ impl Planner {
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
-        let mut has_local_times = false;
-        bounds::for_each_term(&logical, |term| has_local_times |= typing::converts_to(term, typing::Type::Local))?;
         let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
         let logical = with_types(logical, &schema)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
@@ -528,7 +524,6 @@ impl Planner {
             direct,
             is_projection,
             can_be_shared: gate::can_be_shared(&logical),
-            local_times_zone: query.zone.filter(|_| has_local_times),
             row_bytes,
             cost: Cost::of(&logical, &sources)?,
             key_filters,

@@ -6,37 +6,55 @@
 use super::{
     Calendar, Operand,
     Type::{self, *},
-    retyped, spelled,
+    converts_to, retyped, spelled,
 };
 use crate::{
     error::invalid,
     functions::{
-        NAMED, Scalar, calendar,
+        NAMED, Scalar,
         time::{COMPARED_CLOCK, FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, ROUND_DOWN, TO_CHAR},
     },
 };
-use baton_types::{Value, Zone, scan::Call, time::DAY};
+use baton_types::scan::Call;
 use datafusion::{
     common::{
         DFSchema,
         tree_node::{TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Cast, Expr, ScalarUDFImpl, cast, lit},
+    logical_expr::{
+        Cast, Expr, LogicalPlan, ScalarUDFImpl, cast,
+        expr::{InSubquery, SetComparison},
+        lit,
+        utils::{merge_schema, split_conjunction},
+    },
 };
 use std::mem;
 
-/// Whether a value may be a time within a day of one that the clocks skip. There it compares with a local time otherwise than its
-/// instant does, so the planner must see how it was written.
-pub fn is_near_skipped_time(value: &Value, zone: Zone) -> bool {
-    let time = match value {
-        Value::Long(time) => Some(*time),
-        Value::String(text) => calendar::parse_time(text, Some(zone)),
-        _ => None,
-    };
-    time.is_some_and(|it| {
-        baton_types::Interval::ALL.contains(it) && zone.wall(it + DAY) - zone.wall(it - DAY) > 2 * DAY
-    })
+/// Whether one condition or value has both a local time and a placeholder. A placeholder's time is an instant, which does not tell
+/// how it was written.
+pub fn meet_placeholders(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let is_local = |term: &Expr| match term {
+            Expr::Column(_) | Expr::OuterReferenceColumn(..) => Type::of_expr(term, &schema) == Local,
+            Expr::ScalarSubquery(subquery)
+            | Expr::InSubquery(InSubquery { subquery, .. })
+            | Expr::SetComparison(SetComparison { subquery, .. }) => {
+                subquery.subquery.schema().fields().iter().any(|it| Type::of(it.data_type()) == Local)
+            }
+            _ => converts_to(term, Local),
+        };
+        node.apply_expressions(|expr| {
+            for part in split_conjunction(expr) {
+                if part.exists(|it| Ok(matches!(it, Expr::Placeholder(_))))? && part.exists(|it| Ok(is_local(it)))? {
+                    return Ok(TreeNodeRecursion::Stop);
+                }
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
 }
 
 /// Whether a time comes from a date plus an interval. That is an instant here and a local time in PostgreSQL, so the two would

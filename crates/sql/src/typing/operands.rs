@@ -123,6 +123,7 @@ impl ExprPlanner for Calendar {
                 return Ok(PlannerResult::Planned(intervals::literal(interval)));
             }
             (TYPED_CASE, [value]) => {
+                self.compare_by_clock(choices_mut(value), schema);
                 let kinds: Vec<_> = choices_mut(value).into_iter().map(|it| kind(it)).collect();
                 self.unify(choices_mut(value), &kinds);
                 read_quoted_numbers(choices_mut(value), &kinds, schema);
