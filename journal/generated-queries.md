@@ -109,4 +109,5 @@ That guess fails for a local time that is named `__time`, and for `__time > ... 
 
 The second try did not bind a plan with local times to values near a skip. Of 3,339 queries that were drawn independently around 7 changes of the clocks, 10 were wrong and 22 refused. It missed
 the end of a long `IN` list, a `CASE`, and rows on a day that the zone skipped. Now no value is looked at: outside UTC, a plan is not cached if one condition has both a local time and a placeholder.
+The same generator then found 3,525 of 3,525 fresh queries right, of which the build before both tries got 22 wrong and refused 26.
 The `dates` family does not draw `AT TIME ZONE`.

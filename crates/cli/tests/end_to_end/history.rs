@@ -36,7 +36,8 @@ impl Site {
     fn replace(&mut self, span: (i64, i64), count: usize) -> String {
         self.catch_up();
         let rows = self.dice.rows_within(count, span.0, span.1);
-        self.succeed(&["load", "t", &self.file("new.ndjson", &ndjson(&rows)), "--replace", &interval(span)]);
+        let file = if rows.is_empty() { self.file("none.json", "[]") } else { self.file("new.ndjson", &ndjson(&rows)) };
+        self.succeed(&["load", "t", &file, "--replace", &interval(span)]);
         self.replaced(span, &rows);
         self.number("SELECT MAX(version) FROM sys.masks").to_string()
     }
