@@ -30,3 +30,10 @@ own commit ignores the rest, but the checker counted all that a reply held as wi
 The replay then passes, with the same log line for line. Answers are still held against every earlier answer and acknowledgement.
 
 The replica could have applied the later commits instead. That would change a role only to suit a checker, so it was not tried.
+
+## Seed 9317217
+
+At c419e789 a table with a key seemed to lose rows. Commit 349 had a tick that made an expiry final after 13.6 s, of the 10 that are needed, and then an update that took the retention out.
+So the rows were rightly gone, but no version showed the horizon that the model went by. The model now also looks before each update within a commit, and the replay passes with the same log.
+
+A second reader found that this alone would have excused an expiry that became final too early in such a commit. That horizon is now held against the undo period too.

@@ -1,8 +1,8 @@
 //! Holds the horizons of expiry against the true time, which no node knows.
 
 use super::{Violation, ensure};
-use crate::scenario::EXPIRY_UNDO;
-use baton_catalog::Table;
+use crate::{clients::TABLE, scenario::EXPIRY_UNDO};
+use baton_catalog::{Catalog, Commit, Op, Table, TableOp};
 use baton_types::{Interval, Intervals, Level, Millis};
 
 pub const CLOCKS: &str = "no clock destroys rows";
@@ -36,6 +36,21 @@ fn has_stayed_at_or_above(moves: &[(Millis, Millis)], floor: Millis, now: Millis
     moves[in_force_then..].iter().all(|(_, horizon)| floor <= *horizon)
 }
 
+pub fn kept_from(catalog: &Catalog) -> Option<Millis> {
+    catalog.table(TABLE).map(|table| table.kept().from)
+}
+
+/// How far rows have expired for good before any of a commit's updates. One commit can make an expiry final and then lengthen the
+/// retention, which no version shows.
+pub fn furthest_kept_from(before: &Catalog, commit: &Commit) -> Option<Millis> {
+    let is_update = |op: &Op| matches!(op, Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }));
+    let before_updates = (1..commit.ops.len()).filter(|at| is_update(&commit.ops[*at])).map(|at| {
+        let start = Commit { ops: commit.ops[..at].to_vec(), ..commit.clone() };
+        kept_from(&before.apply(start).expect("the start of a commit applies too"))
+    });
+    before_updates.fold(kept_from(before), Ord::max)
+}
+
 impl Horizons {
     /// Takes the table after a commit during which it had no `keep.raw`, if only between two of its operations.
     pub fn note_without_keep_raw(&mut self, table: &Table) {
@@ -53,11 +68,7 @@ impl Horizons {
         if self.visible_from.last().is_none_or(|(_, from)| *from != expiry.visible_from) {
             self.visible_from.push((now, expiry.visible_from));
         }
-        if self.kept_from.replace(expiry.kept_from).is_some_and(|before| before < expiry.kept_from) {
-            let was_hidden = has_stayed_at_or_above(&self.visible_from, expiry.kept_from, now);
-            ensure!(was_hidden, CLOCKS, "rows before {} go, and have not been hidden for long", expiry.kept_from);
-        }
-
+        self.check_kept_from(expiry.kept_from, now)?;
         self.check_closing(table, now)?;
 
         let clock = expiry.clock.ok_or(Violation { checker: CLOCKS, what: "the table has no clock".into() })?;
@@ -82,6 +93,14 @@ impl Horizons {
         let (hidden, refused) = (expiry.visible_from - first_horizon, expiry.accepted_from - first_horizon);
         ensure!(hidden <= 2 * elapsed, CLOCKS, "expiry has hidden {hidden} ms of rows in {elapsed} ms");
         ensure!(refused <= elapsed + elapsed / 100, CLOCKS, "{refused} ms have become too old in {elapsed} ms");
+        Ok(())
+    }
+
+    pub fn check_kept_from(&mut self, kept_from: Millis, now: Millis) -> Result<(), Violation> {
+        if self.kept_from.replace(kept_from).is_some_and(|before| before < kept_from) {
+            let was_hidden = has_stayed_at_or_above(&self.visible_from, kept_from, now);
+            ensure!(was_hidden, CLOCKS, "rows before {} go, and have not been hidden for long", kept_from);
+        }
         Ok(())
     }
 

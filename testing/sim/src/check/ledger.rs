@@ -1,6 +1,9 @@
 //! Every commit, from the moment that any node learns of it, and every deletion from deep storage.
 
-use super::{Violation, ensure, horizons::Horizons};
+use super::{
+    Violation, ensure,
+    horizons::{Horizons, furthest_kept_from},
+};
 use crate::{
     clients::TABLE,
     outages::SEQUENCE,
@@ -90,7 +93,8 @@ impl Ledger {
         }
         let unusable = |why: String| Violation { checker: ONE_HISTORY, what: format!("commit {position}: {why}") };
         let commit: Commit = baton_catalog::decode(bytes).map_err(|error| unusable(error.to_string()))?;
-        let before = state.catalog.table(TABLE).cloned();
+        let former = state.catalog.clone();
+        let before = former.table(TABLE).cloned();
         state.catalog = state.catalog.apply(commit.clone()).map_err(|error| unusable(error.to_string()))?.into();
         for op in &commit.ops {
             tracing::debug!("commit {position}: {op:?}");
@@ -107,6 +111,9 @@ impl Ledger {
             let earlier = before.iter().filter(|_| has_ticked).map(|it| &it.spec);
             if earlier.chain(updates).chain([&table.spec]).any(|spec| spec.keep.raw.is_none()) {
                 state.horizons.note_without_keep_raw(&table);
+            }
+            if let Some(kept_from) = furthest_kept_from(&former, &commit) {
+                state.horizons.check_kept_from(kept_from, self.world.now())?;
             }
             state.horizons.check(&table, self.world.now())?;
             before.inspect(|before| self.count_expiry(before, &table));

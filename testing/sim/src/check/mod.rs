@@ -1,7 +1,7 @@
 //! The checkers. `ledger` watches commits and deletions as they happen, with `horizons`, `settling` what is left when all is quiet, and
 //! `promises` holds every answer against `model`, which has only the log and the clients' requests to go by.
 
-mod horizons;
+pub mod horizons;
 mod ledger;
 mod model;
 pub mod promises;

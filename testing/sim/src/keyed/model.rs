@@ -1,6 +1,7 @@
 //! The rows of a table with a key at each version, from what the clients sent and the order of its commits. It knows nothing
 //! of files, bases or folds, and works out each version from the table's creation on.
 
+use crate::check::horizons::{furthest_kept_from, kept_from};
 use baton_catalog::{Catalog, Commit, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Partition, Value, Version, scan::Filter};
 use std::collections::BTreeMap;
@@ -59,10 +60,11 @@ pub struct Model {
 impl Model {
     pub fn new(sent: &Sent, commits: Vec<Commit>) -> Self {
         let (mut model, mut catalog, mut began, mut op) = (Self::default(), Catalog::default(), BTreeMap::new(), 0);
-        let kept_from = |catalog: &Catalog| catalog.tables.values().map(|table| table.kept().from).next();
         for commit in commits {
             let (version, next) = (commit.version, catalog.apply(commit.clone()).expect("the ledger has applied it"));
-            if let Some(before) = kept_from(&catalog).filter(|before| kept_from(&next) < Some(*before)) {
+            if let Some(before) =
+                furthest_kept_from(&catalog, &commit).filter(|before| kept_from(&next) < Some(*before))
+            {
                 let step = Step::Erase(Interval::new(Interval::ALL.from, before), None);
                 model.events.push(Event { version, partition: None, op, step });
             }
