@@ -28,7 +28,8 @@ const LISTED: usize = 5;
 /// Which values are lifted, that is, replaced by placeholders in the shape.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lift {
-    /// As `Values`, but a long `IN` list is cut short, so that its plan is quick to make and serves any length.
+    /// As `Values`, but a long `IN` list is cut short, so that its plan is quick to make and serves any length. Times that
+    /// `__time` is compared with are lifted outside `WHERE` too.
     Lists,
     /// Every value that something is compared with, and every parameter.
     Values,
@@ -57,6 +58,13 @@ pub struct CutOff {
     /// The slot of the last value that the list has kept.
     pub after: usize,
     pub values: Vec<Value>,
+}
+
+/// What [`Lift::Lists`] has done beyond [`Lift::Values`].
+#[derive(Default)]
+pub struct Further {
+    pub cut_off: Vec<CutOff>,
+    pub has_times_outside_where: bool,
 }
 
 /// What planning is told about a parameter.
@@ -94,24 +102,24 @@ pub fn of(sql: &str, parameters: &[Parameter], options: Options, lift: Lift, slo
     with_cut_lists(sql, parameters, options, lift, slots).map(|(shape, _)| shape)
 }
 
-/// As [`of`], and also returns what [`Lift::Lists`] has cut off.
+/// As [`of`], and also returns what [`Lift::Lists`] has done further.
 pub fn with_cut_lists(
     sql: &str,
     parameters: &[Parameter],
     options: Options,
     lift: Lift,
     slots: &mut Vec<Value>,
-) -> Option<(Shape, Vec<CutOff>)> {
+) -> Option<(Shape, Further)> {
     let Options { time_zone: zone, estimate: allows_estimate, row_limit, dialect, .. } = options;
     let is_long = text_bytes(sql, parameters) > MAX_TEXT_BYTES;
     if is_long && (lift != Lift::Lists || sql.len() > MAX_BYTES_WITH_LISTS) {
         return None;
     }
-    let (text, inspected, cut_off) = (String::with_capacity(sql.len()), BTreeSet::new(), Vec::new());
-    let mut lexer = Lexer { sql, zone, lift, slots, text, copied: 0, inspected, cut_off };
+    let (text, inspected, further) = (String::with_capacity(sql.len()), BTreeSet::new(), Further::default());
+    let mut lexer = Lexer { sql, zone, lift, slots, text, copied: 0, inspected, further };
     lexer.run()?;
     let kept_bytes = || text_bytes(&lexer.text, parameters) + lexer.slots.iter().map(Value::text_bytes).sum::<usize>();
-    if is_long && (lexer.cut_off.is_empty() || kept_bytes() > MAX_TEXT_BYTES) {
+    if is_long && (lexer.further.cut_off.is_empty() || kept_bytes() > MAX_TEXT_BYTES) {
         return None;
     }
     let argument = |(place, parameter): (usize, &Parameter)| match parameter.kind() {
@@ -139,7 +147,7 @@ pub fn with_cut_lists(
         dialect,
         join_rewrites: options.join_rewrites,
     };
-    Some((shape, lexer.cut_off))
+    Some((shape, lexer.further))
 }
 
 /// The token before this one, as far as it matters.
@@ -181,7 +189,7 @@ struct Lexer<'a> {
     copied: usize,
     /// The places of the parameters that stand where planning may look at a literal's value. They must be known to it.
     inspected: BTreeSet<usize>,
-    cut_off: Vec<CutOff>,
+    further: Further,
 }
 
 fn is_word(byte: u8) -> bool {
@@ -219,6 +227,9 @@ impl Lexer<'_> {
                     at = if byte == b'\'' { self.closing(start)? } else { self.number_end(start)? };
                     if here.in_where {
                         self.literal(start, at, after, here.opened_after, about_time);
+                    } else if self.lift == Lift::Lists && about_time && matches!(after, PreviousToken::Timestamp(_)) {
+                        self.literal(start, at, after, here.opened_after, about_time);
+                        self.further.has_times_outside_where = true;
                     }
                     PreviousToken::Other
                 }
@@ -275,7 +286,7 @@ impl Lexer<'_> {
         let Some((tag, _)) = TAGS.iter().find(|(tag, _)| items.clone().all(|item| item == *tag)) else { return };
         if let Some(cut @ 1..) = items.count().checked_sub(LISTED) {
             let values = self.slots.split_off(self.slots.len() - cut);
-            self.cut_off.push(CutOff { after: self.slots.len() - 1, values });
+            self.further.cut_off.push(CutOff { after: self.slots.len() - 1, values });
             self.text.replace_range(before.len() + 1.., &[*tag; LISTED].join(" , "));
             self.text.push(' ');
         }

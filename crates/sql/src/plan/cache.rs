@@ -6,7 +6,7 @@ use crate::{
     optimizer::joins::{KnownSizes, Rewritten, Sizes},
     parse::{
         Mode,
-        shape::{self, Argument, CutOff, Lift, Shape},
+        shape::{self, Argument, CutOff, Further, Lift, Shape},
     },
     plan::{Attempt, Planner, QueryPlan},
     resolve::catalog::SourceKind,
@@ -169,15 +169,17 @@ impl PlanCache {
                 && entry.plan.iter().flat_map(|plan| &plan.views).all(is_current_view)
                 && entry.plan.iter().all(|plan| plan.sizes == Sizes::of(&plan.tables, snapshot))
         };
-        let mut has_cut_lists = false;
+        let mut has_lifted_further = false;
         for lift in [Lift::Lists, Lift::Values, Lift::Times] {
-            if lift == Lift::Values && !has_cut_lists {
+            if lift == Lift::Values && !has_lifted_further {
                 continue;
             }
             let mut slots = Vec::with_capacity(parameters.len() + 8);
             slots.extend(parameters.iter().map(Parameter::value));
-            let (shape, cut_off) = shape::with_cut_lists(sql, parameters, *options, lift, &mut slots)?;
-            has_cut_lists |= !cut_off.is_empty();
+            let (shape, Further { cut_off, has_times_outside_where }) =
+                shape::with_cut_lists(sql, parameters, *options, lift, &mut slots)?;
+            let is_further = !cut_off.is_empty() || has_times_outside_where;
+            has_lifted_further |= is_further;
             slots.push(Value::Long(snapshot.now()));
             let mut key = Key { shape, known_sizes: KnownSizes::None };
             let found = [KnownSizes::None, KnownSizes::All, KnownSizes::Some].into_iter().find_map(|known_sizes| {
@@ -187,19 +189,21 @@ impl PlanCache {
             let entry = match found {
                 Some(entry) => entry,
                 None if lookup == Lookup::CachedOnly => return None,
-                None => self.plan_and_keep(key.shape, snapshot)?,
+                None => self.plan_and_keep(key.shape, has_times_outside_where, snapshot)?,
             };
             match entry.plan.map(|plan| BoundPlan::new(plan, &slots, &cut_off)) {
-                Some(bound) if bound.is_ok() || cut_off.is_empty() => return bound.ok(),
+                Some(bound) if bound.is_ok() || !is_further => return bound.ok(),
                 _ => {}
             }
         }
         None
     }
 
-    fn plan_and_keep(&self, shape: Shape, snapshot: &dyn Snapshot) -> Option<Entry> {
+    /// `may_be_invalid` says that the shape may fail although its statement does not. An expression that is both selected and
+    /// grouped by, for one, gets other placeholders each time.
+    fn plan_and_keep(&self, shape: Shape, may_be_invalid: bool, snapshot: &dyn Snapshot) -> Option<Entry> {
         let before = work_budget::left();
-        let plan = self.planner.plan_shape(&shape, snapshot).ok()?.map(Arc::new);
+        let plan = self.planner.plan_shape(&shape, snapshot).ok().or(may_be_invalid.then_some(None))?.map(Arc::new);
         // DataFusion swallows the errors of constants that it folds, so a plan made without a budget left is unfinished.
         work_budget::spend(0).ok()?;
         let entry = Entry { plan, steps: before - work_budget::left(), format: snapshot.format() };

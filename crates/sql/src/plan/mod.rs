@@ -199,7 +199,7 @@ impl Planner {
     }
 
     /// Plans a [`Shape`] for the plan cache. The plan is later bound to the parameters, the lifted literals and the
-    /// current time, in that order. Returns `None` if anything but a scan's filter needs one of those values, since
+    /// current time, in that order. Returns `None` if anything but a scan needs one of those values, since
     /// knowing the value might then give a better plan.
     pub fn plan_shape(&self, shape: &Shape, snapshot: &dyn Snapshot) -> Result<Option<QueryPlan>> {
         let _format = FormatGuard::new(snapshot.format());
@@ -210,8 +210,9 @@ impl Planner {
         if calls_kept || (shape.zone.is_some() && typing::local_times::meet_placeholders(&resolved.logical)?) {
             return Ok(None);
         }
+        let _open_times = pushdown::OpenTimesGuard::new();
         let plan = self.finish(resolved, shape, Attempt::Shortcuts)?;
-        Ok((!has_placeholders(&plan.logical)?).then_some(plan))
+        Ok((!has_placeholders(&plan.logical)? && !may_copy_open_times(&plan)).then_some(plan))
     }
 
     /// Finds the types of a query's parameters and result. The query is resolved twice: first to infer the parameter
@@ -596,6 +597,15 @@ fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {
     let columns =
         columns.map(|(place, (column, to))| cast(Expr::Column(column), to).alias(format!("#{place}"))).collect();
     Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+/// Whether a scan has an open comparison of times, and the plan may have copies of that scan's parts, which binding would not reach.
+fn may_copy_open_times(plan: &QueryPlan) -> bool {
+    plan.sources.iter().any(|source| {
+        let crate::resolve::catalog::SourceKind::Scan(template) = &source.origin else { return false };
+        let is_rewritten = template.is_below_joins || !plan.key_filters.is_empty() || !plan.lookups.is_empty();
+        template.has_open_times && (is_rewritten || plan.estimable.is_some() || !template.distinct_counts.is_empty())
+    })
 }
 
 fn has_placeholders(plan: &LogicalPlan) -> Result<bool> {

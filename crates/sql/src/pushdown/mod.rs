@@ -9,6 +9,7 @@ mod distinct;
 mod first_row;
 mod joined;
 pub mod long_lists;
+mod open_times;
 mod regroup;
 pub mod template;
 mod totals;
@@ -18,6 +19,7 @@ mod upgrade;
 
 pub use aggregate::grouping;
 pub use distinct::DistinctCount;
+pub use open_times::OpenTimesGuard;
 pub use translate::Translator;
 pub use upgrade::{FormatGuard, zone_rules};
 

@@ -34,6 +34,8 @@ pub struct Template {
     stages: Vec<Arc<Scan>>,
     /// Whether its groups are joined in the place of its rows.
     pub is_below_joins: bool,
+    /// Whether binding must also close some [open](super::open_times) comparisons.
+    pub has_open_times: bool,
     pub distinct_counts: Vec<crate::pushdown::DistinctCount>,
 }
 
@@ -79,6 +81,7 @@ impl Template {
         let since_1970 = buckets::coarser_since_1970(&scan).map(Arc::new);
         Self {
             table,
+            has_open_times: super::open_times::are_in(&scan, &condition),
             condition,
             since_1970,
             scan: Arc::new(scan),
@@ -134,6 +137,12 @@ impl Template {
         } else {
             Arc::new(Scan { filter, output: known.output.clone(), top: known.top.clone(), sieve: None })
         };
+        let scan = match self.has_open_times {
+            true => Arc::new(
+                super::open_times::bind(&scan, slots).ok_or_else(|| crate::error::invalid("a time is unknown"))?,
+            ),
+            false => scan,
+        };
         Ok(TableScan { table: self.table.clone(), intervals, scan, stages: self.stages.clone() })
     }
 }
@@ -161,6 +170,17 @@ fn copy(value: &Value) -> Result<Value> {
 }
 
 impl Condition {
+    /// Calls `visit` with every expression in it, however deep.
+    pub(super) fn walk(&self, visit: &mut impl FnMut(&Expr)) {
+        match self {
+            Self::Fixed(filter) => filter.walk(visit),
+            Self::All(parts) | Self::Any(parts) => parts.iter().for_each(|part| part.walk(visit)),
+            Self::Not(inner) => inner.walk(visit),
+            Self::Compare(value, ..) | Self::In { value, .. } => value.walk(visit),
+            Self::Is(..) => {}
+        }
+    }
+
     fn compares_time(&self) -> bool {
         match self {
             Self::All(parts) => parts.iter().any(Self::compares_time),

@@ -22,7 +22,9 @@ use datafusion::{
     arrow::datatypes::{DataType, Field},
     common::DFSchema,
     logical_expr::{
-        BinaryExpr, Case, Expr, ExprSchemable, Operator, ReturnFieldArgs, Volatility, expr::ScalarFunction, lit,
+        BinaryExpr, Case, Expr, ExprSchemable, Operator, ReturnFieldArgs, Volatility,
+        expr::{Placeholder, ScalarFunction},
+        lit,
         utils::split_binary,
     },
 };
@@ -33,9 +35,10 @@ use std::sync::Arc;
 pub struct Translator<'a>(pub &'a TableSpec);
 
 impl Translator<'_> {
-    /// A filter that selects the rows for which the SQL condition is true. A condition with placeholders gives `None`.
+    /// A filter that selects the rows for which the SQL condition is true. A condition with placeholders gives `None`,
+    /// unless they can be left [open](super::open_times).
     pub fn filter(self, expr: &Expr) -> Option<Filter> {
-        self.condition(expr, true)?.bind(&[]).ok()
+        self.condition(expr, true)?.bind(&[]).ok().or_else(|| super::open_times::filter(self, expr))
     }
 
     /// A condition that selects the rows for which `expr` equals `wanted`. SQL's logic has three values, so a row for
@@ -272,7 +275,7 @@ impl Translator<'_> {
 fn hole(expr: &Expr) -> Option<Hole> {
     Some(match expr {
         Expr::Literal(scalar, _) => Hole::Literal(values::value(scalar)?),
-        Expr::Placeholder(placeholder) => Hole::Slot(placeholder.id.get(1..)?.parse::<usize>().ok()?.checked_sub(1)?),
+        Expr::Placeholder(placeholder) => Hole::Slot(slot(placeholder)?),
         Expr::ScalarFunction(call) if call.name() == canonical::NAME => hole(&call.args[0])?,
         Expr::ScalarFunction(call) => {
             Hole::Call(Scalar::of(call)?.clone(), call.args.iter().map(hole).collect::<Option<_>>()?)
@@ -284,6 +287,10 @@ fn hole(expr: &Expr) -> Option<Hole> {
         }
         _ => return None,
     })
+}
+
+pub(super) fn slot(placeholder: &Placeholder) -> Option<usize> {
+    placeholder.id.get(1..)?.parse::<usize>().ok()?.checked_sub(1)
 }
 
 pub fn literal(expr: &Expr) -> Option<Value> {

@@ -139,6 +139,53 @@ async fn a_sliding_window_keeps_its_scan() {
 }
 
 #[tokio::test]
+async fn no_time_of_an_earlier_comparison_survives() {
+    let fixture = Fixture::sample();
+    let times =
+        ["'2026-01-01 00:00:00'", "'2026-11-01 06:00:00'", "'2026-03-08 06:59:59.9995'", "'0001-01-01 00:00:00'"];
+    for test in [
+        "__time >= TIMESTAMP @",
+        "__time <= TIMESTAMP @ - INTERVAL '1' MONTH",
+        "NOT __time > TIMESTAMP @ + INTERVAL '7' DAY OR won",
+        "__time BETWEEN TIMESTAMP @ AND DATE_TRUNC('day', NOW()) AND cost > 0",
+        "__time = TIMESTAMP @",
+        "NOW() - INTERVAL '200' DAY < __time",
+    ] {
+        for sql in [
+            "SELECT COUNT(*) FILTER (WHERE #), SUM(cost), COUNT(DISTINCT domain) FILTER (WHERE #) FROM events",
+            "SELECT CASE WHEN # THEN 'now' ELSE 'then' END, SUM(CASE WHEN # THEN cost ELSE 0 END) FROM events GROUP BY 1 ORDER BY 1",
+            "SELECT CASE WHEN # THEN 1 END, COUNT(*) FROM events GROUP BY CASE WHEN # THEN 1 END ORDER BY 1",
+            "SELECT #, COUNT(*) FROM events GROUP BY 1 ORDER BY 1",
+            "SELECT COUNT(*) FROM events WHERE CASE WHEN # THEN cost END > 1",
+            "SELECT won, MAX(cost) FILTER (WHERE #) FROM events GROUP BY ROLLUP(won) ORDER BY 1, 2",
+            "SELECT COUNT(*) FILTER (WHERE #) FROM (SELECT MAX(__time) AS __time, won, cost FROM events GROUP BY 2, 3)",
+            "SELECT COUNT(*) FILTER (WHERE #) FROM events WHERE domain IN (SELECT domain FROM copy_of_events WHERE won)",
+        ] {
+            for time in times {
+                *fixture.now.lock() += 9 * time::HOUR;
+                ask(&fixture, &sql.replace('#', test), &[&[time, time]]).await;
+            }
+        }
+    }
+}
+
+/// Only a cached plan gives two results the very same schema.
+#[tokio::test]
+async fn a_comparison_of_periods_keeps_its_plan() {
+    let fixture = Fixture::sample();
+    for sql in [
+        "SELECT SUM(cost) FILTER (WHERE __time >= TIMESTAMP '@'), COUNT(*) FILTER (WHERE won AND __time < TIMESTAMP '@' - INTERVAL '91' DAY) FROM events",
+        "SELECT CASE WHEN __time >= TIMESTAMP '@' THEN 'now' ELSE 'before' END, AVG(cost) FROM events GROUP BY 1",
+        "SELECT SUM(CASE WHEN __time BETWEEN NOW() - INTERVAL '2' HOUR AND NOW() THEN cost ELSE 0 END) FROM events",
+        "SELECT COUNT(*) FILTER (WHERE __time >= DATE_TRUNC('day', NOW()) - INTERVAL '1' MONTH) FROM events",
+    ] {
+        let schema = async |at| fixture.run(&sql.replace('@', at), &[], Options::default()).await.unwrap().schema;
+        let (first, second) = (schema("2026-01-01 00:00:00").await, schema("2026-02-01 00:00:00").await);
+        assert!(Arc::ptr_eq(&first, &second), "{sql} was planned twice");
+    }
+}
+
+#[tokio::test]
 async fn a_changed_table_is_planned_anew() {
     let (fixture, sql) = (Fixture::sample(), "SELECT * FROM events WHERE cost = 10 AND 'only this test' IS NOT NULL");
     let width = async || fixture.run(sql, &[], Options::default()).await.map(|rows| rows.schema.fields().len());
