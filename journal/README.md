@@ -84,7 +84,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
 | [scale-out](scale-out.md) | Many machines, slow nodes, and the choice of replica |
-| [periods](periods.md) | What limits the mixes, and a cache for comparisons of periods that was built and taken out |
+| [periods](periods.md) | Panels that compare periods or slide by seconds, tenants that skip commits, and what limits the mixes |
 | [families](families.md) | Reading new rows once for all the panels that differ in constants, and keeping results through quiet spells and restarts |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
 | [many-partitions](many-partitions.md) | Planning by ingester; mirrors shared out by tenant (e4c3eabd) against aggregated rows; 5 million segments |

@@ -14,7 +14,7 @@ use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
 use baton_catalog::{Catalog, Role, Sampler, Table};
-use baton_scan::{Classes, LookupTable, partitioned::ExchangePlan, run_stage, summary};
+use baton_scan::{Classes, LookupTable, Period, partitioned::ExchangePlan, run_stage, summary};
 use baton_types::{
     DimensionClasses, EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId,
     TableScan, TableSpec, in_flight,
@@ -151,6 +151,16 @@ impl Pinned {
         Ok(sampler.choose(need))
     }
 
+    /// The periods of a scan that compares some, if each should have a cached window of its own.
+    fn periods(&self, reader: &Reader, intervals: &Intervals, is_repeat: bool) -> Option<Vec<Period>> {
+        // Periods go through no sieve, which a question that is asked only once would miss more than the cache.
+        let has_limit = reader.scan.top.as_ref().is_some_and(|top| top.limit.is_some());
+        // Summaries answer more periods than whole scans, and whether rows are gone must not depend on the cache.
+        let is_raw = intervals.hull().from >= reader.table.closing.end();
+        let is_worthwhile = is_raw && self.without.is_empty() && (is_repeat || !has_limit);
+        is_worthwhile.then(|| Period::all_of(reader.scan, intervals))?
+    }
+
     /// The scan's result, or `None` if it is too large for one table and not `may_partition`.
     async fn scan_whole(&self, scan: &TableScan, may_partition: bool) -> Result<Option<RecordBatch>, QueryError> {
         self.check_freshness(scan).await?;
@@ -161,16 +171,29 @@ impl Pinned {
         let mut span = Span::step(self.options.trace, "scan");
         span.set("db.collection.name", || scan.table.clone());
         reader.options.trace = span.context();
-        let recording = Recording::new(&self.broker, self.options, self.now, reader.table.id, &scan.scan, &intervals);
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
         reader.shape = observed.kind;
         if self.expects_few_rows.swap(false, std::sync::atomic::Ordering::Relaxed) {
             reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
         }
-        let rows = match intervals.as_slice() {
-            [window] if self.options.cache && !self.options.is_of_stored_rows => {
-                self.broker.windows.answer(&reader, *window, self.now).await
+        let uses_cache = self.options.cache && !self.options.is_of_stored_rows;
+        let by_period = match self.periods(&reader, &intervals, observed.is_repeat).filter(|_| uses_cache) {
+            Some(periods) => Some(Box::pin(self.broker.windows.answer_by_period(&reader, periods, self.now)).await),
+            None => None,
+        };
+        let by_period = match by_period {
+            // In one pass it may go through a sieve, or be partitioned. A new reader holds none of the memory.
+            Some(Err(QueryError::TooLarge(_))) => {
+                reader = reader.for_part(&scan.scan);
+                None
             }
+            other => other,
+        };
+        let logging = QueryOptions { is_logged: self.options.is_logged && by_period.is_none(), ..self.options };
+        let recording = Recording::new(&self.broker, logging, self.now, reader.table.id, &scan.scan, &intervals);
+        let rows = match (by_period, intervals.as_slice()) {
+            (Some(rows), _) => rows,
+            (None, [window]) if uses_cache => self.broker.windows.answer(&reader, *window, self.now).await,
             _ => reader.answer(&intervals).await,
         };
         let rows = match rows {

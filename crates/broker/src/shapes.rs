@@ -85,7 +85,8 @@ pub(crate) struct ObservedScan {
     pub kind: ShapeKind,
     shape: u64,
     history: Arc<Mutex<History>>,
-    is_repeat: bool,
+    /// Whether a scan of its shape has lately had the same filter.
+    pub is_repeat: bool,
 }
 
 impl Default for Shapes {

@@ -46,6 +46,11 @@ pub(crate) struct Trace {
     pub uncached: Option<SmallVec<[Interval; 2]>>,
     /// Whether the window's edge had been read before the query asked for it.
     pub is_prefetched: bool,
+    /// Whether the window's start, or its end, moved through time that had been read ahead.
+    pub is_start_read_ahead: bool,
+    pub is_end_read_ahead: bool,
+    /// How many periods the scan was divided into, if it was.
+    periods: u64,
     /// Whether new rows came from the cells of the scan's family.
     pub is_shared: bool,
     /// Whether the cached partials came from another broker.
@@ -154,11 +159,46 @@ impl Trace {
         }
     }
 
+    /// Adds what another reader has read on this one's behalf.
+    pub fn add_reads(&mut self, other: &Self) {
+        self.second_tries += other.second_tries;
+        self.received_bytes += other.received_bytes;
+        self.raw_files += other.raw_files;
+        self.tails += other.tails;
+        self.mirrored += other.mirrored;
+        self.key_ranges += other.key_ranges;
+        self.is_corrected |= other.is_corrected;
+        other.summaries.iter().for_each(|(summary, pieces)| *self.summaries.entry(*summary).or_default() += pieces);
+        self.add_read(other.read);
+        other.nodes.iter().for_each(|node| self.answered(*node, RowsRead::default()));
+    }
+
+    /// Adds the trace of one of the scan's periods.
+    pub fn add_period(&mut self, period: Self) {
+        self.add_reads(&period);
+        self.periods += 1;
+        let is_alike = self.periods == 1 || self.reused == period.reused;
+        self.reused = if is_alike { period.reused } else { Some("some of its periods' rows") };
+        self.is_prefetched |= period.is_prefetched;
+        self.is_start_read_ahead |= period.is_start_read_ahead;
+        self.is_end_read_ahead |= period.is_end_read_ahead;
+        self.is_shared |= period.is_shared;
+        self.is_borrowed |= period.is_borrowed;
+        self.is_cache_corrected |= period.is_cache_corrected;
+    }
+
     /// The lines that `EXPLAIN` shows. `ran` says whether the scan was run, or only planned.
     pub fn describe(&self, table: &Table, ran: bool, to_admin: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
         if self.is_prefetched {
             lines.push("prefetched: the window's edge was read before it slid".into());
+        }
+        if self.periods > 0 {
+            lines.push(format!("periods: {}, each cached by itself", self.periods));
+        }
+        for (end, _) in [("start", self.is_start_read_ahead), ("end", self.is_end_read_ahead)].iter().filter(|it| it.1)
+        {
+            lines.push(format!("read ahead: the time at the window's {end}"));
         }
         if self.is_borrowed {
             lines.push("borrowed: the cached window was copied from another broker".into());

@@ -4,7 +4,7 @@
 //! constants, by the second, and by the panels' keys. Its groups are [`crate::Cells`], of which each panel adds up its own.
 //!
 //! The family's scan meets every row, so it must not be able to fail. A scan under a row filter is in no family, since it would
-//! wait for work whose length depends on hidden rows' values.
+//! wait for work whose length depends on hidden rows' values. It can only [watch](Panel::watching) whether any of its own rows have come.
 
 use crate::{
     partial::cells::can_hold,
@@ -51,6 +51,8 @@ pub struct Panel {
     pub(crate) keys: Vec<PanelKey>,
     /// The positions of its aggregates among the family's.
     pub(crate) aggregates: Vec<usize>,
+    /// If this is set, its cells only tell when the scan may have rows, and cannot be added to its partial.
+    pub only_watches: bool,
 }
 
 #[derive(Debug)]
@@ -67,8 +69,8 @@ pub(crate) fn is_listed(values: &[Value], cell: Cell) -> bool {
     values.binary_search_by(|value| Cell::from(value).cmp(&cell)).is_ok()
 }
 
-/// Whether it is a column, and all the values are such as it can hold.
-fn is_comparable(column: &Expr, values: &[Value]) -> bool {
+/// Whether it is a column, and the values are few and all such as it can hold.
+fn is_selector(column: &Expr, values: &[Value]) -> bool {
     use ColumnType::*;
     let fits = |value: &Value| match (value, column.kind()) {
         (Value::Long(_), Long | Timestamp) | (Value::Boolean(_), Boolean) | (Value::String(_), String) => true,
@@ -76,7 +78,7 @@ fn is_comparable(column: &Expr, values: &[Value]) -> bool {
         (Value::Double(double), Double) => to_double(to_word(*double)).to_bits() == double.to_bits(),
         _ => false,
     };
-    column.as_column().is_some() && values.iter().all(fits)
+    column.as_column().is_some() && values.len() <= MAX_SELECTED_VALUES && values.iter().all(fits)
 }
 
 fn sorted(values: &[Value]) -> Vec<Value> {
@@ -87,7 +89,7 @@ fn sorted(values: &[Value]) -> Vec<Value> {
 }
 
 /// The position of `item`, which is added if it is new.
-fn position_in<T: PartialEq + Clone>(list: &mut Vec<T>, item: &T) -> usize {
+pub(crate) fn position_in<T: PartialEq + Clone>(list: &mut Vec<T>, item: &T) -> usize {
     list.iter().position(|it| it == item).unwrap_or_else(|| {
         list.push(item.clone());
         list.len() - 1
@@ -116,10 +118,26 @@ impl Panel {
             selected: Vec::new(),
             keys: own_keys.iter().map(|key| PanelKey::Shared(position_in(&mut keys, key))).collect(),
             aggregates: (0..aggregates.len()).collect(),
+            only_watches: false,
         };
         let output = Output::Groups { keys, aggregates: aggregates.clone() };
         let scan = Arc::new(Scan { filter: scan.filter.clone(), output, top: None, sieve: None });
         aggregates.iter().all(can_hold).then_some((FamilyScan { scan, selectors: 0 }, panel))
+    }
+
+    /// For a scan that can be in no family: a panel that has a cell in each second in which the scan has a row. Most tenants
+    /// are small, and have no row in most commits.
+    ///
+    /// Under a row filter it counts exactly the rows that the filter shows. So it has nothing that the user wrote, and whether
+    /// it has a cell depends on no hidden row.
+    pub fn watching(scan: &Scan) -> Option<(FamilyScan, Self)> {
+        let is_list = |it: &&Filter| matches!(it, Filter::In(column, values) if is_selector(column, values));
+        let filter = match scan.filter.as_restricted() {
+            Some((row_filter, _)) => row_filter.clone(),
+            None => Filter::All(scan.filter.conjuncts().into_iter().filter(is_list).cloned().collect()),
+        };
+        let (family, panel) = Self::of(&Scan::count(filter))?;
+        family.has_selectors().then_some((family, Self { only_watches: true, ..panel }))
     }
 
     /// Divides a scan into what its family shares and what is its own. `None` if it can be in no family.
@@ -132,11 +150,7 @@ impl Panel {
         let (mut keys, mut selected, mut others) = (Vec::new(), Vec::new(), Vec::new());
         for conjunct in scan.filter.conjuncts() {
             match conjunct {
-                Filter::In(column, values)
-                    if values.len() <= MAX_SELECTED_VALUES
-                        && is_comparable(column, values)
-                        && !keys.contains(column) =>
-                {
+                Filter::In(column, values) if is_selector(column, values) && !keys.contains(column) => {
                     keys.push(column.clone());
                     selected.push(sorted(values));
                 }
@@ -146,7 +160,7 @@ impl Panel {
         keys.push(Expr::TimeFloor(Grain::every(SECOND)));
 
         let filter = Filter::All(others.into_iter().cloned().collect());
-        let mut panel = Self { selected, keys: Vec::new(), aggregates: Vec::new() };
+        let mut panel = Self { selected, keys: Vec::new(), aggregates: Vec::new(), only_watches: false };
         for key in own_keys {
             panel.keys.push(match key {
                 Expr::TimeFloor(grain) if is_made_of_seconds(grain) => PanelKey::Bucket(grain.clone()),

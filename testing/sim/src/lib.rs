@@ -17,14 +17,14 @@ mod world;
 
 pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
-    DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS,
+    COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
+    FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::Whereabouts;
 
 use check::{Violation, promises, settling};
-use clients::{admin, dashboards, events, joins, queries, tuning};
+use clients::{admin, comparisons, dashboards, events, joins, queries, tuning};
 use cluster::Cluster;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -97,6 +97,7 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
     let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let scenario = Scenario { joins: JOIN_SEEDS.contains(&(seed % 5_000)), ..scenario };
+    let scenario = Scenario { comparisons: COMPARISON_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let partitions = if seed % 10_000 >= FIRST_WIDE_SEED { scenario::WIDE_PARTITIONS } else { scenario.partitions };
     let scenario = Scenario { partitions, ..scenario };
     let has_key = KEYED_SEEDS.contains(&seed);
@@ -154,8 +155,10 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     };
     let asking = stop.run_until_cancelled(queries::keep_asking(cluster));
     let watching = cluster.scenario.dashboards.then(|| stop.run_until_cancelled(dashboards::keep_watching(cluster)));
+    let comparing =
+        cluster.scenario.comparisons.then(|| stop.run_until_cancelled(comparisons::keep_comparing(cluster)));
     let joining = cluster.scenario.joins.then(|| stop.run_until_cancelled(joins::keep_joining(cluster)));
-    let (calm, ..) = tokio::join!(biased; phases, events::produce(cluster, &stop), asking, OptionFuture::from(watching), OptionFuture::from(joining));
+    let (calm, ..) = tokio::join!(biased; phases, events::produce(cluster, &stop), asking, OptionFuture::from(watching), OptionFuture::from(joining), OptionFuture::from(comparing));
     // Wrong answers say more than what they lead to.
     let settled = match settling::settle(cluster).await {
         Ok(()) => settling::lose_a_node(cluster).await,

@@ -95,6 +95,8 @@ pub struct Scenario {
     pub dashboards: bool,
     /// A further client joins the table to itself.
     pub joins: bool,
+    /// Further dashboards compare periods. Brokers read margins, and tenants' windows watch for their rows.
+    pub comparisons: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -123,6 +125,8 @@ pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
 
 /// In each ten thousand seeds, these have dashboards.
 pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
+/// These among them have [comparisons](Scenario::comparisons) too.
+pub const COMPARISON_SEEDS: Range<u64> = 7_000..8_000;
 
 /// In each ten thousand seeds, those from this one on have [`WIDE_PARTITIONS`], so that each ingester has many.
 pub const FIRST_WIDE_SEED: u64 = 8_000;
@@ -198,6 +202,7 @@ impl Scenario {
             outages: None,
             dashboards: false,
             joins: false,
+            comparisons: false,
         }
     }
 
@@ -308,8 +313,13 @@ impl Scenario {
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
         let fewest_in_family = if self.dashboards { dice.one_of([1, 1, 3]) } else { 3 };
-        let background_refresh =
-            BackgroundRefresh { every: dice.duration(500, 5_000), rows_for_a_read: 5, fewest_in_family };
+        let background_refresh = BackgroundRefresh {
+            every: dice.duration(500, 5_000),
+            rows_for_a_read: 5,
+            fewest_in_family,
+            watches_arrivals: self.comparisons,
+            reads_margins: self.comparisons,
+        };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
         let interval = dice.duration(2_000, 8_000);

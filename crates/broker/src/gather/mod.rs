@@ -132,6 +132,11 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// A reader for another scan that does a part of this one's work.
+    pub fn for_part(&self, scan: &'a Arc<Scan>) -> Self {
+        Self { shape: self.shape, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+    }
+
     pub fn query(&self) -> QueryId {
         self.options.id
     }

@@ -31,11 +31,21 @@ pub struct BackgroundRefresh {
     pub rows_for_a_read: u64,
     /// Fewer windows than this never share the reading of new rows.
     pub fewest_in_family: usize,
+    /// Whether windows that can be in no family [watch](baton_scan::Panel::watching) for their rows, and whether windows read
+    /// margins ahead. Only the simulation turns these off, in the seeds that are about the paths which they save.
+    pub watches_arrivals: bool,
+    pub reads_margins: bool,
 }
 
 impl Default for BackgroundRefresh {
     fn default() -> Self {
-        Self { every: Duration::from_secs(20), rows_for_a_read: 3_000_000, fewest_in_family: 3 }
+        Self {
+            every: Duration::from_secs(20),
+            rows_for_a_read: 3_000_000,
+            fewest_in_family: 3,
+            watches_arrivals: true,
+            reads_margins: true,
+        }
     }
 }
 

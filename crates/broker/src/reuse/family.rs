@@ -150,6 +150,8 @@ impl Family {
             demand.members += 1;
             since = demand.since.max(since);
         }
+        // Older cells would tell a tenant that somebody else has been asking for the same values.
+        let since = if panel.only_watches { state.admissions } else { since };
         Arc::new(Member { family: self.clone(), panel, since })
     }
 

@@ -95,7 +95,8 @@ impl Feeds {
 
     /// Makes a scan a member of its family, if it can be in one.
     pub fn join(&self, feed: &Feed, table: TableId, scan: &Scan) -> Option<Arc<Member>> {
-        let (shared, panel) = Panel::of(scan)?;
+        let (shared, panel) =
+            Panel::of(scan).or_else(|| Panel::watching(scan).filter(|_| self.config.watches_arrivals))?;
         let mut families = feed.families.lock();
         let new = || Family::new(table, shared.clone(), self.folds.0.clone());
         let family = families.entry(stable_hash(&shared)).or_insert_with(new);

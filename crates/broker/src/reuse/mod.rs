@@ -12,6 +12,7 @@
 //! handoffs and compaction do not touch it.
 //!
 //! Between queries, [`background`] keeps windows usable, and [`prefetch`] reads what one will need when it next slides.
+//! A window that slides a little in each query reads [`margins`] instead. A scan that compares [`periods`] has a window for each.
 //! A broker that has just started gets its windows by [`lending`].
 
 mod background;
@@ -20,7 +21,9 @@ mod family;
 mod feed;
 mod history;
 mod lending;
+mod margins;
 mod motion;
+mod periods;
 mod prefetch;
 mod schedule;
 mod update;
@@ -47,7 +50,7 @@ use std::{
 };
 use tokio::{sync::OwnedMutexGuard, time::Instant};
 use update::Update;
-use window::{EDGE, Keeping, RECENT, SETTLED, Window};
+use window::{EDGE, Keeping, Outcome, RECENT, SETTLED, Window};
 
 pub use background::BackgroundRefresh;
 
@@ -237,12 +240,16 @@ impl WindowCache {
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
     pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
+        self.answer_as(reader, wanted, now).await
+    }
+
+    async fn answer_as<T: Outcome>(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<T, QueryError> {
         let ((key, former_anchor), feed) = (WindowKey::of(reader, wanted, now), self.feeds.of(reader));
         let former = || self.cache.peek(&WindowKey { anchor: former_anchor?, ..key.clone() });
         let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
         let borrowed = if may_borrow { Box::pin(self.borrow(reader, &key)).await.map(Box::new) } else { None };
         let mut window = self.lock(&key).await;
-        let result = window.result(wanted, reader, &feed.history.read());
+        let result = window.result(wanted, reader, &feed.history.read()).and_then(T::of_result);
         let moved = |window: &Window| Motion::after(window.motion.as_ref(), wanted, now, reader.options, reader.shape);
         if let Some(rows) = result {
             reader.trace.lock().reused = Some("the whole result");
@@ -288,18 +295,21 @@ impl WindowCache {
 
     /// Brings the window's parts to `wanted` and to the reader's version, and gives their result. `is_awaited` says that a
     /// client is waiting for it.
-    async fn update(
+    async fn update<T: Outcome>(
         &self,
         reader: &Reader<'_>,
         feed: &Feed,
         mut window: Locked,
         (wanted, now): (Interval, Millis),
         is_awaited: bool,
-    ) -> Result<(Locked, RecordBatch), QueryError> {
+    ) -> Result<(Locked, T), QueryError> {
         let (is_repeat, is_dashboard) = (window.motion.is_some(), reader.shape == ShapeKind::Dashboard);
         let keeping = Keeping { largest: self.largest, is_repeat, is_dashboard };
-        let has_slid = is_awaited && is_repeat && !window.was_answered();
+        let has_slid = is_awaited && is_repeat && !window.was_answered;
         reader.trace.lock().is_overtaken = window.go_back_to(wanted.to, reader.catalog.version);
+        if is_repeat && is_awaited {
+            self.creep(reader, feed, &mut window, (wanted, now)).await;
+        }
         loop {
             reader.trace.lock().is_prefetched |= window.use_prefetched_edge(wanted.from);
             let updates = plan(reader, feed, &mut window, wanted, now);

@@ -15,6 +15,7 @@ use super::{
     window::{EDGE, LaterEdges, RECENT},
 };
 use crate::{Broker, QueryOptions, gather::Reader, route::stable_hash};
+use arrow_array::RecordBatch;
 use baton_types::{Interval, Millis, QueryError, QueryId, cpu_usage};
 use futures::{StreamExt, stream};
 use std::{sync::Arc, time::Duration};
@@ -147,7 +148,8 @@ async fn prefetch(
         return Ok(());
     }
     window.succeed(&*shared.lock().await);
-    let (mut window, _) = windows.update(&reader, &windows.feeds.of(&reader), window, (so_far, now), false).await?;
+    let (mut window, _) =
+        windows.update::<RecordBatch>(&reader, &windows.feeds.of(&reader), window, (so_far, now), false).await?;
     windows.renew(&mut window);
     windows.queue_prefetch(&mut window, slides_at);
     windows.store(window);

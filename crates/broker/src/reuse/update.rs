@@ -91,8 +91,10 @@ impl<T> Cached<T> {
             }
             let seconds = whole_seconds(wanted, &commit.spans);
             match seconds.and_then(|seconds| Some((sources.member?.delta(commit)?, seconds))) {
-                Some(delta) => deltas.push(delta),
-                None => return Shared { deltas, lacking: Some(commit.version) },
+                Some((delta, seconds)) if sources.member.is_some_and(|it| can_take(it, &delta, seconds)) => {
+                    deltas.push((delta, seconds));
+                }
+                _ => return Shared { deltas, lacking: Some(commit.version) },
             }
         }
         Shared { deltas, lacking: None }
@@ -107,6 +109,12 @@ impl<T> Cached<T> {
         let vacant = sources.history.last_vacant(gained, pinned, MAX_COMMITS_FOR_GAINED_TIME)?;
         Some(self.shared(sources, gained, vacant)).filter(|shared| shared.lacking.is_none())
     }
+}
+
+/// Whether a commit's cells can stand for its rows. For a member that only watches, they can if it has none. It never waits for
+/// them, since how long they take depends on other tenants' rows.
+fn can_take(Member { panel, .. }: &Member, delta: &Delta, seconds: Interval) -> bool {
+    !panel.only_watches || matches!(delta.cells.get(), Some(Some(cells)) if cells.select(panel, seconds).is_empty())
 }
 
 /// Whole seconds that have the same of a commit's rows as `wanted` has. `None` if an end of it divides a second's rows.

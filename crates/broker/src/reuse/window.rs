@@ -6,6 +6,7 @@ use super::{
     edge::{PrefetchedEdge, SteppedEdge},
     family::Member,
     history::History,
+    margins::Margins,
     motion::Motion,
     update::{Cached, Derived, Sources, Step},
 };
@@ -16,7 +17,7 @@ use baton_scan::{
     sieve::{self, Verdict},
 };
 use baton_types::{Interval, Millis, QueryError, Version};
-use std::{sync::Arc, time::Duration};
+use std::{borrow::Cow, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
@@ -54,6 +55,53 @@ pub(super) enum LaterEdges {
     Unfit,
 }
 
+/// What a query takes from a window whose parts are up to date.
+pub(super) trait Outcome: Sized + Send + 'static {
+    /// The outcome, if a cached result is enough for it.
+    fn of_result(_: RecordBatch) -> Option<Self> {
+        None
+    }
+
+    /// See [`Window::advance`].
+    fn of(
+        window: &mut Window,
+        at: (Interval, Version),
+        keeping: Keeping,
+        reserved: &Reservation,
+    ) -> Result<Option<Self>, QueryError>;
+}
+
+impl Outcome for RecordBatch {
+    fn of_result(rows: RecordBatch) -> Option<Self> {
+        Some(rows)
+    }
+
+    fn of(
+        window: &mut Window,
+        at: (Interval, Version),
+        keeping: Keeping,
+        reserved: &Reservation,
+    ) -> Result<Option<Self>, QueryError> {
+        window.finish(at, keeping, reserved)
+    }
+}
+
+/// All of a window's groups, to be merged with others. Its scan must have no `top`, and so no sieve.
+pub(super) struct Unfinished(pub Partial);
+
+impl Outcome for Unfinished {
+    fn of(
+        window: &mut Window,
+        _: (Interval, Version),
+        keeping: Keeping,
+        _: &Reservation,
+    ) -> Result<Option<Self>, QueryError> {
+        window.was_answered = true;
+        let own = |whole: Cow<Partial>| if let Cow::Owned(whole) = whole { whole } else { whole.lean() };
+        Ok(Some(Self(window.conclude(keeping, own))))
+    }
+}
+
 struct EarlierState {
     at: Instant,
     part: Cached<Partial>,
@@ -76,6 +124,8 @@ pub(super) struct Window {
     results: Vec<Cached<RecordBatch>>,
     pub next_edge: Option<Box<PrefetchedEdge>>,
     pub later_edges: LaterEdges,
+    pub margins: Margins,
+    pub was_answered: bool,
     /// `None` until a query has been answered.
     pub motion: Option<Motion>,
     /// `None` until it has tried to join a family, and again once nobody watches it.
@@ -101,6 +151,8 @@ impl Window {
             results,
             next_edge,
             later_edges: LaterEdges::default(),
+            margins: Margins::default(),
+            was_answered: false,
             motion,
             membership,
             credit,
@@ -148,8 +200,27 @@ impl Window {
         else {
             return false;
         };
-        (self.parts[EDGE], self.derived) = (Some(next.partial), Derived::default());
+        self.replace(EDGE, next.partial);
         true
+    }
+
+    pub fn replace(&mut self, position: usize, part: Cached<Partial>) {
+        (self.parts[position], self.derived) = (Some(part), Derived::default());
+    }
+
+    /// Gives another interval to a part that is right at `version`. That must have the same rows, but for those that `add` adds.
+    pub fn resize(
+        &mut self,
+        position: usize,
+        (interval, version): (Interval, Version),
+        add: Option<&dyn Fn(&mut Partial)>,
+    ) {
+        let Some(part) = &mut self.parts[position] else { return };
+        (part.interval, part.versions) = (interval, version..=version);
+        if let Some(add) = add {
+            self.derived.rows = None;
+            self.derived.whole.iter_mut().chain([&mut part.value]).for_each(add);
+        }
     }
 
     /// Takes the recent part back to an earlier state, if it has overtaken a query that ends at `end` and has pinned `version`.
@@ -160,14 +231,14 @@ impl Window {
             return false;
         }
         let Some(earlier) = self.earlier.iter().flatten().find(|it| !is_ahead(&it.part)) else { return false };
-        (self.parts[RECENT], self.derived) = (Some(earlier.part.clone()), Derived::default());
+        self.replace(RECENT, earlier.part.clone());
         true
     }
 
     fn keep_earlier_state(&mut self) {
         let is_due = self.earlier[0].as_ref().is_none_or(|it| it.at.elapsed() >= EARLIER_STATE_EVERY);
-        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && matches!(self.membership, Some(Some(_))))
-        {
+        let takes_cells = matches!(&self.membership, Some(Some(member)) if !member.panel.only_watches);
+        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && takes_cells) {
             self.earlier =
                 [Some(Box::new(EarlierState { at: Instant::now(), part: recent.lean() })), self.earlier[0].take()];
         }
@@ -190,11 +261,8 @@ impl Window {
     pub fn clear(&mut self) {
         self.restart_with(Strategy::first(&self.key.scan));
         (self.results, self.next_edge, self.later_edges, self.split) = Default::default();
+        (self.margins, self.was_answered) = Default::default();
         self.created = Instant::now();
-    }
-
-    pub fn was_answered(&self) -> bool {
-        !self.results.is_empty()
     }
 
     pub fn partial_bytes(&self) -> usize {
@@ -213,7 +281,7 @@ impl Window {
 
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
-        let next_edge = self.next_edge.as_deref().map_or(0, PrefetchedEdge::bytes);
+        let next_edge = self.next_edge.as_deref().map_or(0, PrefetchedEdge::bytes) + self.margins.bytes();
         let edges = next_edge + if let LaterEdges::Read(edges) = &self.later_edges { edges.bytes() } else { 0 };
         let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
         let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
@@ -256,33 +324,43 @@ impl Window {
         }
     }
 
-    /// Applies a step to each part, and returns the result for `wanted` at `version`. `None` means that the caller must plan
+    /// Applies a step to each part, and returns the outcome for `wanted` at `version`. `None` means that the caller must plan
     /// and read again: a part had to be dropped, or the strategy has changed.
-    pub fn advance(
+    pub fn advance<T: Outcome>(
         &mut self,
         steps: Vec<Step>,
         (wanted, version): (Interval, Version),
         keeping: Keeping,
         reserved: &Reservation,
-    ) -> Result<Option<RecordBatch>, QueryError> {
+    ) -> Result<Option<T>, QueryError> {
         self.apply(steps.into_iter().enumerate(), reserved)?;
         if self.parts.iter().any(Option::is_none) {
             return Ok(None);
         }
-        let rows = match self
-            .derived
-            .rows
-            .take()
-            .map_or_else(|| self.conclude(keeping, reserved), |it| Ok(Verdict::Exact(it)))?
-        {
+        let outcome = T::of(self, (wanted, version), keeping, reserved)?;
+        if outcome.is_some() {
+            self.strategy.succeeded();
+        }
+        Ok(outcome)
+    }
+
+    fn finish(
+        &mut self,
+        (wanted, version): (Interval, Version),
+        keeping: Keeping,
+        reserved: &Reservation,
+    ) -> Result<Option<RecordBatch>, QueryError> {
+        let (known, scan) = (self.derived.rows.take(), self.strategy.scan.clone());
+        let conclude = |whole: Cow<Partial>| sieve::conclude(&whole, &scan, &|bytes| reserved.grow(bytes));
+        let rows = match known.map_or_else(|| self.conclude(keeping, conclude), |it| Ok(Verdict::Exact(it)))? {
             Verdict::Exact(rows) => rows,
             Verdict::Again(sieve) => {
                 self.restart_with(self.strategy.next(sieve));
                 return Ok(None);
             }
         };
-        self.strategy.succeeded();
         if rows.get_array_memory_size() <= keeping.largest {
+            self.was_answered = true;
             self.derived.rows = self.parts.iter().all(Option::is_some).then(|| rows.clone());
             self.results.retain(|result| result.interval != wanted);
             self.results.insert(0, Cached { interval: wanted, versions: version..=version, value: rows.clone() });
@@ -291,10 +369,9 @@ impl Window {
         Ok(Some(rows))
     }
 
-    /// Merges and finishes the parts, and keeps of them what is worth its memory.
-    fn conclude(&mut self, keeping: Keeping, reserved: &Reservation) -> Result<Verdict, QueryError> {
+    /// Merges the parts for `conclude`, and keeps of them what is worth its memory.
+    fn conclude<T>(&mut self, keeping: Keeping, conclude: impl FnOnce(Cow<Partial>) -> T) -> T {
         let (Keeping { largest, is_repeat, is_dashboard }, scan) = (keeping, self.strategy.scan.clone());
-        let conclude = |whole: &Partial| sieve::conclude(whole, &scan, &|bytes| reserved.grow(bytes));
         let bytes = self.partial_bytes();
         if bytes <= largest.min(SMALL_BYTES) || is_repeat && is_dashboard && bytes <= largest / 2 {
             if self.derived.whole.is_none() {
@@ -302,16 +379,16 @@ impl Window {
                 parts.sort_by_key(|part| (!part.is_empty(), part.len()));
                 let [least, middle, most] = parts;
                 if middle.is_empty() {
-                    return conclude(most);
+                    return conclude(Cow::Borrowed(most));
                 }
                 let mut whole = most.clone();
                 [middle, least].into_iter().for_each(|part| whole.merge(&scan, part));
                 if !is_repeat {
-                    return conclude(&whole);
+                    return conclude(Cow::Owned(whole));
                 }
                 self.derived.whole = Some(whole);
             }
-            return conclude(self.derived.whole.as_ref().expect("it was just made"));
+            return conclude(Cow::Borrowed(self.derived.whole.as_ref().expect("it was just made")));
         }
 
         // The cache keeps lean copies if any, so the originals can be merged in place.
@@ -325,6 +402,6 @@ impl Window {
         }
         let mut whole = Partial::empty(&scan);
         parts.into_iter().flatten().for_each(|part| whole.absorb(&scan, part.value));
-        conclude(&whole)
+        conclude(Cow::Owned(whole))
     }
 }

@@ -103,6 +103,7 @@ impl Cells {
     /// Adds the rows of cells that [`Self::select`] gave to a partial of the panel's scan, which must not have a sieve.
     pub fn add_to(&self, partial: &mut Partial, panel: &Panel, selected: &[u32]) {
         let Body::Groups(groups) = &mut partial.0 else { panic!("a panel has groups") };
+        assert!(!panel.only_watches, "its cells are not of its scan");
         let (mut targets, mut ids) = (vec![0; selected.len()], Vec::new());
         for (column, key) in panel.keys.iter().enumerate() {
             let value = |nth: usize| match key {

@@ -91,6 +91,12 @@ impl Partial {
         }
     }
 
+    /// How many of the table's rows it stands for. Counting them takes time for each group.
+    pub fn rows(&self) -> u64 {
+        let Body::Groups(groups) = &self.0 else { return self.len() as u64 };
+        (0..self.len() as u32).map(|group| groups.rows.get(group) as u64).sum()
+    }
+
     /// Whether no row went into the partial, so that merging it changes nothing.
     pub fn is_empty(&self) -> bool {
         match &self.0 {

@@ -6,6 +6,7 @@ mod families;
 mod ordered;
 mod packed;
 mod partitioned;
+mod periods;
 mod reference;
 mod rot;
 mod row_filters;

@@ -41,7 +41,21 @@ pub struct Panel {
     is_restricted: bool,
 }
 
+impl Chart {
+    fn draw(dice: &Dice) -> Self {
+        dice.one_of([Chart::Totals, Chart::Top, Chart::Series(MINUTE), Chart::Series(DAY), Chart::LowValues])
+    }
+}
+
 impl Panel {
+    pub fn draw(dice: &Dice) -> Self {
+        Self::draw_of(Chart::draw(dice), dice)
+    }
+
+    fn draw_of(chart: Chart, dice: &Dice) -> Self {
+        Self { chart, keys: 1 + dice.below((1 << KEYS) - 1), is_restricted: dice.chance(0.5) }
+    }
+
     fn shows(self, key: i64) -> bool {
         self.keys & (1 << key) != 0
     }
@@ -116,9 +130,9 @@ impl Window {
 /// Open loop: it does not wait for answers. Runs until it is dropped.
 pub async fn keep_watching(cluster: &Arc<Cluster>) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
-    let chart = dice.one_of([Chart::Totals, Chart::Top, Chart::Series(MINUTE), Chart::Series(DAY), Chart::LowValues]);
+    let chart = Chart::draw(dice);
     let viewer = || {
-        let panel = Panel { chart, keys: 1 + dice.below((1 << KEYS) - 1), is_restricted: dice.chance(0.5) };
+        let panel = Panel::draw_of(chart, dice);
         (Panel { keys: if dice.chance(0.7) { 1 } else { panel.keys }, ..panel }, Window::draw(dice))
     };
     let mut viewers: Vec<_> = (0..VIEWERS).map(|_| viewer()).collect();

@@ -1,6 +1,7 @@
 //! What users do to the cluster: produce events, ask queries, and change the table. All of it goes in the history.
 
 pub mod admin;
+pub mod comparisons;
 pub mod dashboards;
 pub mod events;
 pub mod joins;

@@ -2,6 +2,7 @@
 
 use super::{
     TABLE,
+    comparisons::Comparison,
     dashboards::Panel,
     events::{HAUNT_LENGTH, HAUNTS, Row},
     joins::Join,
@@ -44,6 +45,7 @@ pub enum Shape {
     Singles,
     Panel(Panel),
     Join(Join),
+    Comparison(Comparison),
 }
 
 /// One query in so many is also asked as a long query. That waits for up to twice the longest grace period before it reads.
@@ -74,6 +76,10 @@ pub fn unfiltered(functions: [Function; 2]) -> Vec<Aggregate> {
 }
 
 impl Shape {
+    fn intervals(self, window: Interval) -> Intervals {
+        if let Self::Comparison(comparison) = self { comparison.intervals(window) } else { window.into() }
+    }
+
     fn stages(self) -> Vec<Arc<Scan>> {
         if self != Self::Singles {
             return Vec::new();
@@ -103,6 +109,7 @@ impl Shape {
             Self::EveryRow => (Filter::TRUE, Output::Rows(["origin", TIME, "value"].map(column).into())),
             Self::Panel(panel) => return panel.scan(),
             Self::Join(join) => return join.dimension(),
+            Self::Comparison(comparison) => return comparison.scan(),
         };
         let order = vec![Order { column: SUM_COLUMN, descending: true, nulls_first: false }];
         Scan { filter, output, top: (self == Self::Top).then_some(Top { order, limit: Some(TOP as u64) }), sieve: None }
@@ -123,6 +130,7 @@ impl Shape {
         match self {
             Self::Panel(panel) => return panel.expected(rows.collect()),
             Self::Join(join) => return join.expected(rows.collect()),
+            Self::Comparison(comparison) => return comparison.expected(rows.collect()),
             _ => {}
         }
         let (mut groups, mut lines) = (BTreeMap::<_, (i64, Option<i64>)>::new(), Lines::new());
@@ -134,7 +142,7 @@ impl Shape {
                 Self::Series(step) => (Some(row.time - row.time.rem_euclid(step)), Some(row.value)),
                 Self::Extra => (None, row.extra),
                 Self::Distinct | Self::Singles => (Some(row.value), Some(row.value)),
-                Self::Panel(_) | Self::Join(_) => unreachable!("it has its own"),
+                Self::Panel(_) | Self::Join(_) | Self::Comparison(_) => unreachable!("it has its own"),
                 Self::EveryRow => {
                     lines.push([row.origin, row.time, row.value].map(Some).into());
                     continue;
@@ -334,8 +342,13 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             false => Filter::restricted(Filter::TRUE, scan.filter),
         };
     }
-    let scan =
-        TableScan { table: TABLE.into(), intervals: window.into(), scan: Arc::new(scan), stages: shape.stages() };
+    let scan = TableScan {
+        table: TABLE.into(),
+        intervals: shape.intervals(window),
+        scan: Arc::new(scan),
+        stages: shape.stages(),
+    };
+    let is_restricted = scan.scan.filter.as_restricted().is_some();
     let join = if let Shape::Join(join) = shape { Some(join) } else { None };
     let Some((answer, head)) = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await else {
         return;
@@ -367,6 +380,9 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("overtaken:", "answers that were overtaken"),
             ("family:", "answers that used a family's cells"),
             ("prefetched:", "answers that used a prefetched edge"),
+            ("periods:", "answers that were cached by period"),
+            ("read ahead: the time at the window's start", "answers whose start was read ahead"),
+            ("read ahead: the time at the window's end", "answers whose end was read ahead"),
             ("summary by", "answers that used a summary"),
             ("partitioned:", "answers that were partitioned"),
             ("copy sorted by", "answers that used a second copy"),
@@ -382,6 +398,9 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         }
         if ["family:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
             world.count("answers that took both cells and a deletion");
+        }
+        if is_restricted && explained.iter().any(|line| line.starts_with("family:")) {
+            world.count("tenants' answers that skipped others' commits");
         }
         let table = answer.as_of.catalog.table(TABLE).expect("it was queried");
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();

@@ -1,6 +1,7 @@
 use baton_sim::{
-    DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED,
-    FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS, run, run_all,
+    COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
+    FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS,
+    run, run_all,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -146,6 +147,19 @@ fn the_promises_hold_when_panels_share_their_refreshes() {
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_SHAPED_SEED + FIRST_BUSY_SEED + FIRST_DEDUPE_SEED] {
         assert_promises_hold(first + DASHBOARD_SEEDS.start..first + DASHBOARD_SEEDS.start + 100, &must_happen, 1);
+    }
+}
+
+#[test]
+fn the_promises_hold_when_panels_compare_periods_and_read_ahead() {
+    let must_happen = [
+        "answers that were cached by period",
+        "answers whose start was read ahead",
+        "answers whose end was read ahead",
+        "tenants' answers that skipped others' commits",
+    ];
+    for first in [0, FIRST_ROLL_UP_SEED, FIRST_BUSY_SEED + 30_000].map(|it| it + COMPARISON_SEEDS.start) {
+        assert_promises_hold(first..first + 8, &must_happen, 10);
     }
 }
 
