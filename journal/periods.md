@@ -64,3 +64,15 @@ adding cells 7%, binding the plan 6%, finishing 4%, and encoding 3%.
 - Tuning gave `shop` no sort key within 170 s, and left `portal` an index on its sort key's first column.
 - **One summary for an analyst's question under all its filters** was built, and left out. Tuning chose such *cubes* for one or two of `adx`'s five templates. With 20 million
   rows over 30 days, 1,500 queries/s took 2.4 cores with them and 2.2 without, in one run each on a busy machine. The two dearest templates have too many groups for any summary.
+
+## A first review of 25c5059f and ae4d15b6
+
+**No wrong answer was found, but the review is not complete, so the code stays out of 0.4.0.** Its code applies to 72af2026 without a conflict.
+There the unit tests, the `sql` tests and the scan's generated tests pass.
+
+On a running cluster, 450 drawn panels were refreshed 16 times each, with late events and deletions between the refreshes. All 7,200 answers equalled
+those of the same binary with `cache` and `summaries` off. The panels had periods that were apart, touched or overlapped, joins, a row filter, keyed and
+deduplicated tables, and a change of Berlin's clocks. Of the refreshes that were explained, 773 used periods and 311 a margin. None read a summary.
+
+Still to do: summaries and rolled-up days, a moving `NOW()` on a cluster, events that arrive during a query, the simulation's seeds, whether watching lets
+a tenant's time depend on hidden rows, and timing both sides alternately. The gains above still rest on one run each.
