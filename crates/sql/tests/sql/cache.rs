@@ -169,6 +169,38 @@ async fn no_time_of_an_earlier_comparison_survives() {
     }
 }
 
+#[tokio::test]
+async fn periods_of_local_times_are_the_same_from_a_cached_plan() {
+    let fixture = Fixture::sample();
+    // New York's clocks skip the second time, and show the third twice.
+    let times = ["'2026-01-01 00:00'", "'2026-03-08 02:30'", "'2026-11-01 01:30'", "'2026-03-08 07:00+01'"];
+    for test in [
+        "__time >= TIMESTAMP @",
+        "__time >= TIMESTAMP @ AT TIME ZONE 'America/Halifax'",
+        "__time < TIMESTAMP @ AT TIME ZONE 'America/La_Paz'",
+        "__time < TIMESTAMP @ AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo'",
+        "__time BETWEEN TIMESTAMP @ AND NOW() AT TIME ZONE 'Asia/Tokyo'",
+        "__time AT TIME ZONE 'America/La_Paz' >= TIMESTAMP @",
+        "NOW() > __time AND TIMESTAMP @ <= __time AT TIME ZONE 'America/La_Paz'",
+        "__time >= DATE_TRUNC('day', NOW() AT TIME ZONE 'Asia/Tokyo') AT TIME ZONE 'Asia/Tokyo' - INTERVAL '60' DAY",
+    ] {
+        for sql in [
+            "SELECT COUNT(*) FILTER (WHERE #) AS n FROM events",
+            "SELECT CASE WHEN # THEN 'now' END AS period, COUNT(*) FROM events GROUP BY 1 ORDER BY 1",
+        ] {
+            for (zone, time) in ["UTC", "America/New_York"].into_iter().flat_map(|zone| times.map(|it| (zone, it))) {
+                *fixture.now.lock() += 9 * time::HOUR;
+                let (sql, time_zone) = (sql.replace('#', test).replace('@', time), baton_types::Zone::named(zone));
+                let answer = async |plan_cache| {
+                    let rows = fixture.run(&sql, &[], Options { time_zone, plan_cache, ..Options::default() }).await;
+                    rows.map(|rows| lines(&rows))
+                };
+                assert_eq!(answer(true).await, answer(false).await, "{sql} in {zone}");
+            }
+        }
+    }
+}
+
 /// Only a cached plan gives two results the very same schema.
 #[tokio::test]
 async fn a_comparison_of_periods_keeps_its_plan() {
