@@ -1,6 +1,6 @@
 # Panels that missed the cache, and what limits the mixes
 
-**Three kinds of refresh got cheaper by 1.6 to 5 times. No mix's rate follows from that, since analysts and reports set it.**
+**Three kinds of refresh got cheaper by 1.6 to 5 times. `shop`'s dashboards take about a seventh less CPU. No mix's rate follows from that, since analysts and reports set it.**
 
 ## Where the CPU went
 
@@ -65,14 +65,54 @@ adding cells 7%, binding the plan 6%, finishing 4%, and encoding 3%.
 - **One summary for an analyst's question under all its filters** was built, and left out. Tuning chose such *cubes* for one or two of `adx`'s five templates. With 20 million
   rows over 30 days, 1,500 queries/s took 2.4 cores with them and 2.2 without, in one run each on a busy machine. The two dearest templates have too many groups for any summary.
 
-## A first review of 25c5059f and ae4d15b6
+## The review
 
-**No wrong answer was found, but the review is not complete, so the code stays out of 0.4.0.** Its code applies to 72af2026 without a conflict.
-There the unit tests, the `sql` tests and the scan's generated tests pass.
+**No wrong answer came from this code, and the review changed none of it.** The reviewer had not written it.
 
-On a running cluster, 450 drawn panels were refreshed 16 times each, with late events and deletions between the refreshes. All 7,200 answers equalled
-those of the same binary with `cache` and `summaries` off. The panels had periods that were apart, touched or overlapped, joins, a row filter, keyed and
-deduplicated tables, and a change of Berlin's clocks. Of the refreshes that were explained, 773 used periods and 311 a margin. None read a summary.
+### Both sides, timed alternately
 
-Still to do: summaries and rolled-up days, a moving `NOW()` on a cluster, events that arrive during a query, the simulation's seeds, whether watching lets
-a tenant's time depend on hidden rows, and timing both sides alternately. The gains above still rest on one run each.
+The old side is c419e789. Each ran three times in turn on a quiet EPYC, with `scripts/compare round` and 20 million rows. `shop` had 12 cores and 20,000 events/s.
+`adx` ran beside it on 8 others, with 30,000. Both sides started from one table, which for `shop` the old side had tuned for 130 s. All 858 answers that were checked were right.
+
+| | CPU seconds, old | New | p99 in ms, old | New |
+|---|---|---|---|---|
+| `shop`, dashboards at 1,000/s, 30 s from a cold cache | 67.4; 56.2; 49.4 | 50.2; 46.1; 43.5 | 11.9; 10.4; 10.3 | 8.8; 8.8; 9.2 |
+| The next 30 s | 34.7; 34.9; 34.2 | 28.3; 30.0; **34.3** | 8.5; 9.2; 8.8 | 7.1; 7.1; 7.6 |
+| `shop`, the whole mix at 125/s, 30 s | 58.2; 54.1; 53.7 | 53.7; 48.3; **55.6** | 45; 53; 59 | 44; 50; **60** |
+| `adx`, the whole mix at 2,000/s, 60 s | 131.2; 129.2; 127.4 | 128.1; 129.2; **136.1** | 8.8; 8.6; 8.5 | 8.6; **8.9; 9.0** |
+
+By the medians, `shop`'s dashboards take 14 to 18% less CPU, and their p99 is 15 to 19% lower. One run saved no CPU once the cache was warm. The whole mix shows no clear gain.
+`adx` has the same median of CPU, and its worst run took 7% more. The gains of single panels and of watching, further above, still rest on one run each.
+
+### Answers
+
+| Check | Right | Wrong | What it covers |
+|---|--:|--:|---|
+| `scripts/check-periods`, against the same binary without caches | 9,600 | 0 | Periods that are apart, touch or overlap; joins; deduplication; a change of Berlin's clocks. The last 2,400 also drew `AT TIME ZONE` |
+| `scripts/check-live-periods`, against DuckDB, three runs | 46,666 | 0 | A moving `NOW()`; events, loads, replacements and deletions during the queries; row filters; keyed, summarised and rolled-up tables |
+| The same with `--faults`, three runs | 44,915 | 0 | 28 kills and 22 pauses of servers and ingesters. No query failed for them |
+
+Another 9,374 queries got `rows_gone`, as they did without the cache. The first four of those six runs seldom read a summary, and three had no answer from rolled-up days,
+so the script now draws more such panels. In the last two, 96 answers reached rolled-up days, and 119 of those that were explained took periods from a summary.
+
+### Hidden rows
+
+A watcher's scan is the row filter and nothing else, so a tenant cannot put a guess into it. `EXPLAIN` shows a tenant none of the new lines, and the seven reproductions about hidden rows that were run pass.
+But a commit is skipped only if its family is worth folding and the fold has ended. So a refresh's time can hint that other panels are open, or that the table gets many events.
+That follows from the code, and was not measured.
+
+### The simulation
+
+Of 1,800 fresh seeds, 1,250 compared periods, and **7 failed.**
+
+| Seeds | Failure | Verdict |
+|---|---|---|
+| 337103, 337119, 337134, 1317173, 2317161 | A join in stages cannot read its rows again | Open. It also happens without this code's paths |
+| 3337202 | A join in stages passes its deadline | Open. 1317120 fails so at c419e789 |
+| 9317217 | **A keyed table lacks 16 old rows** once its retention has been removed | Open. It fails in the very same way at c419e789 |
+
+The seeds that compare periods draw differently from before, and half of them also join. In the 375 seeds around the first five, c419e789 had no such failure, so this code was suspected.
+With the new client, but with periods, margins and watching turned off, two of the 375 failed so: 337119 and 2317222. So the client's load is enough. Five against two is too few to say whether the code adds to it.
+In the first three, a server was killed 7 to 15 s after the join was asked for. The guess is that the join's files had outlived their grace by then.
+
+**Margins and watching are on only in the seeds that compare periods,** one in ten. All others simulate a broker without them.
