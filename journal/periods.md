@@ -103,15 +103,15 @@ That follows from the code, and was not measured.
 
 ### The simulation
 
-Of 1,800 fresh seeds, 1,250 compared periods, and **7 failed.**
+CI's seeds pass. Of 1,800 fresh seeds, 1,250 compared periods, and **7 failed.**
 
 | Seeds | Failure | Verdict |
 |---|---|---|
 | 337103, 337119, 337134, 1317173, 2317161 | A join in stages cannot read its rows again | Open. It also happens without this code's paths |
 | 3337202 | A join in stages passes its deadline | Open. 1317120 fails so at c419e789 |
-| 9317217 | **A keyed table lacks 16 old rows** once its retention has been removed | Open. It fails in the very same way at c419e789 |
+| 9317217 | A keyed table lacks 16 old rows once its retention has been removed | The same at c419e789. The checker missed that one commit made an expiry final and removed the retention. It passes since cb3c6ae5 |
 
-The seeds that compare periods draw differently from before, and half of them also join. In the 375 seeds around the first five, c419e789 had no such failure, so this code was suspected.
+The seeds that compare periods draw differently from before, and those that were run also join. In the 375 seeds around the first five, c419e789 had no such failure, so this code was suspected.
 With the new client, but with periods, margins and watching turned off, two of the 375 failed so: 337119 and 2317222. So the client's load is enough. Five against two is too few to say whether the code adds to it.
 In the first three, a server was killed 7 to 15 s after the join was asked for. The guess is that the join's files had outlived their grace by then.
 
