@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import datetime
 import itertools
 import time
 
@@ -9,13 +10,17 @@ import psycopg
 
 from .. import postgres, web
 from ..cluster import PG
+from ..data import DAY, MINUTE, SECOND
 from ..episodes.side_table import answer_in_a_storm, require
 from ..portal import tokens
+from ..table import now_ms
 from .model import canonical
-from .questions import ANALYSES, PANELS, QUESTIONS
+from .questions import ANALYSES, COMPARISONS, PANELS, QUESTIONS
 from .tables import TENANTS, skewed
 
 FAMILY_SIZE = 6
+# They are few, so that each of their panels is refreshed every few seconds.
+COMPARERS = [*({"tenant": tenant} for tenant in (0, 1, 30, TENANTS - 1)), *({"own": own} for own in (0, 1, 2, None))]
 
 
 class Clients:
@@ -23,6 +28,7 @@ class Clients:
         """`names` has what the questions' texts need."""
         self.events, self.names, self.cluster, self.record = events, names, events.cluster, events.nemesis.record
         self.counts, self.copies, self.sighted, self.newest = collections.Counter(), itertools.count(), set(), {}
+        self.began = now_ms()
         key, user = tokens.Key(self.cluster.dir / f"{events.name}.pem", "EdDSA"), events.name
         events.change_cluster("/v1/users", {"name": user})
         events.change_cluster(f"/v1/users/{user}/trust", {"issuer": tokens.ISSUER, "audience": user, "jwks": {"keys": [key.public()]}})
@@ -89,6 +95,33 @@ class Clients:
             if not self.ask(host, panel, via=via, **who, **options):
                 host = rng.choice(self.cluster.brokers)
 
+    def edges(self, rng):
+        """They slide through the stream and its late events, or through the loaded hours, by the broker's clock or by the viewer's."""
+        now, hour = now_ms(), 60 * MINUTE
+        if rng.random() < .4:
+            end, count, unit = rng.choice([("NOW()", 40, "SECOND"), ("NOW()", 12, "HOUR"), ("DATE_TRUNC('minute', NOW())", 1, "MINUTE")])
+            return [end, *(f"{end} - INTERVAL '{count * nth}' {unit}" for nth in (1, 2, 3))]
+        loaded = self.names["raw"] + 9 * hour - 3 * MINUTE + (now - self.began) * 3
+        end, grain, period = rng.choice([(now, 5 * SECOND, MINUTE), (loaded, 1, hour), (loaded, SECOND, 2 * hour), (loaded + DAY, 30 * SECOND, DAY // 2)])
+        return [literal(end // grain * grain - period * nth) for nth in range(4)]
+
+    def compare(self, rng):
+        host = self.cluster.brokers[0] if rng.random() < .8 else rng.choice(self.cluster.brokers)
+        who, edges = rng.choice(COMPARERS), self.edges(rng)
+        for panel in COMPARISONS:
+            if rng.random() < .05:
+                self.explain(host, panel, edges, **who)
+            via = "/v1/sql" if "NOW()" in edges[0] else rng.choice(["/v1/sql"] * 20 + ["/druid/v2/sql", "pg"])
+            if not self.ask(host, panel, number=edges, via=via, **who):
+                host = rng.choice(self.cluster.brokers)
+
+    def explain(self, host, panel, edges, tenant=None, own=None):
+        """Counts what the comparisons are answered from."""
+        status, plan = self.send(host, "/v1/sql", tenant, f"EXPLAIN ANALYZE {self.text(panel, own, edges)}", {})
+        if status == 200:
+            lines = [f" with {line}" for line in ("periods", "read ahead", "family", "prefetched", "borrowed") if f"{line}:" in str(plan["rows"])]
+            self.counts.update(f"together: comparisons explained to {'admins' if tenant is None else 'tenants'}{it}" for it in ["", *lines])
+
     def analyse(self, rng):
         tenant = rng.choice([None, skewed(rng, TENANTS), skewed(rng, TENANTS)])
         self.ask(rng.choice(self.cluster.brokers), rng.choice(list(ANALYSES)), tenant, timeout_ms=40_000, **rng.choice([{}, {"partitioned": True}]))
@@ -112,6 +145,10 @@ class Clients:
         rows = self.events.rows(f"SELECT a, b, c FROM {name}")
         self.note("answer", start, asked=question, tenant=None, own=None, number=None, host="any", via="a new table", options={}, got=canonical(rows))
         self.state(f"DROP TABLE {name}")
+
+
+def literal(millis):
+    return f"TIMESTAMP '{(datetime.datetime(1970, 1, 1) + datetime.timedelta(milliseconds=millis)).isoformat(' ', 'milliseconds')}'"
 
 
 def fetch(sql, **login):

@@ -59,6 +59,7 @@ def together_under_faults(nemesis):
         wait("both tables are read", lambda: clients.ask(nemesis.cluster.brokers[0], "all labels", max_lag_ms=0))
         steps = [(topic.produce,) for topic in topics.values()] + [(clients.refresh, False)] * 10 + [(clients.refresh, True)] * 2
         steps += [(clients.sight, host, table) for host in nemesis.cluster.brokers for table in topics]
+        steps += [(clients.compare,)] * 6
         gaps = {changes.change_events: 3, changes.change_names: 2, changes.change_view: 3, clients.analyse: 1, clients.copy: 4,
                 functools.partial(clients.stream, topic=topics["events"]): 6}
         with in_a_storm(events, STORM_SECONDS, steps + [(now_and_then, *step) for step in gaps.items()]) as storm:

@@ -18,6 +18,24 @@ PANELS = {
     "budgets": "SELECT label, COUNT(*), SUM(budget), MIN(budget) FROM {campaigns} e WHERE {own} GROUP BY 1",
     "look-up": "SELECT LOOKUP(region, '{names}'), COUNT(*), SUM(budget) FROM {campaigns} e WHERE {own} GROUP BY 1",
 }
+# Their `number` lists the edges of three periods, the latest first.
+THIS, LAST, FIRST = (f"e.__time >= {{number[{nth + 1}]}} AND e.__time < {{number[{nth}]}}" for nth in range(3))
+IS_THIS, BOTH = "e.__time >= {number[1]}", "e.__time >= {number[2]} AND e.__time < {number[0]}"
+COMPARISONS = {
+    "periods as filters": f"""SELECT kind, COUNT(*) FILTER (WHERE {IS_THIS}), SUM(cost) FILTER (WHERE {IS_THIS}),
+        SUM(cost) FILTER (WHERE e.__time < {{number[1]}}), COUNT(*) FROM {{events}} e WHERE {BOTH} AND {{own}} GROUP BY 1""",
+    "periods apart": f"""SELECT CASE WHEN {IS_THIS} THEN 'now' ELSE 'before' END, COUNT(*), SUM(cost), MIN(cost) FROM {{events}} e
+        WHERE ({THIS} OR {FIRST}) AND {{own}} GROUP BY 1""",
+    "periods without an end": f"""SELECT SUM(CASE WHEN {IS_THIS} THEN cost ELSE 0 END), MAX(CASE WHEN {LAST} THEN cost END),
+        COUNT(*) FILTER (WHERE e.__time BETWEEN {{number[3]}} AND {{number[1]}}) FROM {{events}} e WHERE e.__time > {{number[3]}} AND {{own}}""",
+    "periods of labels": f"""SELECT label, SUM(cost) FILTER (WHERE {THIS}), SUM(cost) FILTER (WHERE {LAST}) FROM {JOINED}
+        WHERE {BOTH} AND {{own}} GROUP BY 1""",
+    "periods of the view": f"SELECT label, COUNT(*) FILTER (WHERE {IS_THIS}), COUNT(*) FROM {{view}} e WHERE {BOTH} AND {{own}} GROUP BY 1",
+    "periods of buyers": f"""SELECT COUNT(DISTINCT visitor) FILTER (WHERE {IS_THIS}), COUNT(DISTINCT visitor) FROM {{events}} e
+        WHERE {BOTH} AND kind = 'buy' AND {{own}}""",
+    "rising campaigns": f"""SELECT campaign, SUM(CASE WHEN {IS_THIS} THEN cost ELSE 0 END) - SUM(CASE WHEN {LAST} THEN cost ELSE 0 END)
+        FROM {{events}} e WHERE {BOTH} AND {{own}} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5""",
+}
 ANALYSES = {
     "three tables": f"SELECT name, kind, COUNT(*), SUM(cost) FROM {JOINED} LEFT JOIN {{names}} n ON n.region = c.region GROUP BY 1, 2",
     "large join": f"""SELECT e.kind, COUNT(*), COUNT(o.cost), SUM(e.cost - o.cost) FROM {{events}} e LEFT JOIN (SELECT * FROM {{events}} e
@@ -31,7 +49,7 @@ ANALYSES = {
     "orphans": "SELECT kind, COUNT(*), SUM(cost) FROM {events} e WHERE campaign NOT IN (SELECT campaign FROM {campaigns}) GROUP BY 1",
 }
 STREAM = f"SELECT cost, REPEAT(id, 40) FROM {{events}} e WHERE {RAW} AND kind = 'buy' AND batch <= {{number}}"
-QUESTIONS = PANELS | ANALYSES | {"stream": STREAM}
+QUESTIONS = PANELS | COMPARISONS | ANALYSES | {"stream": STREAM}
 
 # DuckDB lacks these functions.
 IN_DUCKDB = {

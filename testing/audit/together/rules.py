@@ -24,6 +24,7 @@ PLANTS = {
     "a load is missing": ("AND born <=", "AND born <"),
     "another tenant's campaign shows": ("all_campaigns WHERE tenant =", "all_campaigns WHERE tenant >="),
     "another view is read": ("WHERE region <>", "WHERE region + 1 <>"),
+    "a period starts a second late": ("e.__time >= TIMESTAMP", "e.__time - INTERVAL 1 SECOND >= TIMESTAMP"),
 }
 JUDGE = None  # Of this process.
 
