@@ -180,3 +180,29 @@ two small differences from PostgreSQL where the clocks change: a daily series re
 - **Not mended: the `ledger` of `--retention` is out of date,** which is why `audit-ageing` failed. It expects epoch seconds to count as too old. They are now rejected, as the changelog says, and
   all 390 were counted so. Its later steps did not run. The run's 11,513 answers under 106 faults were right.
 - `promise_direct.py changes` stopped at a load that now needs `--holds`. It now also requires that refusal. Nobody else has read that change.
+
+## Panels that compare periods
+
+No check under faults had asked such a panel before f43f4c11 [cached each period](periods.md). Now `--together` asks seven kinds, and has an eighth plant.
+`promise_periods.py` aims small changes at the edges of 120 drawn panels, on five kinds of table, while row filters change. DuckDB judges both.
+
+**At f43f4c11, 17 runs of `scripts/check-promises` made 664 faults, and no answer was found wrong. Three runs failed.** Each ran once, up to five at a time on eight
+cores. The machine's load average was 50 to 258, so the audit's time limits were not checked. *Answers* include those of the audit's ordinary tables.
+
+| Run | Seed | Faults | Answers | Outcome |
+|---|---|---|---|---|
+| `together-services` | 620032 | 53 | 6,388 | **Failed:** 87 more were undecided, where 11 may be |
+| `together-services` | 621032, 622032 | 110 | 20,614 | Passed, with 19 undecided. In the second, 4,782 queries got an error that a fault allows, which was not traced |
+| `periods` | 620034, 621034 | 138 | 64,490 | Passed. 38,493 were under a row filter |
+| `audit-ageing` | 620002 | 105 | 12,672 | **Failed** on the outdated `ledger`, as above |
+| `life-1` | 620010 | | | **Failed:** upkeep did not settle in 160 s, at a load of 50 to 90 |
+| `audit-services`, `portal-etcd`, `faults-etcd`, three `stalls`, `large-joins` | From 620000 | 258 | 27,671 | Passed |
+| `freshness`, `joins`, `simulation` | From 620000 | | | Passed |
+
+- **The undecided run** met the highest load, and the offsets of 637 of its 2,282 answers were not known. The 23 undecided ones whose values can only grow with the
+  offsets lie between their neighbours. The other 64 were not examined.
+- **`life-1` failed again with that seed, and so did c419e789,** which lacks the new caching. In the first failure, one partition of a table with `dedupe` had saved one record more than it sealed.
+- Of 3,170 plans that `periods` asked for, 803 showed periods, 42 a margin that was read ahead, and only 14 a summary. Tenants' plans in `together` showed no line of the cache.
+  The 430 refusals as `rows_gone` are allowed, and are not held against the kept summaries.
+- c419e789 passed the new `together` with seed 610901 (45 faults, 26,097 answers, 2 undecided), and `periods` with 610902 and 610903 (27 faults, 18,885 answers).
+- No upgrade was checked.
