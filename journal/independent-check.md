@@ -201,7 +201,8 @@ cores. The machine's load average was 50 to 258, so the audit's time limits were
 
 - **The undecided run** met the highest load, and the offsets of 637 of its 2,282 answers were not known. The 23 undecided ones whose values can only grow with the
   offsets lie between their neighbours. The other 64 were not examined.
-- **`life-1` failed again with that seed, and so did c419e789,** which lacks the new caching. In the first failure, one partition of a table with `dedupe` had saved one record more than it sealed.
+- **`life-1` failed again with that seed, and so did c419e789,** which lacks the new caching. Each time, a partition of a table with `dedupe` had saved records that it did not seal.
+  The likely cause: at c419e789, a partition whose only new record is a dropped repeat stayed unsealed for 15 s with `--seal-lag 1s`, until its next row came. Counts were right.
 - Of 3,170 plans that `periods` asked for, 803 showed periods, 42 a margin that was read ahead, and only 14 a summary. Tenants' plans in `together` showed no line of the cache.
   The 430 refusals as `rows_gone` are allowed, and are not held against the kept summaries.
 - c419e789 passed the new `together` with seed 610901 (45 faults, 26,097 answers, 2 undecided), and `periods` with 610902 and 610903 (27 faults, 18,885 answers).
