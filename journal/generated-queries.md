@@ -111,3 +111,7 @@ The second try did not bind a plan with local times to values near a skip. Of 3,
 the end of a long `IN` list, a `CASE`, and rows on a day that the zone skipped. Now no value is looked at: outside UTC, a plan is not cached if one condition has both a local time and a placeholder.
 The same generator then found 3,525 of 3,525 fresh queries right, of which the build before both tries got 22 wrong and refused 26.
 The `dates` family does not draw `AT TIME ZONE`.
+
+## A million more
+
+The seeds 700001 to 700200 of `dates` with `--queries 5000` gave 1,000,000 right answers and no failure. The build was c419e789 with [the cache of periods](periods.md), before the two tries above.

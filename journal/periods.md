@@ -107,7 +107,7 @@ CI's seeds pass. Of 1,800 fresh seeds, 1,250 compared periods, and **7 failed.**
 
 | Seeds | Failure | Verdict |
 |---|---|---|
-| 337103, 337119, 337134, 1317173, 2317161 | A join in stages cannot read its rows again | Open. It also happens without this code's paths |
+| 337103, 337119, 337134, 1317173, 2317161 | A join in stages cannot read its rows again | Open, and also without this code's paths. Each asked for files that no longer existed, with a garbage grace of 2 to 5 s. The first was traced: a paused server made it outlast that grace |
 | 3337202 | A join in stages passes its deadline | Open. 1317120 fails so at c419e789 |
 | 9317217 | A keyed table lacks 16 old rows once its retention has been removed | The same at c419e789. The checker missed that one commit made an expiry final and removed the retention. It passes since cb3c6ae5 |
 
