@@ -207,3 +207,5 @@ cores. The machine's load average was 50 to 258, so the audit's time limits were
   The 430 refusals as `rows_gone` are allowed, and are not held against the kept summaries.
 - c419e789 passed the new `together` with seed 610901 (45 faults, 26,097 answers, 2 undecided), and `periods` with 610902 and 610903 (27 faults, 18,885 answers).
 - No upgrade was checked.
+
+At e75e4bbf, with the later fixes of local times and long numbers, all 11 runs of `scripts/check-promises --short 640000` held. They ran once, on an otherwise idle machine.
