@@ -120,7 +120,7 @@ A second reader compared them. These were weaker than before, and [the last sect
 | The door's tests, which replace the throttle's | 16 misses at once are pinned again. But the last of 2,000 long ones may wait 1 s, where the throttle let it go after 0.5 | Restored to 0.5 s, in 0ac07ed |
 | The simulation's promise 6 | An answer is held against the versions that were witnessed, acknowledged or answered from, and not against the head. That follows [the new rule](pinning.md) | The head, for queries that did not poll |
 | The scan generator's distinct counts | Pairs get a third of their cases, and bitmaps the rest | Run both forms |
-| `secure_files_are_cut_at_hidden_values.py` | It first waits for the rewrite. Before that, the leak is a known issue without a test | Its earlier form, as an open bug |
+| `secure_files_are_cut_at_hidden_values.py` | It first waits for the rewrite. Before that, the leak was a known issue without a test | Done: its earlier assertion is the open bug `secure_cuts_show_until_the_rewrite.py` |
 | The simulation's old seeds | One more draw has changed their runs | Derive that choice from the seed |
 | `import/tests/loads.rs` | A failed preview can pass for a rejected row, now only for small numbers as times and for bad arrays | Pin which of the two each case is |
 
