@@ -41,14 +41,17 @@ pub enum Decoding {
     /// as text. Kafka's JSON may follow a schema's id, and be several objects. A bare number that could be seconds is no time.
     /// In a `json` column, a number that a double would round becomes a string.
     V0_4,
+    V0_4_1,
 }
 
 impl Decoding {
-    pub const NEWEST: Self = Self::V0_4;
+    pub const NEWEST: Self = Self::V0_4_1;
 
     /// The newest that all nodes of a cluster with this format know.
     pub fn of(format: Format) -> Self {
-        if format >= Format::V0_4 {
+        if format >= Format::V0_4_1 {
+            Self::V0_4_1
+        } else if format >= Format::V0_4 {
             Self::V0_4
         } else if format >= Format::V0_3_1 {
             Self::V0_3_1
