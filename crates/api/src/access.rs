@@ -163,7 +163,7 @@ pub struct Caller {
     pub name: Option<Arc<str>>,
     /// The user's name and rights. `None` stands for an admin of the cluster, who may do everything.
     user: Option<(Arc<str>, Arc<User>)>,
-    credential: Credential,
+    pub(crate) credential: Credential,
     pub catalog: Arc<Catalog>,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Each broker has a registry of its own, and asks the others when a client wants to see or cancel queries.
 
-use crate::{ApiError, Code, Credential};
+use crate::{ApiError, Code, Credential, Query, cancellation::Cancellation};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use baton_broker::Broker;
 use baton_catalog::Catalog;
@@ -79,6 +79,26 @@ pub struct Registry {
 struct Queries {
     running: foldhash::HashMap<QueryId, (QueryRecord, AbortHandle)>,
     ended: VecDeque<QueryRecord>,
+    watchers: foldhash::HashMap<QueryId, Watcher>,
+}
+
+/// Work that a cancellation reaches even while none of its queries runs.
+struct Watcher {
+    label: Option<Arc<str>>,
+    user: Credential,
+    cancellation: Cancellation,
+}
+
+/// A [`Watcher`]'s place in the registry.
+pub struct Watch {
+    registry: Arc<Registry>,
+    id: QueryId,
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        self.registry.queries.lock().watchers.remove(&self.id);
+    }
 }
 
 /// A query's place in the registry. Dropped without an outcome, it counts as cancelled.
@@ -99,6 +119,14 @@ impl Registry {
         (Entry { registry: self, id, outcome: Err(Code::Cancelled) }, cancelled)
     }
 
+    /// Passes each cancellation that names `query` on to `cancellation`, until the result is dropped.
+    pub fn watch(self: &Arc<Self>, query: &Query, cancellation: &Cancellation) -> Watch {
+        let (id, label) = (query.options.id, query.label.map(QueryRecord::shorten));
+        let watcher = Watcher { label, user: query.by.clone(), cancellation: cancellation.clone() };
+        self.queries.lock().watchers.insert(id, watcher);
+        Watch { registry: self.clone(), id }
+    }
+
     pub fn is_running(&self, id: QueryId) -> bool {
         self.queries.lock().running.contains_key(&id)
     }
@@ -106,9 +134,12 @@ impl Registry {
     /// Cancels the matching queries on this broker, and returns whether there were any.
     pub fn cancel_here(&self, CancelQueries { name, owners }: &CancelQueries) -> bool {
         let (id, queries) = (name.parse().ok().map(QueryId), self.queries.lock());
-        let named = |record: &QueryRecord| Some(record.id) == id || record.label.as_deref() == Some(name);
-        let found = queries.running.values().filter(|(record, _)| named(record) && record.user.is_among(owners));
-        found.map(|(_, cancel)| cancel.abort()).count() > 0
+        let is_meant = |its_id: QueryId, label: &Option<Arc<str>>, user: &Credential| {
+            (Some(its_id) == id || label.as_deref() == Some(name)) && user.is_among(owners)
+        };
+        let watchers = queries.watchers.iter().filter(|(id, it)| is_meant(**id, &it.label, &it.user));
+        let found = queries.running.values().filter(|(it, _)| is_meant(it.id, &it.label, &it.user));
+        watchers.map(|(_, it)| it.cancellation.request()).count() + found.map(|(_, cancel)| cancel.abort()).count() > 0
     }
 
     /// Queries on several brokers can have one label, so all are asked even if this one had such a query.

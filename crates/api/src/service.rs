@@ -51,7 +51,7 @@ pub struct Service {
     /// The same for PostgreSQL's long messages, which take from the memory for requests.
     pub(crate) message_shares: UploadShares,
     pub(crate) server_loads: ServerLoads,
-    registry: Arc<Registry>,
+    pub(crate) registry: Arc<Registry>,
     /// The handles of the metrics that most queries update, kept so that no query has to look them up.
     seconds: metrics::Histogram,
     complete: metrics::Counter,

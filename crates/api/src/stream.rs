@@ -2,7 +2,7 @@
 
 use crate::{ApiError, Code, Query, Service, leases};
 use arrow_array::RecordBatch;
-use baton_broker::{QueryOptions, Stale};
+use baton_broker::{Lease, QueryOptions, Stale};
 use baton_catalog::QueryOp;
 use baton_sql::Parameter;
 use baton_types::QueryError;
@@ -18,11 +18,14 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Dropping it cancels the query and gives its lease back.
 pub struct RowStream {
     batches: mpsc::Receiver<RecordBatch>,
-    ending: oneshot::Receiver<Result<Vec<Stale>, ApiError>>,
+    ending: oneshot::Receiver<Result<(), ApiError>>,
     /// How the query ended, once all its batches have been taken.
-    end: Option<Result<Vec<Stale>, ApiError>>,
+    end: Option<Result<(), ApiError>>,
     /// The [`crate::Caller::rights_tag`] that the rows are read with.
     pub rights: u64,
+    lease: Option<Arc<Lease>>,
+    /// How many stale tables [`Self::take_stale`] has given.
+    stale_taken: usize,
 }
 
 fn lost(_: oneshot::error::RecvError) -> ApiError {
@@ -56,7 +59,7 @@ impl RowStream {
                 Err(error) => return drop(to_opener.send(Err(error))),
             };
             let begun = match timeout(LEASE_TIMEOUT, service.broker.propose(begin)).await {
-                Ok(Ok(_)) => Ok(rights),
+                Ok(Ok(_)) => Ok((rights, lease.clone())),
                 Ok(Err(refusal @ baton_wire::CallError::Refused(_))) => Err(leases::refusal(refusal.into())),
                 _ => Err(Code::Unavailable.because("no coordinator has recorded the query; try again")),
             };
@@ -65,14 +68,15 @@ impl RowStream {
                 let query =
                     Query { lease: Some(lease), options: QueryOptions { timeout: time_limit, ..options }, ..query() };
                 tokio::select! {
-                    end = service.stream_sql(&query, &parameters, to.clone()) => drop(to_reader.send(end)),
+                    end = service.stream_sql(&query, &parameters, to.clone()) => drop(to_reader.send(end.map(drop))),
                     () = to.closed() => {}
                 }
             }
             drop(to);
             leases::commit(&service, options.id, QueryOp::Forget).await;
         });
-        Ok(Self { batches, ending, end: None, rights: opened.await.map_err(lost)?? })
+        let (rights, lease) = opened.await.map_err(lost)??;
+        Ok(Self { batches, ending, end: None, rights, lease: Some(lease), stale_taken: 0 })
     }
 
     /// The first batch that has rows, or an empty one if the result has none.
@@ -105,18 +109,27 @@ impl RowStream {
 
     /// A stream that gives only this error.
     pub fn failed(why: ApiError) -> Self {
-        Self { batches: mpsc::channel(1).1, ending: oneshot::channel().1, end: Some(Err(why)), rights: 0 }
+        Self {
+            batches: mpsc::channel(1).1,
+            ending: oneshot::channel().1,
+            end: Some(Err(why)),
+            rights: 0,
+            lease: None,
+            stale_taken: 0,
+        }
     }
 
     /// A stream that stays open, and a sender that is closed when the stream is given up.
     #[cfg(test)]
     pub fn endless() -> (Self, mpsc::Sender<RecordBatch>) {
         let (to, batches) = mpsc::channel(1);
-        (Self { batches, ending: oneshot::channel().1, end: None, rights: 0 }, to)
+        (Self { batches, ending: oneshot::channel().1, end: None, rights: 0, lease: None, stale_taken: 0 }, to)
     }
 
-    /// The stale tables that the query read. They are known once it has ended.
-    pub fn into_stale(self) -> Vec<Stale> {
-        self.end.and_then(Result::ok).unwrap_or_default()
+    /// The stale tables that have been found since the last call. Each is known before the first batch that it bears on.
+    pub fn take_stale(&mut self) -> Vec<Stale> {
+        let found = self.lease.as_ref().map(|lease| lease.stale_after(self.stale_taken)).unwrap_or_default();
+        self.stale_taken += found.len();
+        found
     }
 }

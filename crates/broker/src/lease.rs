@@ -1,9 +1,10 @@
 //! A long query's hold on its version, which its broker renews for as long as the query runs.
 
-use crate::Broker;
+use crate::{Broker, Stale};
 use baton_catalog::{Catalog, Op, QueryOp, QueryState, Refusal};
 use baton_types::{Millis, QueryError, QueryId};
 use baton_wire::CallError;
+use parking_lot::Mutex;
 use std::{
     sync::{
         Arc,
@@ -28,6 +29,7 @@ pub struct Lease {
     pub(crate) began_at: Option<Millis>,
     /// Progress tells how much a scan reads, which a user with a row filter may not know.
     shows_progress: bool,
+    pub(crate) stale: Mutex<Vec<Stale>>,
     planned_rows: AtomicU64,
     read_rows: AtomicU64,
     /// In thousandths. A query with several scans plans more rows as it goes, but its progress never falls.
@@ -51,8 +53,23 @@ impl Lease {
         catalog: Arc<Catalog>,
         shows_progress: bool,
     ) -> Arc<Self> {
-        let (planned_rows, read_rows, highest_progress) = Default::default();
-        Arc::new(Self { id, catalog, arrived, began_at, shows_progress, planned_rows, read_rows, highest_progress })
+        let (stale, planned_rows, read_rows, highest_progress) = Default::default();
+        Arc::new(Self {
+            id,
+            catalog,
+            arrived,
+            began_at,
+            shows_progress,
+            stale,
+            planned_rows,
+            read_rows,
+            highest_progress,
+        })
+    }
+
+    /// The stale tables that the query has found after the first `known` ones. Each is here before any of its rows is read.
+    pub fn stale_after(&self, known: usize) -> Vec<Stale> {
+        self.stale.lock().iter().skip(known).cloned().collect()
     }
 
     pub(crate) fn note_planned(&self, rows: u64) {
@@ -70,7 +87,7 @@ impl Lease {
     }
 
     /// Returns once the catalog has ended the query, because it was cancelled or its lease has lapsed.
-    pub(crate) async fn keep_renewing(&self, broker: &Broker) -> QueryError {
+    pub async fn keep_renewing(&self, broker: &Broker) -> QueryError {
         loop {
             sleep(RENEWAL_INTERVAL).await;
             let renewal = Op::Query(self.id, QueryOp::Report(QueryState::Running(self.progress())));

@@ -488,7 +488,8 @@ impl Broker {
         // A query that was taken over had arrived at another broker.
         let age = began_at.map_or(0, |began_at| (self.env.now() - began_at).max(0));
         let arrived = lease.map_or(arrived, |lease| lease.arrived);
-        let check = Arc::new(freshness::Check::new(arrived - Duration::from_millis(age as u64), &options, is_current));
+        let arrived = arrived - Duration::from_millis(age as u64);
+        let check = Arc::new(freshness::Check::new(arrived, &options, is_current, lease.cloned()));
         let run = async {
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
@@ -556,21 +557,29 @@ impl Broker {
 
     /// Has the leader commit a client's change, at most once. After `Unreachable` the outcome is unknown.
     pub async fn propose(&self, op: Op) -> Result<Version, CallError> {
-        self.propose_with(op, None).await
+        self.propose_as(self.env.random(), op, None).await
     }
 
-    /// As [`Self::propose`], but with a receipt the change is refused if its key has been used.
-    pub async fn propose_with(&self, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
-        self.propose_as(self.env.random(), op, receipt).await
-    }
-
-    /// As [`Self::propose_with`], for a caller that will look for `id` in the commits. It must be random.
+    /// As [`Self::propose`], for a caller that will look for `id` in the commits. It must be random. With a receipt, the
+    /// change is refused if its key has been used.
     pub async fn propose_as(&self, id: u64, op: Op, receipt: Option<Receipt>) -> Result<Version, CallError> {
+        self.propose_if(id, op, receipt, None).await
+    }
+
+    /// As [`Self::propose_as`], but from format 10 on the change is refused unless the `premises` hold at its commit.
+    pub async fn propose_if(
+        &self,
+        id: u64,
+        op: Op,
+        receipt: Option<Receipt>,
+        premises: Option<baton_catalog::Premises>,
+    ) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
         let head = self.head().await?;
         // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
         head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
-        let request = Propose { stamp: head.version, id, op, receipt, clock: self.env.now() };
+        let premises = premises.filter(|_| head.format >= baton_types::Format::V0_4_1);
+        let request = Propose { stamp: head.version, id, op, receipt, clock: self.env.now(), premises };
         self.leader.call(request, if loads { LOAD_TIMEOUT } else { ADMIN_TIMEOUT }).await
     }
 

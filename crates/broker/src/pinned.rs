@@ -88,6 +88,11 @@ impl Pinned {
 
     /// Checks how fresh the table is that `scan` is about to read.
     async fn check_freshness(&self, scan: &TableScan) -> Result<(), QueryError> {
+        // The rows of one table may leave before the next is read, and their reader must know of both by then.
+        let named = if self.lease.is_some() { self.named.lock().clone() } else { Vec::new() };
+        for id in named {
+            self.freshness.admit(&self.broker, &self.catalog, &self.catalog.tables[&id]).await?;
+        }
         let Some(table) = self.catalog.table(&scan.table) else { return Ok(()) };
         self.freshness.admit(&self.broker, &self.catalog, table).await
     }

@@ -69,6 +69,9 @@ pub struct Catalog {
     pub(crate) witnesses: crate::Witnesses,
     #[serde(with = "baton_types::format::Since0_4")]
     pub relations: crate::Relations,
+    /// The [`crate::Receipt::user`] of each sender in `receipts_by_sender` that has one.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub(crate) users_of_senders: Arc<BTreeMap<u64, u64>>,
 }
 
 impl Catalog {

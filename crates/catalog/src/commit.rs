@@ -86,6 +86,8 @@ pub enum Op {
     /// Makes witnesses of these nodes too. Some witness must already have a version that registers them.
     AddWitnesses(crate::Witnesses),
     Relation(crate::RelationOp),
+    /// Goes before the ops of a client's request, so that its writer refuses them unless these still hold.
+    Require(crate::Premises),
 }
 
 /// One change to a table.
@@ -524,6 +526,7 @@ impl Catalog {
                 }
             }
             Op::Relation(op) => self.change_relation(op, nonce, retired)?,
+            Op::Require(_) => {}
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = self.step(retired);
@@ -559,6 +562,9 @@ impl Draft {
         let mut retired = Vec::new();
         let ops: Vec<_> = ops.into_iter().collect();
         for op in &ops {
+            if let Op::Require(premises) = op {
+                next.require_premises(premises)?;
+            }
             crate::rules::check(&next, op)?;
             next.perform(op.clone(), self.commit.nonce, &mut retired)?;
             crate::size::check(&self.next, &next, op)?;

@@ -8,7 +8,11 @@ use baton_types::{
     scan::Filter,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, num::NonZero, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::NonZero,
+    sync::Arc,
+};
 
 /// The catalog counts the dropped users of this many names. A new user of an older one may get the first one's producers.
 pub(crate) const DROPPED_NAMES_KEPT: usize = 10_000;
@@ -30,6 +34,9 @@ pub struct User {
     /// Its [`Self::mark`], once its token has been replaced.
     #[serde(with = "Since0_3_1")]
     pub kept_mark: Option<u32>,
+    /// The entries without rights that no admin has asked for: a grant left them when its table was renamed or dropped.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub left_over: BTreeSet<String>,
 }
 
 /// The signed tokens that act as a user.
@@ -151,18 +158,28 @@ impl Catalog {
         let has_rights = |user: &User| user.tables.get(table).is_some_and(|grant| !grant.rights.is_empty());
         for (name, mut user) in self.users.clone() {
             if has_rights(&user) {
-                Arc::make_mut(&mut user).revoke(table);
+                let changed = Arc::make_mut(&mut user);
+                changed.revoke(table);
+                if self.format >= Format::V0_4_1 && changed.tables.contains_key(table) {
+                    changed.left_over.insert(table.into());
+                }
                 self.users.insert(name, user);
             }
         }
     }
 
-    /// Has a renamed table keep its users' entries, so that nobody gains a right on its rows. An entry that keeps a user
-    /// away from the new name stays.
+    /// Has a renamed table keep its users' entries, so that nobody gains a right on its rows. An admin's ban from the new
+    /// name stays.
     pub(crate) fn move_grants(&mut self, from: &str, to: &str) {
         for (name, mut user) in self.users.clone() {
             if let Some(grant) = user.tables.get(from).cloned() {
-                Arc::make_mut(&mut user).tables.entry(to.into()).or_insert(grant);
+                let changed = Arc::make_mut(&mut user);
+                if changed.left_over.remove(to) || !changed.tables.contains_key(to) {
+                    changed.tables.insert(to.into(), grant);
+                    if changed.left_over.contains(from) {
+                        changed.left_over.insert(to.into());
+                    }
+                }
                 self.users.insert(name, user);
             }
         }
@@ -202,12 +219,16 @@ impl Catalog {
                 };
                 let dropped = || Refusal::NotFound("the table has been dropped".into());
                 let table = &self.tables.get(&id).ok_or_else(dropped)?.spec.name;
+                user.left_over.remove(table);
                 match grant {
                     Some(grant) => drop(user.tables.insert(table.clone(), grant)),
                     None => user.revoke(table),
                 }
             }
-            UserOp::Inherit(table) => drop(user.tables.remove(&table)),
+            UserOp::Inherit(table) => {
+                user.left_over.remove(&table);
+                user.tables.remove(&table);
+            }
             UserOp::Limit(limits) => user.limits = limits,
             UserOp::Trust(Some(trust)) => drop(Arc::make_mut(&mut self.trusts).insert(name, trust)),
             UserOp::Trust(None) => drop(Arc::make_mut(&mut self.trusts).remove(&name)),
@@ -229,6 +250,22 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_moved_entry_replaces_what_a_rename_left_but_no_ban() {
+        let read = Grant { rights: vec![Right::Read], rows: None };
+        for banned in [None, Some("old")] {
+            let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+            let ban = banned.map(|name| (name.to_owned(), Grant::default()));
+            let tables = ban.into_iter().chain([("t".into(), read.clone())]).collect();
+            catalog.users.insert("u".into(), User { wildcard: Some(read.clone()), tables, ..User::default() }.into());
+            for (from, to) in [("t", "old"), ("old", "t"), ("t", "old")] {
+                catalog.move_grants(from, to);
+                let may_read = |name| catalog.users["u"].grant(name).unwrap().allows(Right::Read);
+                assert_eq!((may_read(from), may_read(to)), (false, banned.is_none()));
+            }
+        }
+    }
 
     #[test]
     fn a_users_mark_outlasts_its_tokens() {

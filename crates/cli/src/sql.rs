@@ -1,19 +1,22 @@
 //! `baton sql`: one query, a script, or a shell.
 
 use crate::{
-    client::{Client, Connection},
+    client::{Client, Connection, Failure, LOOK_FIRST},
     estimate, machine, terminal,
 };
 use anyhow::Context;
-use baton_types::{Span, comments::Comments};
+use baton_api::split_script;
+use baton_types::Span;
 use reqwest::Method;
 use rustyline::{DefaultEditor, error::ReadlineError};
 use serde_json::{Value, json};
 use std::{
     io::{self, IsTerminal, Write},
     path::Path,
+    pin::pin,
     time::{Duration, Instant},
 };
+use tokio::sync::Notify;
 
 /// How much longer than its query a statement may take, since servers fetch its files before it is committed.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(900);
@@ -22,6 +25,12 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the broker may be out of reach while an asynchronous query runs.
 const POLL_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How long a statement that has been cancelled waits to learn its outcome.
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Tells a running statement of Ctrl-C.
+static INTERRUPTED: Notify = Notify::const_new();
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -84,13 +93,16 @@ enum Format {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.connection)?;
     match &args.query {
+        Some(query) if baton_api::is_change(query) => ask_unless_interrupted(&client, &args, query).await.map(drop),
         Some(query) => ask(&client, &args, query).await,
         None if io::stdin().is_terminal() => shell(&client, &args).await,
         None => {
             let script = io::read_to_string(io::stdin()).context("cannot read standard input")?;
-            let (statements, rest) = split(&script);
+            let (statements, rest) = split_script(&script);
+            let mut goes_on = true;
             for statement in statements.into_iter().chain(rest) {
-                ask(&client, &args, statement).await?;
+                anyhow::ensure!(goes_on, "the rest of the script was cancelled");
+                goes_on = ask_unless_interrupted(&client, &args, statement).await?;
             }
             Ok(())
         }
@@ -112,14 +124,19 @@ async fn shell(client: &Client, args: &Args) -> anyhow::Result<()> {
             Err(ReadlineError::Eof) => return Ok(()),
             Err(error) => return Err(error.into()),
         }
-        let (statements, None) = split(&text) else { continue };
+        let (statements, None) = split_script(&text) else { continue };
         editor.add_history_entry(text.trim())?;
         _ = editor.append_history(&history);
-        for statement in statements {
-            tokio::select! {
-                answered = ask(client, args, statement) => answered.unwrap_or_else(|error| eprintln!("error: {error:#}")),
-                () = machine::stop_requested()?, if !args.is_async => eprintln!("\ncancelled"),
+        for (place, statement) in statements.iter().enumerate() {
+            match ask_unless_interrupted(client, args, statement).await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => eprintln!("error: {error:#}"),
             }
+            if place + 1 < statements.len() {
+                eprintln!("the statements after it were not run");
+            }
+            break;
         }
         text.clear();
     }
@@ -130,29 +147,6 @@ fn describe(table: &str) -> String {
         all if all.is_empty() => "SELECT TABLE_SCHEMA, TABLE_NAME FROM INFORMATION_SCHEMA.TABLES;".into(),
         one => format!("SELECT COLUMN_NAME, DATA_TYPE FROM INFORMATION_SCHEMA.COLUMNS WHERE TABLE_NAME = '{one}';"),
     }
-}
-
-/// Splits `text` into the statements that end in `;`, and the unfinished one after them. A `;` in quotes or in a
-/// comment does not count.
-fn split(text: &str) -> (Vec<&str>, Option<&str>) {
-    let (mut statements, mut start, mut at) = (Vec::new(), None, 0);
-    let mut comments = Comments::default();
-    while let Some(next) = text[at..].chars().next() {
-        if let Some(length) = comments.length(&text[at..]) {
-            at += length;
-            continue;
-        }
-        if next == ';' {
-            statements.extend(start.take().map(|start| &text[start..at]));
-        } else if !next.is_whitespace() {
-            start.get_or_insert(at);
-        }
-        at += next.len_utf8();
-        if matches!(next, '\'' | '"') {
-            at = text[at..].find(next).map_or(text.len(), |length| at + length + 1);
-        }
-    }
-    (statements, start.map(|start| &text[start..]))
 }
 
 async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
@@ -171,17 +165,17 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     if args.allow_stale {
         body["allow_stale"] = true.into();
     }
-    let started = Instant::now();
-    let answer = if baton_api::is_change(query) {
+    let (started, is_change) = (Instant::now(), baton_api::is_change(query));
+    let answer = if is_change {
         let timeout = args.timeout.map_or(baton_broker::QueryOptions::LONGEST_LEASED, Span::duration) + COMMIT_TIMEOUT;
-        client.change(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(Into::into)
+        change(client, body, timeout).await
     } else if args.is_async {
-        ask_asynchronously(client, &body).await
+        ask_asynchronously(client, &body).await.map_err(of_query)
     } else {
         let timeout = args.timeout.map_or(DEFAULT_TIMEOUT, Span::duration) + Duration::from_secs(30);
-        client.send(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(Into::into)
+        client.send(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(of_query)
     };
-    let (answer, elapsed) = (answer.map_err(|failure| anyhow::anyhow!("{failure}"))?, started.elapsed());
+    let (answer, elapsed) = (answer?, started.elapsed());
     let names: Vec<_> = items(&answer["columns"]).map(|column| column["name"].as_str().unwrap_or("")).collect();
     let (text, footer) = match args.format {
         Format::Json => (format!("{answer}\n"), None),
@@ -198,6 +192,9 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     };
     // Even if only some rows could be written, the marks of an estimate, a partial or a stale answer must come with them.
     let written = terminal::write(&text);
+    if is_change && written.is_err() {
+        terminal::note(text.trim_end());
+    }
     footer.iter().for_each(|footer| terminal::note(footer));
     let gaps = items(&answer["missing"]).map(|gap| {
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
@@ -205,8 +202,41 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     });
     let mut marks = estimate::notes(&answer).into_iter().chain(gaps).chain(stale_notes(&answer));
     let marked = marks.try_for_each(|mark| writeln!(io::stderr(), "{mark}"));
-    terminal::exit_unless_written(marked.and(written));
+    if !is_change {
+        terminal::exit_unless_written(marked.and(written));
+    }
     Ok(())
+}
+
+/// A query changes nothing, so its failure is never one of unknown outcome.
+fn of_query(failure: impl std::fmt::Display) -> anyhow::Error {
+    anyhow::anyhow!("{failure}")
+}
+
+/// Sends a statement. Ctrl-C asks the broker to cancel it, and only the broker's reply tells whether that came in time.
+async fn change(client: &Client, mut body: Value, timeout: Duration) -> anyhow::Result<Value> {
+    let label = format!("baton-sql-{:016x}", rand::random::<u64>());
+    body["label"] = label.as_str().into();
+    let mut reply = pin!(client.change(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)));
+    tokio::select! {
+        reply = &mut reply => return Ok(reply?),
+        () = INTERRUPTED.notified() => {}
+    }
+    let cancel = client.send(client.request(Method::DELETE, &["queries", &label]).timeout(CANCEL_TIMEOUT));
+    let (_, reply) = tokio::join!(cancel, tokio::time::timeout(CANCEL_TIMEOUT, reply));
+    Ok(reply.map_err(|_| Failure::Unknown(format!("the broker has not answered the cancellation{LOOK_FIRST}")))??)
+}
+
+/// Runs one statement until it ends or Ctrl-C stops it. Returns whether further ones should follow.
+async fn ask_unless_interrupted(client: &Client, args: &Args, query: &str) -> anyhow::Result<bool> {
+    let (interrupted, mut asking) = (machine::stop_requested()?, pin!(ask(client, args, query)));
+    tokio::select! {
+        biased;
+        answered = &mut asking => return answered.map(|()| true),
+        () = interrupted => INTERRUPTED.notify_waiters(),
+    }
+    anyhow::ensure!(args.is_async || baton_api::is_change(query), "cancelled");
+    asking.await.map(|()| false)
 }
 
 /// A line for each table that a reply lists as stale.
@@ -283,7 +313,7 @@ mod tests {
     #[test]
     fn quotes_and_comments_do_not_end_a_statement() {
         let text = "-- a;\nSELECT ';' /* ; */, \"é;\";; SELECT 'it''s;'; -- end";
-        assert_eq!(super::split(text), (vec!["SELECT ';' /* ; */, \"é;\"", "SELECT 'it''s;'"], None));
-        assert_eq!(super::split("SELECT 1; SELECT ';"), (vec!["SELECT 1"], Some("SELECT ';")));
+        assert_eq!(super::split_script(text), (vec!["SELECT ';' /* ; */, \"é;\"", "SELECT 'it''s;'"], None));
+        assert_eq!(super::split_script("SELECT 1; SELECT ';"), (vec!["SELECT 1"], Some("SELECT ';")));
     }
 }

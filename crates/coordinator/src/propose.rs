@@ -39,10 +39,11 @@ async fn latest_by_deep_storage(term: &Term) -> Millis {
 pub(crate) async fn run(
     term: &Term,
     loader: &Loader,
-    Propose { stamp, id, op, receipt, clock }: Propose,
+    Propose { stamp, id, op, receipt, clock, premises }: Propose,
 ) -> Result<Version, CallError> {
     let mut ops = vec![Op::Once { stamp, id }];
     ops.extend(receipt.map(Op::Receipt));
+    ops.extend(premises.map(Op::Require));
     ops.push(op.clone());
     let outcome = match op {
         Op::Lead { .. }
@@ -50,6 +51,7 @@ pub(crate) async fn run(
         | Op::Once { .. }
         | Op::Never { .. }
         | Op::Receipt(_)
+        | Op::Require(_)
         | Op::StartClocks(_)
         | Op::ColdScrubbed(..)
         | Op::AddWitnesses(_)

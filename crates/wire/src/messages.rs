@@ -342,6 +342,9 @@ pub struct Propose {
     pub receipt: Option<Receipt>,
     /// The sender's wall clock, by which a client was told how many rows a new retention hides.
     pub clock: Millis,
+    /// What must still hold where `op` is applied.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub premises: Option<baton_catalog::Premises>,
 }
 
 /// Asks the leading coordinator for its [`Status`].

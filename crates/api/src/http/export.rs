@@ -43,7 +43,7 @@ pub async fn export(mut by: Known, body: Body) -> Result<Response, ApiError> {
                     .because("an export has no place for bounds; write ESTIMATE(...) in the query instead"));
             }
             let parameters = request.parameters()?;
-            let (lease, _) = long_queries::begin(&mut by, &request, &parameters).await?;
+            let lease = long_queries::begin(&mut by, &request, &parameters).await?;
             Ok::<_, ApiError>((request, held, parameters, lease))
         };
         let (request, _held, parameters, lease) = match prepare.await {
@@ -78,6 +78,7 @@ async fn send_rows(
     let forward = async {
         let (mut rows, rights, mut ticks) = (0, by.caller.rights_tag(), interval(PROGRESS_INTERVAL));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (progress, mut stale_sent) = (|| f64::from(lease.progress()) / 1e3, 0);
         loop {
             let frame = tokio::select! {
                 batch = computed.recv() => {
@@ -85,11 +86,17 @@ async fn send_rows(
                     rows += batch.num_rows();
                     Frame::Rows(batch)
                 }
-                _ = ticks.tick() => Frame::Progress(json!({"progress": f64::from(lease.progress()) / 1e3})),
+                _ = ticks.tick() => Frame::Progress(json!({"progress": progress()})),
             };
             // An export can take hours, and must not outlive the rights that it began with.
             if by.service.authenticator.identify(&by.credential, by.service.broker.newest())?.rights_tag() != rights {
                 return Err(Code::Forbidden.because("your rights have changed since the export began"));
+            }
+            let stale = lease.stale_after(stale_sent);
+            if !stale.is_empty() {
+                stale_sent += stale.len();
+                send(to_client, Frame::Progress(json!({"progress": progress(), "stale": message::stale(&stale)})))
+                    .await?;
             }
             send(to_client, frame).await?;
         }

@@ -5,7 +5,7 @@ use super::{
     idempotency::KeyedRequest,
     message::{self, Reply},
 };
-use crate::{ApiError, Caller, Code, Credential, Service};
+use crate::{ApiError, Caller, Code, Credential, Service, commit::Target};
 use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, header, request::Parts, uri::Authority},
@@ -169,22 +169,22 @@ impl Known {
         if self.caller.catalog.users.is_empty() {
             return Ok(());
         }
-        let now = self.service.identify(&self.credential).await?;
-        now.require_rights_of(&self.caller, self.table_name.as_deref())
+        self.service.allow(&self.caller, self.target()).await.map(drop)
+    }
+
+    fn target(&self) -> Target<'_> {
+        self.table_name.as_deref().map_or(Target::Cluster, Target::Named)
     }
 
     pub async fn commit(&self, what: &str, op: Op) -> Reply {
         self.commit_with_reply(what, op, json!({})).await
     }
 
-    /// Every change to the catalog goes through here, and so is logged with who asked for it. `reply` is what the
-    /// client is told beside the version. It is fixed before the commit, so that a repeated request is told the same.
+    /// `reply` is what the client is told beside the version. It is fixed before the commit, so that a repeated request is
+    /// told the same.
     pub async fn commit_with_reply(&self, what: &str, op: Op, mut reply: Value) -> Reply {
-        self.confirm_rights().await?;
-        let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, super::idempotency::sender(self)));
-        let version = self.service.broker.propose_with(op, receipt).await?;
-        let subject = self.credential.subject().map(tracing::field::debug);
-        tracing::info!(user = self.caller.name.as_deref(), subject, %version, "{what}");
+        let receipt = self.keyed.as_ref().map(|keyed| keyed.receipt(&reply, &self.caller));
+        let version = self.service.commit(&self.caller, self.target(), what, op, receipt).await?;
         reply["version"] = version.0.into();
         Ok(reply.into())
     }

@@ -8,7 +8,7 @@ use super::{
     guard::{self, Known},
     message::{self, MAX_JSON_BYTES},
 };
-use crate::{ApiError, Code, Credential, Service, buffer::UNCOUNTED_BYTES};
+use crate::{ApiError, Caller, Code, Credential, Service, buffer::UNCOUNTED_BYTES};
 use aws_lc_rs::{
     aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey},
     digest,
@@ -21,7 +21,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_catalog::{Catalog, Receipt, RequestKey};
-use baton_types::{Env, Millis, SystemEnv, time::MINUTE};
+use baton_types::{Env, Format, Millis, SystemEnv, time::MINUTE};
 use serde_json::Value;
 use std::sync::Arc;
 
@@ -65,12 +65,6 @@ pub fn request_key(headers: &HeaderMap, by: &Known) -> Result<Option<RequestKey>
 /// As [`request_key`], but the same whatever name the client claims. It is for those who keep users apart by themselves.
 pub fn bare_key(headers: &HeaderMap) -> Result<Option<RequestKey>, ApiError> {
     key_of(headers, None)
-}
-
-/// The [`Receipt::sender`] of this user's requests.
-pub fn sender(by: &Known) -> Option<u64> {
-    let hashed = hash(&[by.caller.subject_owner().or(by.caller.name.clone()).unwrap_or_default().as_bytes()]);
-    hashed.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 fn key_of(headers: &HeaderMap, user: Option<&Arc<str>>) -> Result<Option<RequestKey>, ApiError> {
@@ -119,8 +113,17 @@ impl KeyedRequest {
         RandomizedNonceKey::new(&AES_256_GCM, &self.secret).expect("the secret has 256 bits")
     }
 
-    /// Encrypts `reply`, which is what the client is told beside the version, into the receipt that the commit records.
-    pub fn receipt(&self, reply: &Value, sender: Option<u64>) -> Receipt {
+    /// What the commit records. `reply` is what the client is told beside the version.
+    pub fn receipt(&self, reply: &Value, by: &Caller) -> Receipt {
+        let tag = |name: &str| u64::from_le_bytes(*hash(&[name.as_bytes()]).first_chunk().expect("32 bytes"));
+        let user = tag(by.name.as_deref().unwrap_or_default());
+        // Before format 10, each sender has a share of the keys, so subjects must not be senders.
+        let knows_users = by.catalog.format >= Format::V0_4_1;
+        let sender = by.subject_owner().filter(|_| knows_users).map_or(user, |subject| tag(&subject));
+        Receipt { key: self.key, reply: self.encrypt(reply), sender: Some(sender), user: knows_users.then_some(user) }
+    }
+
+    fn encrypt(&self, reply: &Value) -> Vec<u8> {
         let mut reply = reply.clone();
         if self.replaces_own_token {
             reply[GIVEN_UNTIL] = (SystemEnv.now() + ENDED_TOKEN_GRACE).into();
@@ -128,7 +131,7 @@ impl KeyedRequest {
         let mut reply = reply.to_string().into_bytes();
         let nonce = self.cipher().seal_in_place_append_tag(Aad::empty(), &mut reply).expect("a reply is short");
         reply.extend(nonce.as_ref());
-        Receipt { key: self.key, reply, sender }
+        reply
     }
 
     fn decrypt(&self, stored: &[u8]) -> Option<Value> {
@@ -224,7 +227,7 @@ mod tests {
     #[test]
     fn a_replaced_token_opens_its_reply_only_for_a_while() {
         let keyed = KeyedRequest { key: RequestKey([0; 16]), secret: [1; 32], replaces_own_token: true };
-        let mut stored = keyed.decrypt(&keyed.receipt(&json!({"token": "new"}), None).reply).unwrap();
+        let mut stored = keyed.decrypt(&keyed.encrypt(&json!({"token": "new"}))).unwrap();
         assert!(!take_grace(&mut stored.clone(), SystemEnv.now() + ENDED_TOKEN_GRACE + 1));
         assert!(take_grace(&mut stored, SystemEnv.now()));
         assert_eq!(stored, json!({"token": "new"}));

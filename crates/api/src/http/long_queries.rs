@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     ApiError, Code, Query, Service, access, buffer,
+    commit::Target,
     leases::{self, OUTCOME_TIMEOUT, RETRY_INTERVAL, commit},
 };
 use axum::{
@@ -22,7 +23,7 @@ use baton_sql::Parameter;
 use baton_storage::StoreError;
 use baton_types::{QueryError, QueryId};
 use bytes::Bytes;
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::oneshot,
@@ -34,18 +35,20 @@ const MAX_RESULT_BYTES: usize = 64 << 20;
 const STORE_TIMEOUT: Duration = Duration::from_secs(60);
 const RIGHTS_CHANGED: &str = "your rights have changed since the query began; run it again";
 
-/// Records a long query in the catalog, and pins the version that `by` was authenticated in. Returns the query's lease,
-/// and the reply for the client of an asynchronous query.
-pub async fn begin(
-    by: &mut Known,
-    request: &Request<'_>,
-    parameters: &[Parameter],
-) -> Result<(Arc<Lease>, axum::Json<Value>), ApiError> {
+/// Records a long query in the catalog, and pins the version that `by` was authenticated in.
+pub async fn begin(by: &mut Known, request: &Request<'_>, parameters: &[Parameter]) -> Result<Arc<Lease>, ApiError> {
     let (lease, op) = by.service.prepare_lease(request.query(&by.credential), parameters, &mut by.caller).await?;
-    let reply = by.commit_with_reply("start of a long query", op, json!({"id": lease.id.to_string()})).await;
-    Ok((lease, reply.map_err(leases::refusal)?))
+    match by.service.commit(&by.caller, Target::Cluster, "start of a long query", op, None).await {
+        Err(error) if error.code == Code::OutcomeUnknown => {
+            let (service, id) = (by.service.clone(), lease.id);
+            tokio::spawn(async move { commit(&service, id, QueryOp::Forget).await });
+            Err(Code::Unavailable.because("no coordinator has recorded the query; try again"))
+        }
+        begun => begun.map(|_| lease).map_err(leases::refusal),
+    }
 }
 
+/// The 202, and the receipt from which a repeat gets it, come with the commit that lets any broker take the query over.
 pub async fn start(mut by: Known, body: Body) -> Reply {
     let body = message::read(body, MAX_JSON_BYTES).await?;
     let (to_client, started) = oneshot::channel();
@@ -54,20 +57,28 @@ pub async fn start(mut by: Known, body: Body) -> Reply {
         let prepare = async {
             let (request, held) = message::parse::<Request>(&body, QUERY_COPIES)?;
             let parameters = request.parameters()?;
-            let begun = begin(&mut by, &request, &parameters).await?;
-            Ok((request, held, parameters, begun))
+            let lease = begin(&mut by, &request, &parameters).await?;
+            Ok((request, held, parameters, lease))
         };
-        let (request, _held, parameters, (lease, reply)) = match prepare.await {
+        let (request, _held, parameters, lease) = match prepare.await {
             Ok(prepared) => prepared,
             Err(error) => return drop(to_client.send(Err(error))),
         };
-        _ = to_client.send(Ok(reply));
-        let saving = takeover::save(&by, &lease, body.clone());
-        let query = request.long_query(&by.credential, lease.clone());
-        tokio::select! {
-            () = run_to_end(&by.service, &query, &parameters) => {}
-            never = saving => match never {},
+        let accept = async {
+            let op = Op::Query(lease.id, QueryOp::Save(takeover::save(&by, &lease, body.clone()).await?));
+            by.commit_with_reply("an asynchronous query can now be taken over", op, json!({"id": lease.id.to_string()}))
+                .await
+        };
+        let reply = tokio::select! {
+            reply = accept => reply,
+            ended = lease.keep_renewing(&by.service.broker) => Err(ended.into()),
+        };
+        let is_refused = reply.as_ref().is_err_and(|error| error.code != Code::OutcomeUnknown);
+        _ = to_client.send(reply);
+        if is_refused {
+            return commit(&by.service, lease.id, QueryOp::Forget).await;
         }
+        run_to_end(&by.service, &request.long_query(&by.credential, lease), &parameters).await;
     });
     started.await.map_err(|_| Code::Internal.because("a bug; the node's log says where"))?
 }
@@ -107,12 +118,18 @@ pub(super) async fn store(
     let sha256 = buffer::off_network_thread(object.len(), || access::hash(&object));
     let stored = StoredObject { bytes: object.len() as u64, sha256 };
     let (broker, give_up) = (&service.broker, Instant::now() + OUTCOME_TIMEOUT);
-    let path = path(broker.head().await?.long_queries.get(&id).ok_or(QueryError::Cancelled)?, &stored);
+    let head = loop {
+        match broker.head().await {
+            Err(_) if Instant::now() < give_up => sleep(RETRY_INTERVAL).await,
+            head => break head?,
+        }
+    };
+    let path = path(head.long_queries.get(&id).ok_or(QueryError::Cancelled)?, &stored);
     loop {
         match timeout(OUTCOME_TIMEOUT, broker.deep().create_unique(&path, object.clone())).await {
             Ok(Ok(()) | Err(StoreError::Exists(_))) => return Ok(stored),
             Ok(Err(_)) if Instant::now() < give_up => sleep(RETRY_INTERVAL).await,
-            _ => return Err(Code::Unavailable.because("deep storage did not take the query's result")),
+            _ => return Err(Code::Unavailable.because("deep storage did not take the query or its result")),
         }
     }
 }

@@ -28,6 +28,7 @@ mod timeline;
 mod users;
 mod worker;
 
+pub(crate) use backlog::wait_until_saved;
 pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;

@@ -1,9 +1,6 @@
 //! SQL that changes something, on `/v1/sql` and on Druid's route. Its answer is one row that says what was done.
 
-use super::{
-    guard::Known,
-    idempotency::{self, KeyedRequest},
-};
+use super::{guard::Known, idempotency::KeyedRequest};
 use crate::{
     ApiError, Code, Query, Service,
     buffer::off_network_thread,
@@ -56,14 +53,24 @@ async fn change(
     whole: &Query<'_>,
     parameters: &[Parameter],
 ) -> Result<Answer<Rows>, ApiError> {
+    let started = tokio::time::Instant::now();
     let (change, text) = off_network_thread(whole.text.len(), || Change::read(whole.text))?;
     let by = Known::from_request_parts(&mut parts, service).await?;
     let keyed = KeyedRequest::of(&parts, body, &by)?;
-    let receipt = |Changed { rows, note, .. }: &Changed| {
-        Some(keyed.as_ref()?.receipt(&json!({"rows": rows, "note": note}), idempotency::sender(&by)))
+    let receipt = |Changed { rows, note, stale, has_no_effect, .. }: &Changed| {
+        let reply = json!({"rows": rows, "note": note, "stale": stale, "no_effect": has_no_effect});
+        Some(keyed.as_ref()?.receipt(&reply, &by.caller))
     };
     let query = Query { text: text.unwrap_or_default(), lease: None, ..*whole };
-    let statement = Statement { service, change: &change, query, parameters, receipt: &receipt };
+    let statement = Statement {
+        service,
+        change: &change,
+        query,
+        parameters,
+        receipt: &receipt,
+        cancellation: &Default::default(),
+        started,
+    };
     let changed = match earlier_outcome(service, keyed.as_ref(), &by.caller.catalog).await {
         Some(outcome) => outcome,
         None => match statement.run(&by.caller).await {
@@ -74,7 +81,7 @@ async fn change(
             outcome => outcome,
         },
     };
-    let Changed { rows, version, stale, note } = changed.map_err(|error| placed_in(whole.text, text, error))?;
+    let Changed { rows, version, stale, note, .. } = changed.map_err(|error| placed_in(whole.text, text, error))?;
     let columns: [(_, ArrayRef); 4] = [
         ("statement", Arc::new(StringArray::from(vec![change.action.tag()]))),
         ("rows", Arc::new(Int64Array::from(vec![rows as i64]))),
@@ -99,8 +106,9 @@ async fn earlier_outcome(
 ) -> Option<Result<Changed, ApiError>> {
     Some(keyed?.stored_reply(service, catalog).await?.map(|reply| Changed {
         rows: reply["rows"].as_u64().unwrap_or_default(),
-        version: reply["version"].as_u64().map(Version),
+        has_no_effect: reply["no_effect"] == true,
+        version: reply["version"].as_u64().map(Version).filter(|_| reply["no_effect"] != true),
         note: reply["note"].as_str().map(String::from),
-        stale: Vec::new(),
+        stale: serde_json::from_value(reply["stale"].clone()).unwrap_or_default(),
     }))
 }

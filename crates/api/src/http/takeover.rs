@@ -6,21 +6,22 @@ use super::{
     message,
     sql::{QUERY_COPIES, Request},
 };
-use crate::{ApiError, Code, Credential, Service, leases::commit};
+use crate::{ApiError, Code, Credential, Service, leases::RETRY_INTERVAL};
 use baton_broker::{Lease, QueryOptions};
-use baton_catalog::{Catalog, LongQuery, Op, QueryOp, decode, encode};
+use baton_catalog::{Catalog, LongQuery, Op, QueryOp, StoredObject, decode, encode};
 use baton_types::{Env, EnvExt, Millis, QueryId, SystemEnv, Version, in_flight::Reservation};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::Mutex,
     time::{Instant, sleep},
 };
 
-/// A query that ends sooner is not saved, since saving includes the pinned catalog, which can take hundreds of
-/// megabytes.
-const SAVE_AFTER: Duration = Duration::from_secs(1);
+/// How long a broker that has taken a query over tries to read it, which is as long as a query waits for its data.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(120);
+/// A saved query of up to this size is stored beside others.
+const SMALL_SAVED_BYTES: usize = 1 << 20;
 /// A query is taken over once its record has not changed for this long. That is five renewals of its lease, and well
 /// before the lease lapses.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
@@ -42,26 +43,33 @@ struct SavedQuery {
     catalog: Arc<Catalog>,
 }
 
-/// Saves a query that has just begun. It never returns, and is to be dropped when the query ends.
-pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Infallible {
-    let (id, credential, catalog) = (lease.id, by.credential.clone(), lease.catalog.clone());
+/// Stores what another broker needs to run a query that has just begun.
+pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Result<StoredObject, ApiError> {
+    let (id, credential, catalog) = (lease.id, by.credential.clone(), lease.catalog.without_requests().into());
     let saved = SavedQuery { credential, request, began_at: SystemEnv.now(), catalog };
-    sleep(SAVE_AFTER).await;
-    // The turn moves into the work, which goes on even if the query ends first.
+    // The turn moves into the work, which goes on even if this future is dropped.
     let turn = SAVING.lock().await;
-    let (encoded, turn) = SystemEnv.background(move || (encode(&saved), turn)).await;
-    let stored = store(&by.service, id, encoded, |record, _| record.saved_path(id)).await;
-    drop(turn);
-    match stored {
-        Ok(stored) => {
-            commit(&by.service, id, QueryOp::Save(stored)).await;
-            tracing::info!(query = %id, "an asynchronous query can now be taken over");
+    let (encoded, turn) = SystemEnv.compute(move || (encode(&saved), turn)).await;
+    let _turn = Some(turn).filter(|_| encoded.len() > SMALL_SAVED_BYTES);
+    store(&by.service, id, encoded, |record, _| record.saved_path(id)).await
+}
+
+/// Reads a saved query, and keeps its lease while deep storage is away. Giving it up would cost one of its few takeovers.
+async fn fetch_patiently(service: &Service, id: QueryId, path: &str, stored: &StoredObject) -> Result<Bytes, ApiError> {
+    let (started, broker) = (Instant::now(), &service.broker);
+    let attempts = async {
+        loop {
+            match fetch(service, path, stored).await {
+                Err(_) if started.elapsed() < FETCH_TIMEOUT => sleep(RETRY_INTERVAL).await,
+                outcome => return outcome,
+            }
         }
-        Err(error) => {
-            tracing::warn!(query = %id, %error, "an asynchronous query cannot be saved, and will fail with this broker")
-        }
+    };
+    let lease = Lease::new(started, id, broker.newest(), false);
+    tokio::select! {
+        outcome = attempts => outcome,
+        ended = lease.keep_renewing(broker) => Err(ended.into()),
     }
-    std::future::pending().await
 }
 
 /// Takes over the asynchronous queries whose leases are no longer renewed. Of several brokers that try, one succeeds.
@@ -95,7 +103,7 @@ async fn take_over(service: &Service, id: QueryId, record: &LongQuery) -> Result
     // A broker that has no room for the query's own catalog leaves the query to the others.
     let _catalog_memory = Reservation::new(stored.bytes as usize * DECODED_COPIES)?;
     service.broker.propose(Op::Query(id, QueryOp::TakeOver { changed: record.changed })).await?;
-    let encoded = fetch(service, &record.saved_path(id), &stored).await?;
+    let encoded = fetch_patiently(service, id, &record.saved_path(id), &stored).await?;
     let saved = SystemEnv.background(move || decode::<SavedQuery>(&encoded)).await;
     let SavedQuery { credential, request, began_at, catalog } = saved.map_err(|error| Code::Internal.because(error))?;
     let caller = service.authenticator.identify(&credential, catalog.clone())?;

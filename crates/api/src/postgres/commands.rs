@@ -4,7 +4,7 @@
 use super::{
     copy,
     settings::{DEFAULT, DEFAULT_READ_ONLY, MAX_VALUE_BYTES, READ_ONLY},
-    tokens::{Token, Tokens, malformed},
+    tokens::{self, Token, Tokens, malformed},
 };
 use crate::{
     ApiError, Code,
@@ -61,12 +61,13 @@ pub enum Command {
     Set(SettingChange),
     ResetAll,
     /// Each statement sees the newest data and takes effect at once, so a transaction only bounds the life of cursors and
-    /// local settings. It may be begun as read-only or not.
+    /// settings, and stops at an error. It may be begun as read-only or not.
     Begin(Option<SettingChange>),
     Commit,
-    Rollback {
-        is_to_savepoint: bool,
-    },
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     /// Removes the named prepared statement, or all of them.
     Deallocate(Option<String>),
     Discard,
@@ -74,11 +75,12 @@ pub enum Command {
     Nothing(&'static str),
 }
 
-/// The first words of the statements that have no effect here, each with the tag to reply with.
-const WITHOUT_EFFECT: [(&str, &str); 8] = [
-    ("savepoint", "SAVEPOINT"),
-    ("release", "RELEASE"),
-    ("unlisten", "UNLISTEN"),
+/// Longer names of savepoints are cut, as in PostgreSQL.
+const MAX_NAME_BYTES: usize = 63;
+
+/// The statements that have no effect here, each with the tag to reply with.
+const WITHOUT_EFFECT: [(&str, &str); 6] = [
+    ("discard temporary", "DISCARD TEMP"),
     ("discard plans", "DISCARD PLANS"),
     ("discard sequences", "DISCARD SEQUENCES"),
     ("discard temp", "DISCARD TEMP"),
@@ -96,9 +98,17 @@ impl Command {
         }
     }
 
-    /// Parses `text`, which must be a single statement.
+    /// Whether it may follow an error in a transaction.
+    pub fn ends_failure(&self) -> bool {
+        matches!(self, Self::Empty | Self::Commit | Self::Rollback | Self::RollbackTo(_))
+    }
+
+    /// Parses one statement. Whatever follows it is refused, so that nothing is skipped unnoticed.
     pub fn read(text: &str) -> Result<Self, ApiError> {
-        let text = text.trim_end().trim_end_matches(';');
+        let mut text = text.trim_end().trim_end_matches(';');
+        if text.contains(';') {
+            text = tokens::only_statement(text)?;
+        }
         let mut tokens = Tokens::new(text);
         let Some(first) = tokens.peek() else { return Ok(Self::Empty) };
         if first.is("select") {
@@ -107,73 +117,87 @@ impl Command {
         if is_change(text) {
             return Change::read(text).map(|(change, query)| Self::Change(change.into(), query.map(Sql::new)));
         }
-        if let Some((_, reply)) = WITHOUT_EFFECT.iter().find(|(words, _)| tokens.eat(words)) {
-            return Ok(Self::Nothing(reply));
-        }
         let mut eat = |choices: &[&str]| tokens.eat_any(choices);
-        Ok(match () {
-            () if eat(&["begin", "start transaction"]) => Self::Begin(modes(tokens, READ_ONLY)?),
-            () if eat(&["set transaction"]) => modes(tokens, READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set),
-            () if eat(&["set session characteristics"]) => {
-                modes(tokens, DEFAULT_READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set)
+        let command = match () {
+            () if let Some((_, reply)) = WITHOUT_EFFECT.iter().find(|(words, _)| eat(&[words])) => Self::Nothing(reply),
+            () if eat(&["unlisten"]) => name(&mut tokens).map(|_| Self::Nothing("UNLISTEN"))?,
+            () if eat(&["begin work", "begin transaction", "begin", "start transaction"]) => {
+                Self::Begin(modes(&mut tokens, READ_ONLY)?)
             }
+            () if eat(&["set transaction"]) => modes(&mut tokens, READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set),
+            () if eat(&["set session characteristics as transaction"]) => {
+                modes(&mut tokens, DEFAULT_READ_ONLY)?.map_or(Self::Nothing("SET"), Self::Set)
+            }
+            () if eat(&["savepoint"]) => Self::Savepoint(savepoint(&mut tokens)?),
+            () if eat(&["release"]) => Self::Release(savepoint(&mut tokens)?),
             () if eat(&["rollback to", "rollback work to", "rollback transaction to"]) => {
-                Self::Rollback { is_to_savepoint: true }
+                Self::RollbackTo(savepoint(&mut tokens)?)
             }
-            () if eat(&["commit", "end"]) => refuse_chain(tokens).map(|()| Self::Commit)?,
-            () if eat(&["rollback", "abort"]) => {
-                refuse_chain(tokens).map(|()| Self::Rollback { is_to_savepoint: false })?
-            }
-            () if eat(&["set local"]) => Self::Set(SettingChange { is_local: true, ..assignment(tokens)? }),
-            () if eat(&["set session", "set"]) => Self::Set(assignment(tokens)?),
+            () if eat(&["commit", "end"]) => refuse_chain(&mut tokens).map(|()| Self::Commit)?,
+            () if eat(&["rollback", "abort"]) => refuse_chain(&mut tokens).map(|()| Self::Rollback)?,
+            () if eat(&["set local"]) => Self::Set(SettingChange { is_local: true, ..assignment(&mut tokens)? }),
+            () if eat(&["set session", "set"]) => Self::Set(assignment(&mut tokens)?),
             () if eat(&["reset all"]) => Self::ResetAll,
             () if eat(&["reset"]) => {
                 Self::Set(SettingChange { name: setting(&mut tokens)?, value: DEFAULT.into(), is_local: false })
             }
-            () if eat(&["show tables"]) => Self::Query(Sql::new(text)),
+            () if eat(&["show tables"]) => return Ok(Self::Query(Sql::new(text))),
             () if eat(&["show"]) => Self::Show(setting(&mut tokens)?),
-            () if eat(&["deallocate prepare", "deallocate"]) => Self::Deallocate(name_or_all(tokens)?),
+            () if eat(&["deallocate prepare", "deallocate"]) => Self::Deallocate(name_or_all(&mut tokens)?),
             () if eat(&["discard all"]) => Self::Discard,
-            () if eat(&["declare"]) => declaration(tokens)?,
-            () if eat(&["fetch"]) => movement(tokens).map(|(cursor, rows)| Self::Fetch { cursor, rows })?,
-            () if eat(&["move"]) => movement(tokens).map(|(cursor, rows)| Self::Move { cursor, rows })?,
-            () if eat(&["close"]) => Self::Close(name_or_all(tokens)?),
+            () if eat(&["declare"]) => return declaration(tokens),
+            () if eat(&["fetch"]) => movement(&mut tokens).map(|(cursor, rows)| Self::Fetch { cursor, rows })?,
+            () if eat(&["move"]) => movement(&mut tokens).map(|(cursor, rows)| Self::Move { cursor, rows })?,
+            () if eat(&["close"]) => Self::Close(name_or_all(&mut tokens)?),
             () if eat(&["copy"]) => {
-                copy::read(text, tokens).map(|(query, format)| Self::Copy(Sql::new(&query), format))?
+                return copy::read(text, tokens).map(|(query, format)| Self::Copy(Sql::new(&query), format));
             }
-            () => Self::Query(Sql::new(text)),
-        })
+            () => return Ok(Self::Query(Sql::new(text))),
+        };
+        if tokens.peek().is_some() { Err(malformed(&tokens)) } else { Ok(command) }
     }
 }
 
 /// Reads a transaction's modes. `READ ONLY` or `READ WRITE` among them gives a change of `setting`.
-fn modes(tokens: Tokens, setting: &str) -> Result<Option<SettingChange>, ApiError> {
-    if tokens.clone().any(|token| token.is("serializable") || token.is("repeatable")) {
-        return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
+fn modes(tokens: &mut Tokens, setting: &str) -> Result<Option<SettingChange>, ApiError> {
+    const HARMLESS: [&str; 5] =
+        [",", "isolation level read committed", "isolation level read uncommitted", "deferrable", "not deferrable"];
+    let mut is_read_only = None;
+    loop {
+        match () {
+            () if tokens.eat("read only") => is_read_only = Some(true),
+            () if tokens.eat("read write") => is_read_only = Some(false),
+            () if tokens.eat_any(&HARMLESS) => {}
+            () if tokens.eat("isolation level") => {
+                return Err(Code::Unsupported.because("each statement sees the newest data; use READ COMMITTED"));
+            }
+            () => break,
+        }
     }
-    let access = tokens.filter(|token| token.is("only") || token.is("write")).last();
-    Ok(access.map(|it| SettingChange { name: setting.into(), value: it.is("only").to_string(), is_local: false }))
+    Ok(is_read_only.map(|it| SettingChange { name: setting.into(), value: it.to_string(), is_local: false }))
 }
 
-fn refuse_chain(mut tokens: Tokens) -> Result<(), ApiError> {
+fn refuse_chain(tokens: &mut Tokens) -> Result<(), ApiError> {
     tokens.eat_any(&["work", "transaction"]);
-    if tokens.eat("and chain") {
+    if !tokens.eat("and no chain") && tokens.eat("and chain") {
         return Err(Code::Unsupported.because("AND CHAIN is not supported; send BEGIN again"));
     }
     Ok(())
+}
+
+fn savepoint(tokens: &mut Tokens) -> Result<String, ApiError> {
+    if tokens.clone().nth(1).is_some() {
+        tokens.eat("savepoint");
+    }
+    name(tokens).map(|name| name[..name.floor_char_boundary(MAX_NAME_BYTES)].into())
 }
 
 fn name(tokens: &mut Tokens) -> Result<String, ApiError> {
     tokens.next().map(|token| token.name()).ok_or_else(|| malformed(tokens))
 }
 
-fn last_name(mut tokens: Tokens) -> Result<String, ApiError> {
-    let name = name(&mut tokens)?;
-    if tokens.peek().is_some() { Err(malformed(&tokens)) } else { Ok(name) }
-}
-
-fn name_or_all(mut tokens: Tokens) -> Result<Option<String>, ApiError> {
-    if tokens.eat("all") { Ok(None) } else { last_name(tokens).map(Some) }
+fn name_or_all(tokens: &mut Tokens) -> Result<Option<String>, ApiError> {
+    if tokens.eat("all") { Ok(None) } else { name(tokens).map(Some) }
 }
 
 fn setting(tokens: &mut Tokens) -> Result<String, ApiError> {
@@ -186,14 +210,26 @@ fn setting(tokens: &mut Tokens) -> Result<String, ApiError> {
 }
 
 /// Parses what follows `SET`.
-fn assignment(mut tokens: Tokens) -> Result<SettingChange, ApiError> {
-    let name = setting(&mut tokens)?;
+fn assignment(tokens: &mut Tokens) -> Result<SettingChange, ApiError> {
+    let name = setting(tokens)?;
     tokens.eat_any(&["=", "to"]);
     if tokens.peek().is_none() {
-        return Err(malformed(&tokens));
+        return Err(malformed(tokens));
     }
     let unquoted = |token: Token| token.string().unwrap_or_else(|| token.text.trim_matches('"').into());
-    Ok(SettingChange { name, value: tokens.take(MAX_VALUE_BYTES + 1).map(unquoted).collect(), is_local: false })
+    let (mut value, mut follows_word) = (String::new(), false);
+    // A second word can only follow a sign such as a comma. Otherwise it starts a statement whose semicolon is missing.
+    while let Some(token) = tokens.peek() {
+        let is_word = !matches!(token.text.as_bytes(), [sign] if sign.is_ascii_punctuation());
+        if std::mem::replace(&mut follows_word, is_word) && is_word {
+            break;
+        }
+        if value.len() <= MAX_VALUE_BYTES {
+            value += &unquoted(token);
+        }
+        tokens.next();
+    }
+    Ok(SettingChange { name, value, is_local: false })
 }
 
 /// Parses what follows `DECLARE`.
@@ -214,7 +250,7 @@ fn declaration(mut tokens: Tokens) -> Result<Command, ApiError> {
 }
 
 /// Parses the cursor and the number of rows that follow `FETCH` or `MOVE`.
-fn movement(mut tokens: Tokens) -> Result<(String, usize), ApiError> {
+fn movement(tokens: &mut Tokens) -> Result<(String, usize), ApiError> {
     if tokens.eat_any(&[
         "prior",
         "first",
@@ -236,5 +272,25 @@ fn movement(mut tokens: Tokens) -> Result<(String, usize), ApiError> {
         tokens.next();
     }
     tokens.eat_any(&["from", "in"]);
-    Ok((last_name(tokens)?, count.unwrap_or(1)))
+    Ok((name(tokens)?, count.unwrap_or(1)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Command;
+
+    #[test]
+    fn nothing_may_follow_a_command() {
+        let commands = "BEGIN|BEGIN WORK READ ONLY, NOT DEFERRABLE|START TRANSACTION ISOLATION LEVEL READ COMMITTED|COMMIT|\
+            END AND NO CHAIN|ROLLBACK WORK|SAVEPOINT s|RELEASE SAVEPOINT s|ROLLBACK TO s|SET a = 'b'|SET a TO b, c|\
+            SET TIME ZONE -5.5|SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE|RESET ALL|RESET a|SHOW a|UNLISTEN *|\
+            DISCARD ALL|DISCARD TEMP|DEALLOCATE ALL|CLOSE ALL|FETCH 1 FROM c|COPY t TO STDOUT";
+        for command in commands.split('|') {
+            for (rest, is_accepted) in
+                [("", true), ("; -- ;", true), ("; DROP TABLE t", false), ("\nDROP TABLE t", false)]
+            {
+                assert_eq!(Command::read(&format!("{command}{rest}")).is_ok(), is_accepted, "{command}{rest}");
+            }
+        }
+    }
 }

@@ -122,6 +122,7 @@ pub async fn send(
     link: &mut Link,
 ) -> Result<usize, Failure> {
     let Output { mut rows, mut rest, rights } = link.unless_disconnected(runner.run(sql, arguments)).await??;
+    runner.send_notices(link)?;
     let mut held = Reservation::new(bytes_to_send(&rows)).map_err(ApiError::from)?;
     let (code, width) = (if format.is_binary() { BINARY } else { 0 }, rows.schema.fields().len());
     link.send(CopyOutResponse::new(code as i8, width as i16, vec![code; width]))?;
@@ -142,6 +143,7 @@ pub async fn send(
             sent += batch.num_rows();
         }
         let Some(next) = link.unless_disconnected(runner.next_batch(&mut rest)).await?? else { break };
+        runner.send_notices(link)?;
         rows.batches = vec![next];
         held.grow(bytes_to_send(&rows).saturating_sub(held.bytes())).map_err(ApiError::from)?;
     }

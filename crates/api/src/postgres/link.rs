@@ -50,6 +50,8 @@ pub enum Failure {
     ChangedColumns,
     /// A statement of this name would change something in a read-only transaction. The session goes on.
     ReadOnly(&'static str),
+    /// An earlier statement of the transaction has failed. The session goes on.
+    InFailedTransaction,
     Connection(io::Error),
 }
 
@@ -290,6 +292,7 @@ impl Link {
             Code::Forbidden => "42501",
             Code::Overloaded => "53000",
             Code::MissingData | Code::Stale | Code::Unavailable => "58000",
+            Code::OutcomeUnknown => "08007",
             _ => "XX000",
         };
         self.send_error(severity, state, &error.message, [])
@@ -297,6 +300,15 @@ impl Link {
 
     pub fn fail_for_lack_of_portal(&mut self, name: &str) -> io::Result<()> {
         self.send_error("ERROR", "34000", &format!("there is no cursor or portal {name:?}"), [])
+    }
+
+    pub fn fail_in_failed_transaction(&mut self) -> io::Result<()> {
+        self.send_error(
+            "ERROR",
+            "25P02",
+            "current transaction is aborted, so nothing runs until it ends; send ROLLBACK",
+            [],
+        )
     }
 
     pub fn fail_as_read_only(&mut self, statement: &str) -> io::Result<()> {

@@ -135,8 +135,14 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     let cuts_fractions = fractions::are_cut_by(&startup.parameters);
     link.mark_authenticated(&service, &credential);
     let client = Client { credential, user, process_id: process, label: label(process, secret), cuts_fractions };
-    let mut session =
-        Session::new(Runner { service, client, settings, stale: Vec::new(), started: tokio::time::Instant::now() });
+    let mut session = Session::new(Runner {
+        service,
+        client,
+        settings,
+        stale: Vec::new(),
+        cancellation: Default::default(),
+        started: tokio::time::Instant::now(),
+    });
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
     session.ready(link)?;

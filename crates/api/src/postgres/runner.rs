@@ -9,6 +9,7 @@ use super::{
 use crate::{
     ApiError, Caller, Code, Credential, LOOK_FIRST, MAY_YET_HAPPEN, Query, Service,
     buffer::off_network_thread,
+    cancellation::Cancellation,
     statements::{Action, Change, Changed, Statement},
     stream::RowStream,
 };
@@ -19,12 +20,12 @@ use baton_sql::{
     Description, Parameter, Rows,
     pg_catalog::{Findings, Question, parameter_type},
 };
-use baton_types::{QueryError, in_flight::Reservation};
+use baton_types::in_flight::Reservation;
 use std::{
     hash::{DefaultHasher, Hash, Hasher},
     sync::Arc,
 };
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 /// The identity of a session's client.
 pub struct Client {
@@ -56,6 +57,8 @@ pub struct Runner {
     pub stale: Vec<Stale>,
     /// When the message that is being handled began.
     pub started: Instant,
+    /// Holds for all that the client has sent together.
+    pub cancellation: Cancellation,
 }
 
 /// A query's result.
@@ -141,12 +144,13 @@ impl Runner {
     }
 
     pub async fn run(&mut self, sql: &Sql, arguments: &[Argument]) -> Result<Output, ApiError> {
+        self.settings.fix_access_mode();
         let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
-        if let Some(Answer { value: (findings, rows), as_of, .. }) =
+        if let Some(Answer { value: (findings, rows), as_of, stale, .. }) =
             self.ask_catalog(sql, &text, Some(&parameters)).await?
         {
             findings.changes.iter().try_for_each(|change| self.settings.change(change))?;
-            return self.whole(rows, as_of, Vec::new());
+            return self.whole(rows, as_of, stale);
         }
         let (service, query) = (&self.service, self.query(&text));
         let run = |snapshot| service.engine.run_unless_large(&text, &parameters, query.sql_options(), snapshot);
@@ -164,17 +168,19 @@ impl Runner {
 
     /// Starts a query whose result is large, and waits for its first rows.
     async fn stream(&mut self, text: &str, parameters: &[Parameter]) -> Result<Output, ApiError> {
-        let refusal =
-            match RowStream::open(&self.service, &self.query(text), parameters, QueryOptions::LONGEST_LEASED).await {
-                Ok(mut rest) => {
-                    let first = self.within_timeout(rest.first()).await?;
-                    let (rows, rights) = (Rows::exact(first.schema(), vec![first]), Some(Rights(rest.rights)));
-                    return Ok(Output { rows, rest: Some(rest), rights });
-                }
-                Err(refusal) => refusal,
-            };
+        let query = self.query(text);
+        let opening = RowStream::open(&self.service, &query, parameters, QueryOptions::LONGEST_LEASED);
+        let refusal = match self.within_limits(opening).await? {
+            Ok(mut rest) => {
+                let first = self.within_limits(rest.first()).await??;
+                self.stale = rest.take_stale();
+                let (rows, rights) = (Rows::exact(first.schema(), vec![first]), Some(Rights(rest.rights)));
+                return Ok(Output { rows, rest: Some(rest), rights });
+            }
+            Err(refusal) => refusal,
+        };
         // No lease can be had now, but the result may still fit in memory.
-        match self.service.sql(&self.query(text), parameters).await {
+        match self.within_limits(self.service.sql(&self.query(text), parameters)).await? {
             Err(error) if error.code == Code::TooLarge => Err(refusal),
             answer => answer.and_then(|it| self.whole(it.value, it.as_of, it.stale)),
         }
@@ -183,16 +189,17 @@ impl Runner {
     /// The next batch of `rest`, which is emptied at the end of a whole result.
     pub async fn next_batch(&mut self, rest: &mut Option<RowStream>) -> Result<Option<RecordBatch>, ApiError> {
         let Some(stream) = rest else { return Ok(None) };
-        let batch = self.within_timeout(stream.next()).await?;
-        self.stale.extend(rest.take_if(|_| batch.is_none()).into_iter().flat_map(RowStream::into_stale));
+        let batch = self.within_limits(stream.next()).await??;
+        self.stale.extend(stream.take_stale());
+        rest.take_if(|_| batch.is_none());
         Ok(batch)
     }
 
-    /// A stream can outlast many statements, so the `statement_timeout` goes by the one that waits for it.
-    async fn within_timeout<T>(&self, wait: impl Future<Output = Result<T, ApiError>>) -> Result<T, ApiError> {
-        let Some(limit) = self.settings.current.timeout else { return wait.await };
-        let left = limit.checked_sub(self.started.elapsed()).ok_or(QueryError::Deadline)?;
-        timeout(left, wait).await.map_err(|_| QueryError::Deadline)?
+    /// Ends a wait at a cancellation or at the `statement_timeout`. A stream can outlast many statements, so that goes by the
+    /// one that waits for it.
+    async fn within_limits<T>(&self, wait: impl Future<Output = T>) -> Result<T, ApiError> {
+        let deadline = self.settings.current.timeout.and_then(|limit| self.started.checked_add(limit));
+        self.cancellation.limit(deadline, wait).await
     }
 
     /// Makes a change. Returns its tag for `CommandComplete`, and what it has done.
@@ -204,8 +211,16 @@ impl Runner {
     ) -> Result<(String, Changed), ApiError> {
         let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
         let (service, query) = (&self.service, self.query(&text));
-        let caller = service.identify(query.by).await?;
-        let statement = Statement { service, change, query, parameters: &parameters, receipt: &|_| None };
+        // Elsewhere, the same names stand for Druid's tables, which have other rows.
+        if self.ask_catalog(sql, &text, None).await?.is_some() {
+            return Err(
+                Code::Unsupported.because("a query of PostgreSQL's catalog cannot be part of a view, or fill a table")
+            );
+        }
+        let caller = self.within_limits(service.identify(query.by)).await??;
+        let (cancellation, started) = (&self.cancellation, self.started);
+        let statement =
+            Statement { service, change, query, parameters: &parameters, receipt: &|_| None, cancellation, started };
         let changed = statement
             .run(&caller)
             .await
@@ -243,7 +258,7 @@ impl Runner {
 
     /// Authenticates the client as a new query of this session would.
     pub async fn identify(&self) -> Result<Caller, ApiError> {
-        let pin = self.service.broker.pin(self.settings.current.allow_stale).await?;
+        let pin = self.within_limits(self.service.broker.pin(self.settings.current.allow_stale)).await??;
         self.service.authenticator.identify(&self.client.credential, pin.catalog)
     }
 

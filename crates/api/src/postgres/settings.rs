@@ -176,42 +176,118 @@ pub struct Settings {
     /// The values without any `SET LOCAL`, which become current when the transaction ends.
     lasting: Values,
     initial: Values,
+    /// What `lasting` was when the transaction began, once a setting has been changed in it.
+    before: Option<Values>,
+    /// Whether it is too late to make a read-only transaction writable.
+    is_access_mode_fixed: bool,
+}
+
+/// The settings at a savepoint.
+pub struct SavedSettings {
+    current: Values,
+    lasting: Values,
+}
+
+/// The names and values in a startup message's `options`, as in `-c name=value --name=value`. A backslash escapes a space.
+fn options(text: &str) -> Vec<(String, String)> {
+    let (mut words, mut characters) = (vec![String::new()], text.chars());
+    while let Some(character) = characters.next() {
+        let word = words.last_mut().expect("it starts with one");
+        match character {
+            '\\' => word.extend(characters.next()),
+            _ if character.is_ascii_whitespace() => words.push(String::new()),
+            _ => word.push(character),
+        }
+    }
+    let option = |word: &String| {
+        let option = word.strip_prefix("--").or(word.strip_prefix("-c")).unwrap_or(word);
+        let (name, value) = option.split_once('=').unwrap_or((option, ""));
+        (!option.is_empty()).then(|| (name.replace('-', "_"), value.into()))
+    };
+    words.iter().filter_map(option).collect()
 }
 
 impl Settings {
     /// Builds the settings from the parameters of the client's startup message.
     pub fn at_start(parameters: &BTreeMap<String, String>) -> Result<Self, ApiError> {
         let mut initial = Values::default();
-        let mut set = |(name, value)| initial.set(name, value, &Values::default());
+        let mut set = |name: &str, value: &str| initial.set(name, value, &Values::default());
         for (name, value) in parameters {
             match name.as_str() {
                 // We speak UTF-8 whatever is asked, and say so in the reply.
                 "user" | "database" | "client_encoding" => {}
-                "options" => {
-                    let options = value.split("-c").map(str::trim).filter(|it| !it.is_empty());
-                    options.map(|option| option.split_once('=').unwrap_or((option, ""))).try_for_each(&mut set)?;
-                }
+                "options" => options(value).iter().try_for_each(|(name, value)| set(name, value))?,
                 _ if name.starts_with("_pq_.") => {}
-                _ => set((name, value))?,
+                _ => set(name, value)?,
             }
         }
-        Ok(Self { current: initial.clone(), lasting: initial.clone(), initial })
+        Ok(Self {
+            current: initial.clone(),
+            lasting: initial.clone(),
+            initial,
+            before: None,
+            is_access_mode_fixed: false,
+        })
     }
 
     pub fn change(&mut self, SettingChange { name, value, is_local }: &SettingChange) -> Result<(), ApiError> {
-        self.current.set(name, value, &self.initial)?;
-        if *is_local || name.eq_ignore_ascii_case(READ_ONLY) {
-            Ok(())
-        } else {
-            self.lasting.set(name, value, &self.initial)
+        let (mut changed, is_access_mode) = (self.begin_change(), name.eq_ignore_ascii_case(READ_ONLY));
+        changed.set(name, value, &self.initial)?;
+        let may_become_writable = !self.is_access_mode_fixed && !value.eq_ignore_ascii_case(DEFAULT);
+        if self.current.is_read_only() && !changed.is_read_only() && !may_become_writable {
+            return Err(
+                Code::Conflict.because("a transaction becomes writable only by READ WRITE before its first query")
+            );
+        }
+        self.current = changed;
+        if *is_local || is_access_mode { Ok(()) } else { self.lasting.set(name, value, &self.initial) }
+    }
+
+    /// Notes what a rollback restores. Returns the current values, in which no change of a default lifts read-only mode.
+    fn begin_change(&mut self) -> Values {
+        self.before.get_or_insert_with(|| self.lasting.clone());
+        let read_only = self.current.read_only.or(self.current.default_read_only.then_some(true));
+        Values { read_only, ..self.current.clone() }
+    }
+
+    /// Must be called at each query and savepoint.
+    pub fn fix_access_mode(&mut self) {
+        self.is_access_mode_fixed = true;
+    }
+
+    pub fn save(&self) -> SavedSettings {
+        SavedSettings { current: self.current.clone(), lasting: self.lasting.clone() }
+    }
+
+    pub fn restore(&mut self, SavedSettings { current, lasting }: &SavedSettings) {
+        (self.current, self.lasting) = (current.clone(), lasting.clone());
+    }
+
+    /// Has the transaction's end put back the settings that it began with.
+    pub fn undo_transaction(&mut self) {
+        if let Some(before) = self.before.take() {
+            self.lasting = before;
         }
     }
 
     pub fn end_transaction(&mut self) {
+        (self.before, self.is_access_mode_fixed) = (None, false);
         self.current.clone_from(&self.lasting);
     }
 
+    /// Resets all but the transaction's access mode.
     pub fn reset(&mut self) {
-        (self.current, self.lasting) = (self.initial.clone(), self.initial.clone());
+        let read_only = self.begin_change().read_only;
+        (self.current, self.lasting) = (Values { read_only, ..self.initial.clone() }, self.initial.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn options_are_split_only_at_spaces() {
+        let found = super::options(r" -c application_name=etl-cron\ -c  -cjit=on --statement-timeout=5s");
+        let wanted = [("application_name", "etl-cron -c"), ("jit", "on"), ("statement_timeout", "5s")];
+        assert_eq!(found, wanted.map(|(name, value)| (name.to_owned(), value.to_owned())));
     }
 }

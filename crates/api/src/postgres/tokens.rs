@@ -173,6 +173,20 @@ pub fn statements(text: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// The statement of a text that may have only one. It is empty if the text has none.
+pub fn only_statement(text: &str) -> Result<&str, ApiError> {
+    let mut statements = statements(text);
+    let first = statements.next().unwrap_or_default();
+    statements.next().map_or(Ok(first), |_| Err(Code::Syntax.because("send one statement at a time")))
+}
+
+/// Splits `text` into the statements that end in `;`, and the unfinished one after them.
+pub fn split_script(text: &str) -> (Vec<&str>, Option<&str>) {
+    let mut finished: Vec<_> = statements(text).collect();
+    let unfinished = finished.pop_if(|_| Tokens::new(text).last().is_some_and(|last| !last.is(";")));
+    (finished, unfinished)
+}
+
 /// A query's text with `?` for each string and number, and without comments, for logs that no erasure reaches. A native
 /// query is all strings, so nothing of it is left. An alias may be a value too, so the only names that stay are those of
 /// functions, and the `known` ones, which are in lower case.

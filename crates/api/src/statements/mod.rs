@@ -9,20 +9,30 @@ mod write;
 
 pub use syntax::{Action, Change, is_change};
 
-use crate::{ApiError, Caller, Code, Query, Service};
-use baton_broker::Stale;
-use baton_catalog::{Op, Receipt, Relation, RelationOp, Right};
+use crate::{
+    ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service, cancellation::Cancellation, commit::Target,
+    http::wait_until_saved,
+};
+use baton_broker::{QueryOptions, Stale};
+use baton_catalog::{Op, QueryOp, Receipt, Relation, RelationOp, Right};
 use baton_sql::Parameter;
 use baton_types::{Version, ViewSpec};
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 use syntax::Kind;
+use tokio::time::{Instant, timeout};
+use write::OpenLoad;
+
+/// How long a statement that is stopped during its commit waits to learn whether that was made.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What a statement has done.
 #[derive(Default)]
 pub struct Changed {
     /// How many rows it has added.
     pub rows: u64,
-    /// Its commit, unless `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
+    /// Whether `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
+    pub has_no_effect: bool,
+    /// The commit of its effect, once that has been made.
     pub version: Option<Version>,
     pub stale: Vec<Stale>,
     pub note: Option<String>,
@@ -37,18 +47,66 @@ pub struct Statement<'a> {
     pub parameters: &'a [Parameter],
     /// Makes the receipt of a request that has an idempotency key.
     pub receipt: &'a (dyn Fn(&Changed) -> Option<Receipt> + Sync),
+    pub cancellation: &'a Cancellation,
+    /// When its timeout began to count.
+    pub started: Instant,
+}
+
+/// A statement that has done all but its commit.
+struct Prepared {
+    /// `None` if there is nothing to do.
+    op: Option<Op>,
+    changed: Changed,
+    /// The load that `op` finishes.
+    load: Option<OpenLoad>,
+}
+
+impl From<RelationOp> for Prepared {
+    fn from(op: RelationOp) -> Self {
+        Self { op: Some(Op::Relation(op)), changed: Changed::default(), load: None }
+    }
 }
 
 impl Statement<'_> {
     /// `caller` must have been authenticated after the statement arrived. Dropping the future before the commit cancels it.
     pub async fn run(&self, caller: &Caller) -> Result<Changed, ApiError> {
+        let _watch = self.service.registry.watch(&self.query, self.cancellation);
+        let time_limit = self.query.own_timeout.unwrap_or(Duration::MAX).min(QueryOptions::LONGEST_LEASED);
+        let deadline = Some(self.started + time_limit);
+        let outcome = async {
+            let Prepared { op, changed, load } = self.cancellation.limit(deadline, self.prepare(caller)).await??;
+            self.cancellation.check()?;
+            let mut commit = pin!(self.commit(caller, op, changed));
+            let why = match self.cancellation.limit(deadline, &mut commit).await {
+                Ok(outcome) => return outcome,
+                Err(why) => why,
+            };
+            // The commit may be on its way. The catalog takes either it or the load's abortion, and its reply tells which.
+            drop(load);
+            match timeout(OUTCOME_TIMEOUT, commit).await {
+                Ok(Err(refusal)) if refusal.code != Code::OutcomeUnknown => Err(why),
+                Ok(outcome) => outcome,
+                Err(_) => Err(Code::OutcomeUnknown.because(format!(
+                    "a timeout or a cancellation came while the statement was being committed{MAY_YET_HAPPEN}"
+                ))),
+            }
+        };
+        // The catalog's refusals are worded for the routes of tables.
+        outcome.await.map_err(|error| match error.code {
+            Code::BadRequest => ApiError { code: Code::InvalidQuery, ..error },
+            Code::NotFound => ApiError { code: Code::Conflict, ..error },
+            _ => error,
+        })
+    }
+
+    async fn prepare(&self, caller: &Caller) -> Result<Prepared, ApiError> {
         let Change { action, name, .. } = self.change;
         match action {
             Action::Insert => drop(caller.rows(name, Right::Write)?),
             _ => caller.require_admin()?,
         }
-        let outcome = match (action, caller.catalog.relation(name)) {
-            (&Action::CreateView { may_replace }, _) => self.create_view(caller, may_replace).await,
+        match (action, caller.catalog.relation(name)) {
+            (&Action::CreateView { may_replace }, _) => self.create_view(may_replace).await,
             (Action::CreateTable { if_absent: true }, Some(_)) => Ok(nothing_done(format!("{name} exists"))),
             (Action::CreateTable { .. }, _) => self.create_table(caller).await,
             (Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. }, None) => {
@@ -62,23 +120,22 @@ impl Statement<'_> {
                 Action::Drop { kind: Kind::View, .. } | Action::Rename { kind: Kind::View, .. },
                 Some(Relation::Table(_)),
             ) => Err(invalid(format!("{name} is a table, not a view"))),
-            (Action::Insert, Some(Relation::Table(id))) => self.insert(caller, &caller.catalog.tables[&id]).await,
-            (&Action::Drop { cascades, .. }, Some(relation)) => {
-                self.define(caller, RelationOp::Drop { relation, cascades }).await
-            }
+            (Action::Insert, Some(Relation::Table(id))) => self.insert(&caller.catalog.tables[&id]).await,
+            (&Action::Drop { cascades, .. }, Some(relation)) => Ok(RelationOp::Drop { relation, cascades }.into()),
             (Action::Rename { to, .. }, Some(relation)) => {
-                self.define(caller, RelationOp::Rename { relation, to: to.clone() }).await
+                // The catalog refuses a table that has taken an append, but learns of one only when it is saved.
+                if let Some(table) = caller.catalog.table(name)
+                    && table.spec.source.kafka.is_none()
+                    && table.tails.iter().any(|tail| !tail.is_unidentified())
+                {
+                    wait_until_saved(self.service, table, |_| true, "such a table cannot be renamed").await?;
+                }
+                Ok(RelationOp::Rename { relation, to: to.clone() }.into())
             }
-        };
-        // The catalog's refusals are worded for the routes of tables.
-        outcome.map_err(|error| match error.code {
-            Code::BadRequest => ApiError { code: Code::InvalidQuery, ..error },
-            Code::NotFound => ApiError { code: Code::Conflict, ..error },
-            _ => error,
-        })
+        }
     }
 
-    async fn create_view(&self, caller: &Caller, may_replace: bool) -> Result<Changed, ApiError> {
+    async fn create_view(&self, may_replace: bool) -> Result<Prepared, ApiError> {
         let Self { service, change: Change { name, columns: names, .. }, query, .. } = self;
         let quoted: Vec<_> = names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\""))).collect();
         let sql = match &quoted[..] {
@@ -95,27 +152,33 @@ impl Statement<'_> {
         }
         let columns = columns::of_result(&description.schema, &[])?;
         let view = Arc::new(ViewSpec { name: name.clone(), sql, columns, reads: description.reads });
-        self.define(caller, RelationOp::CreateView { view, may_replace }).await
+        Ok(RelationOp::CreateView { view, may_replace }.into())
     }
 
-    async fn define(&self, caller: &Caller, op: RelationOp) -> Result<Changed, ApiError> {
-        self.commit(caller, Op::Relation(op), Changed::default()).await
-    }
-
-    /// Commits the op that makes the change, if the caller still has the rights that the statement began with.
-    async fn commit(&self, caller: &Caller, op: Op, changed: Changed) -> Result<Changed, ApiError> {
-        if self.service.identify(self.query.by).await?.rights_tag() != caller.rights_tag() {
-            return Err(Code::Forbidden.because("your rights have changed since the statement began"));
-        }
-        let version = self.service.broker.propose_with(op, (self.receipt)(&changed)).await?;
-        let (Change { action, name, .. }, subject) = (self.change, self.query.by.subject().map(tracing::field::debug));
-        tracing::info!(user = caller.name.as_deref(), subject, %version, "{} {name}", action.tag());
+    async fn commit(&self, caller: &Caller, op: Option<Op>, changed: Changed) -> Result<Changed, ApiError> {
+        let Change { action, name, .. } = self.change;
+        let (what, receipt) = (format!("{} {name}", action.tag()), (self.receipt)(&changed));
+        let Some(op) = op else {
+            // A late copy of the request could find something to do, so its key is recorded, with an op that has no effect.
+            if receipt.is_some() {
+                let nothing = Op::Query(self.query.options.id, QueryOp::Forget);
+                self.service.commit(caller, Target::Cluster, &format!("no effect of {what}"), nothing, receipt).await?;
+            }
+            return Ok(changed);
+        };
+        let target = match (action, &op) {
+            (Action::Insert, Op::Table(table, _)) => Target::Filled(*table),
+            (Action::CreateTable { .. } | Action::CreateView { .. }, _) => Target::Cluster,
+            _ => Target::Named(name),
+        };
+        let version = self.service.commit(caller, target, &what, op, receipt).await?;
         Ok(Changed { version: Some(version), ..changed })
     }
 }
 
-fn nothing_done(why: String) -> Changed {
-    Changed { note: Some(format!("{why}, so nothing was done")), ..Changed::default() }
+fn nothing_done(why: String) -> Prepared {
+    let note = Some(format!("{why}, so nothing was done"));
+    Prepared { op: None, changed: Changed { note, has_no_effect: true, ..Changed::default() }, load: None }
 }
 
 fn invalid(why: impl ToString) -> ApiError {

@@ -61,11 +61,7 @@ fn unsupported() -> ApiError {
 impl Change {
     /// Reads a text that [`is_change`]. Also gives the statement's query, if it has one.
     pub fn read(text: &str) -> Result<(Self, Option<&str>), ApiError> {
-        let mut statements = tokens::statements(text);
-        let (Some(statement), None) = (statements.next(), statements.next()) else {
-            return Err(Code::Syntax.because("send one statement at a time"));
-        };
-        let mut tokens = Tokens::new(statement);
+        let mut tokens = Tokens::new(tokens::only_statement(text)?);
         let action = match () {
             () if tokens.eat("create view") => Action::CreateView { may_replace: false },
             () if tokens.eat("create or replace view") => Action::CreateView { may_replace: true },

@@ -1,7 +1,7 @@
 //! `CREATE TABLE ... AS` and `INSERT`: a stream of rows becomes a load.
 
 use super::{
-    Changed, Statement,
+    Changed, Prepared, Statement,
     columns::{self, Mapping},
 };
 use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Service, buffer, stream::RowStream};
@@ -20,7 +20,7 @@ const FILES_AT_ONCE: usize = 3;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A load that is aborted when this is dropped, unless it has ended by then.
-struct OpenLoad {
+pub(super) struct OpenLoad {
     id: LoadId,
     table: Arc<Table>,
     _until_dropped: oneshot::Sender<Infallible>,
@@ -103,7 +103,7 @@ impl OpenLoad {
 }
 
 impl Statement<'_> {
-    pub(super) async fn create_table(&self, caller: &Caller) -> Result<Changed, ApiError> {
+    pub(super) async fn create_table(&self, caller: &Caller) -> Result<Prepared, ApiError> {
         caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
         let (first, rest) = self.open_result().await?;
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
@@ -111,17 +111,17 @@ impl Statement<'_> {
             self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
         let mapping = Mapping::new(&columns, &spec, self.query.time_zone)?;
         let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
-        self.load(caller, OpenLoad::begin(self.service, begin).await?, &mapping, first, rest).await
+        self.load(OpenLoad::begin(self.service, begin).await?, &mapping, first, rest).await
     }
 
-    pub(super) async fn insert(&self, caller: &Caller, table: &Table) -> Result<Changed, ApiError> {
+    pub(super) async fn insert(&self, table: &Table) -> Result<Prepared, ApiError> {
         let begin = |load| Op::Table(table.id, TableOp::BeginLoad { load, replace: None });
         // From here on, a change of the table's columns aborts the load.
         let load = OpenLoad::begin(self.service, begin).await?;
         let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
         let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
         let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
-        self.load(caller, load, &mapping, first, rest).await
+        self.load(load, &mapping, first, rest).await
     }
 
     async fn open_result(&self) -> Result<(RecordBatch, RowStream), ApiError> {
@@ -133,18 +133,18 @@ impl Statement<'_> {
     /// Stages all rows, and finishes the load.
     async fn load(
         &self,
-        caller: &Caller,
         load: OpenLoad,
         mapping: &Mapping,
         first: RecordBatch,
         mut rest: RowStream,
-    ) -> Result<Changed, ApiError> {
+    ) -> Result<Prepared, ApiError> {
         let (rows, files) = tokio::select! {
             staged = load.stage_all(&self.service.broker, mapping, first, &mut rest) => staged?,
             refusal = load.keep_alive(self.service) => return Err(refusal),
         };
         let note = load.table.spec.dedupe.as_ref().map(|_| Dedupe::NOTE_FOR_LOADS.into());
         let finish = Op::Table(load.table.id, TableOp::FinishLoad { load: load.id, files });
-        self.commit(caller, finish, Changed { rows, version: None, stale: rest.into_stale(), note }).await
+        let changed = Changed { rows, stale: rest.take_stale(), note, ..Changed::default() };
+        Ok(Prepared { op: Some(finish), changed, load: Some(load) })
     }
 }

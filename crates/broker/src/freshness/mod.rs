@@ -10,12 +10,13 @@ mod watch;
 pub use appends::AppendUnderWay;
 pub(crate) use watch::keep_watching;
 
-use crate::Broker;
+use crate::{Broker, Lease};
 use baton_catalog::{Catalog, Table};
 use baton_types::{Millis, Partition, QueryError, TableId, time};
 use futures::future::select;
 use parking_lot::{Mutex, RwLock};
 use progress::{Doubt, Progress};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
     fmt,
@@ -38,7 +39,7 @@ pub const STALE_AFTER: Duration = Duration::from_secs(15);
 const CATCH_UP_TIME: Duration = Duration::from_secs(3);
 
 /// A table whose newest records an answer may lack. Nothing here tells how many they are, so any reader may see it.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stale {
     pub table: String,
     /// Every record that was in the table's log then is counted. It is 0 if no such time is known.
@@ -61,7 +62,7 @@ impl fmt::Display for Stale {
 }
 
 /// Why a table is stale.
-#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum StaleReason {
     #[error("partition {0} is stopped")]
     Stopped(Partition),
@@ -156,10 +157,12 @@ pub(crate) struct Check {
     may_restart: bool,
     must_restart: AtomicBool,
     stale: Mutex<Vec<Stale>>,
+    /// Told of each stale table at once, since a long query's rows leave before it ends.
+    lease: Option<Arc<Lease>>,
 }
 
 impl Check {
-    pub fn new(arrived: Instant, options: &crate::QueryOptions, is_current: bool) -> Self {
+    pub fn new(arrived: Instant, options: &crate::QueryOptions, is_current: bool, lease: Option<Arc<Lease>>) -> Self {
         // Most of the timeout is kept for the query itself, unless that would be refused.
         let spare_time = options.timeout / 4 * if options.max_lag.is_some() { 3 } else { 1 };
         Self {
@@ -172,6 +175,7 @@ impl Check {
             may_restart: !options.is_long,
             must_restart: AtomicBool::new(false),
             stale: Mutex::default(),
+            lease,
         }
     }
 
@@ -195,6 +199,7 @@ impl Check {
         }
         let mut noted = self.stale.lock();
         if noted.iter().all(|it| it.table != stale.table) {
+            self.lease.iter().for_each(|lease| lease.stale.lock().push(stale.clone()));
             noted.push(stale);
         }
         Ok(())

@@ -135,7 +135,14 @@ async fn ask_to_migrate(transport: &TcpTransport, coordinator: &str) -> Result<(
         return Err(CallError::Outdated(outdated.node.name));
     }
     let op = Op::FinishUpgrade(Format::PREVIOUS);
-    let proposal = Propose { stamp: status.version, id: SystemEnv.random(), op, receipt: None, clock: SystemEnv.now() };
+    let proposal = Propose {
+        stamp: status.version,
+        id: SystemEnv.random(),
+        op,
+        receipt: None,
+        premises: None,
+        clock: SystemEnv.now(),
+    };
     if let Err(error) = transport.call(coordinator, proposal, MIGRATION_TIMEOUT).await {
         tracing::warn!(%error, "cannot migrate the catalog yet; waiting");
     }

@@ -116,7 +116,14 @@ async fn a_deposed_leader_does_not_refuse_what_its_successor_has_committed() {
     let (old, load) = (rig.leading().await, LoadId(1));
     rig.process(&old).pause();
     let stamp = rig.propose(Op::Table(TABLE, TableOp::BeginLoad { load, replace: None })).await.unwrap();
-    let abort = Propose { stamp, id: 1, op: Op::Table(TABLE, TableOp::AbortLoad(load)), receipt: None, clock: START };
+    let abort = Propose {
+        stamp,
+        id: 1,
+        op: Op::Table(TABLE, TableOp::AbortLoad(load)),
+        receipt: None,
+        premises: None,
+        clock: START,
+    };
     let version = rig.leader.call(abort.clone(), seconds(5)).await.unwrap();
     rig.checkpoint(0).await.unwrap();
     assert_eq!(rig.leader.call(abort.clone(), seconds(5)).await, Ok(version), "a repeat gets the same reply");
@@ -140,7 +147,10 @@ async fn a_late_copy_of_a_refused_request_is_refused_too_by_any_leader() {
     let early = [(1, Op::Table(TABLE, TableOp::FinishLoad { load, files: 1 })), (2, Op::Forget(node))];
     let all_are_refused = async || {
         for (id, op) in early.clone() {
-            let reply = rig.leader.call(Propose { stamp, id, op, receipt: None, clock: START }, seconds(10)).await;
+            let reply = rig
+                .leader
+                .call(Propose { stamp, id, op, receipt: None, premises: None, clock: START }, seconds(10))
+                .await;
             assert!(matches!(reply, Err(CallError::Refused(_))), "{reply:?}");
         }
     };

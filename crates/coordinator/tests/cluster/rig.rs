@@ -302,7 +302,9 @@ impl Rig {
 
     pub async fn propose(&self, op: Op) -> Result<Version, CallError> {
         let (stamp, id) = (self.catalog().await.version, self.client.random());
-        self.leader.call(Propose { stamp, id, op, receipt: None, clock: self.client.now() }, seconds(30)).await
+        self.leader
+            .call(Propose { stamp, id, op, receipt: None, premises: None, clock: self.client.now() }, seconds(30))
+            .await
     }
 
     pub async fn status(&self) -> Status {

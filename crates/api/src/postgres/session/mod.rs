@@ -1,6 +1,7 @@
 //! One client's session: the simple and the extended query protocols, prepared statements, portals and cursors.
 
 mod perform;
+mod transaction;
 
 use super::{
     arguments::{self, Argument},
@@ -14,6 +15,7 @@ use super::{
     values::{self, Cells},
 };
 use crate::{ApiError, Code, buffer::off_network_thread};
+use arrow_schema::SchemaRef;
 use baton_pg_catalog::Type;
 use baton_sql::{Description, Rows};
 use baton_types::{Value, in_flight};
@@ -22,7 +24,7 @@ use pgwire::messages::{
     PgWireFrontendMessage as Front,
     data::{NoData, ParameterDescription},
     extendedquery::{Bind, BindComplete, CloseComplete, Parse, ParseComplete, PortalSuspended},
-    response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus},
+    response::{CommandComplete, EmptyQueryResponse, ReadyForQuery},
     startup::ParameterStatus,
 };
 use std::{
@@ -30,15 +32,22 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
+use transaction::{State, Transaction};
 
 const MAX_STATEMENTS: usize = 1_000;
 /// The limit on the total size of a session's prepared statements.
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
 /// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
+
+/// How long a broker that is stopping waits for the next message of a request that has begun.
+const REST_OF_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// For how long a broker that is stopping begins further changes of a batch. It must answer within 10 s.
+const LAST_CHANGE_AFTER: Duration = Duration::from_secs(5);
 
 const CHANGES_STAY: &str = "The transaction's earlier changes stay, since each statement takes effect at once";
 
@@ -49,10 +58,9 @@ pub struct Session {
     runner: Runner,
     statements: BTreeMap<Name, Statement>,
     portals: BTreeMap<Name, Portal>,
-    in_transaction: bool,
-    /// Whether a statement of this transaction has changed something, or may have. Statements that are sent together count as
-    /// one transaction, as they do in PostgreSQL.
-    has_changes: bool,
+    transaction: Transaction,
+    /// When the session saw that its broker is stopping.
+    stopping_since: Option<Instant>,
     last_fractions: LastFractions,
     /// The portal that has run for its description, with nothing flushed or executed since. To execute it is part of the
     /// same request, so its rights need no second look at the catalog's head.
@@ -71,8 +79,8 @@ impl Session {
             runner,
             statements: BTreeMap::new(),
             portals: BTreeMap::new(),
-            in_transaction: false,
-            has_changes: false,
+            transaction: Transaction::default(),
+            stopping_since: None,
             last_fractions: LastFractions::default(),
             just_run: None,
             reported: None,
@@ -81,7 +89,7 @@ impl Session {
 
     /// Sends `ReadyForQuery`, after reporting the settings if one has changed.
     pub fn ready(&mut self, link: &mut Link) -> io::Result<()> {
-        if !self.in_transaction {
+        if self.transaction.state == State::Implicit {
             self.end_transaction();
         }
         let settings = &self.runner.settings.current;
@@ -91,15 +99,11 @@ impl Session {
                 .reported()
                 .try_for_each(|(name, value)| link.send(ParameterStatus::new(name.into(), value.into())))?;
         }
-        link.send(ReadyForQuery::new(if self.in_transaction {
-            TransactionStatus::Transaction
-        } else {
-            TransactionStatus::Idle
-        }))
+        link.send(ReadyForQuery::new(self.transaction.status()))
     }
 
     fn end_transaction(&mut self) {
-        (self.in_transaction, self.has_changes) = (false, false);
+        self.transaction = Transaction::default();
         self.portals.retain(|_, portal| portal.is_held_cursor() == Some(true));
         self.runner.settings.end_transaction();
     }
@@ -135,7 +139,26 @@ impl Session {
         // After an error, messages are skipped up to the next `Sync`.
         let mut skipping = false;
         let mut watch = IdleWatch::new();
-        while let Some(message) = stop.run_until_cancelled(self.receive(&mut link, &mut watch)).await.transpose()? {
+        let _cancellations = self.runner.service.registry.watch(&self.runner.query(""), &self.runner.cancellation);
+        let mut is_within_turn = false;
+        loop {
+            let stopped = async {
+                stop.cancelled().await;
+                if is_within_turn {
+                    sleep(REST_OF_REQUEST_TIMEOUT).await;
+                }
+            };
+            let message = tokio::select! {
+                biased;
+                () = stopped => return link.flush().await,
+                message = self.receive(&mut link, &mut watch) => message?,
+            };
+            if stop.is_cancelled() {
+                self.stopping_since.get_or_insert_with(Instant::now);
+            }
+            if !is_within_turn {
+                self.runner.cancellation.reset();
+            }
             let ends_turn = matches!(message, Front::Sync(_) | Front::Query(_));
             let flushes = ends_turn || matches!(message, Front::Flush(_));
             // The session ends, so that a pool connects again with a new token. A `Sync` only ends what ran before.
@@ -151,19 +174,11 @@ impl Session {
             };
             // Those of a statement that has failed must not be taken for the next one's.
             self.runner.stale.clear();
-            match &outcome {
-                Err(Failure::Statement(error)) if self.has_changes && error.code != Code::OutcomeUnknown => {
-                    link.fail(&error.code.because(format!("{error}. {CHANGES_STAY}")), "ERROR")?
-                }
-                Err(Failure::ReadOnly(tag)) => link.fail_as_read_only(tag)?,
-                Err(Failure::Statement(error)) => link.fail(error, "ERROR")?,
-                Err(Failure::NoPortal(name)) => link.fail_for_lack_of_portal(name)?,
-                Err(Failure::ChangedColumns) => {
-                    link.fail_for_changed_columns(self.runner.client.cuts_fractions.then_some(fractions::HINT))?
-                }
-                Err(Failure::Connection(error)) => return Err(error.kind().into()),
-                Ok(()) => {}
+            if let Err(failure) = &outcome {
+                self.transaction.fail(&mut self.runner.settings);
+                self.report(failure, &mut link)?;
             }
+            is_within_turn = !ends_turn;
             skipping = (skipping || outcome.is_err()) && !ends_turn;
             if ends_turn {
                 self.ready(&mut link)?;
@@ -174,6 +189,38 @@ impl Session {
             if flushes || outcome.is_err() { link.flush().await? } else { link.flush_if_full().await? }
         }
         Ok(())
+    }
+
+    fn report(&self, failure: &Failure, link: &mut Link) -> io::Result<()> {
+        // Drivers take some errors to mean that the whole transaction was undone, and send it again without a word.
+        let has_changes = self.transaction.changes > 0;
+        match failure {
+            Failure::Statement(error) if has_changes => {
+                let code = if error.code == Code::NotFound { Code::Conflict } else { error.code };
+                link.fail(&code.because(format!("{error}. {CHANGES_STAY}")), "ERROR")
+            }
+            Failure::ChangedColumns if has_changes => {
+                let why = format!("the types of a prepared statement have changed; prepare it again. {CHANGES_STAY}");
+                link.fail(&Code::Conflict.because(why), "ERROR")
+            }
+            Failure::ChangedColumns => {
+                link.fail_for_changed_columns(self.runner.client.cuts_fractions.then_some(fractions::HINT))
+            }
+            Failure::Statement(error) => link.fail(error, "ERROR"),
+            Failure::ReadOnly(tag) => link.fail_as_read_only(tag),
+            Failure::NoPortal(name) => link.fail_for_lack_of_portal(name),
+            Failure::InFailedTransaction => link.fail_in_failed_transaction(),
+            Failure::Connection(error) => Err(error.kind().into()),
+        }
+    }
+
+    /// Must pass before a command is prepared, described or run.
+    fn admit(&self, command: &Command) -> Result<(), Failure> {
+        match self.transaction.state {
+            _ if command.ends_failure() => Ok(()),
+            State::Failed => Err(Failure::InFailedTransaction),
+            _ => Ok(self.runner.cancellation.check()?),
+        }
     }
 
     async fn handle(&mut self, message: Front, link: &mut Link) -> Result<(), Failure> {
@@ -234,6 +281,9 @@ impl Session {
         let mut next_text = || off_network_thread(text.len(), || texts.next());
         let mut next = Some(next_text().unwrap_or(""));
         while let Some(text) = next {
+            if let Err(expired) = self.runner.client.credential.require_unexpired() {
+                return Ok(link.hang_up(&expired).await?);
+            }
             self.runner.started = Instant::now();
             let mut portal = Portal::new(Statement::new(text, Vec::new(), text.len())?, Vec::new(), Vec::new())?;
             if let Command::Fetch { cursor, .. } = &portal.statement.command {
@@ -247,15 +297,17 @@ impl Session {
         Ok(())
     }
 
-    fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> Result<(), ApiError> {
+    fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> Result<(), Failure> {
         self.statements.remove(&name);
         let types = type_oids.into_iter().map(arguments::declared_type).collect::<Result<Vec<_>, _>>()?;
         let bytes = query.len() + name.as_ref().map_or(0, String::len) + size_of_val(&types[..]);
         let held: usize = self.statements.values().map(|statement| statement.bytes).sum();
         if self.statements.len() >= MAX_STATEMENTS || held + bytes > MAX_STATEMENT_BYTES {
-            return Err(Code::TooLarge.because("this session has too many prepared statements; close some"));
+            return Err(Code::TooLarge.because("this session has too many prepared statements; close some").into());
         }
-        self.statements.insert(name, Statement::new(&query, types, bytes)?);
+        let statement = Statement::new(&query, types, bytes)?;
+        self.admit(&statement.command)?;
+        self.statements.insert(name, statement);
         Ok(())
     }
 
@@ -296,6 +348,7 @@ impl Session {
     /// inferred before are inferred again if they `may_change`.
     async fn resolve(&self, name: &Name, may_change: bool) -> Result<Statement, Failure> {
         let statement = self.statements.get(name).ok_or_else(|| unknown_statement(name))?;
+        self.admit(&statement.command)?;
         let (mut statement, definitions) = (statement.clone(), self.runner.definitions_tag());
         if let Some(inference) = statement.inference.take_if(|_| may_change) {
             statement.types.clone_from(&inference.declared);
@@ -387,6 +440,7 @@ impl Session {
 
     /// Tells the client the portal's columns, and returns whether it has any. A `FETCH` takes no rows for that.
     async fn describe(&mut self, portal: &mut Portal, link: &mut Link) -> Result<bool, Failure> {
+        self.admit(&portal.statement.command)?;
         let schema = match &portal.statement.command {
             Command::Fetch { cursor, .. } if portal.schema().is_none() => {
                 link.unless_disconnected(self.run_cursor(cursor)).await??.schema().cloned()
@@ -455,6 +509,7 @@ impl Session {
     }
 
     async fn execute(&mut self, portal: &mut Portal, max_rows: usize, link: &mut Link) -> Result<(), Failure> {
+        self.admit(&portal.statement.command)?;
         link.unless_disconnected(self.run(portal)).await??;
         self.runner.send_notices(link)?;
         let Some(schema) = portal.schema().cloned() else {
@@ -465,6 +520,21 @@ impl Session {
                 None => Ok(link.send(EmptyQueryResponse::new())?),
             };
         };
+        let outcome = self.send_rows(portal, schema, max_rows, link).await;
+        if let (Err(_), Command::Fetch { cursor, .. }) = (&outcome, &portal.statement.command) {
+            // The cursor has moved past rows that its client has not got.
+            self.portals.remove(&Some(cursor.clone()));
+        }
+        outcome
+    }
+
+    async fn send_rows(
+        &mut self,
+        portal: &mut Portal,
+        schema: SchemaRef,
+        max_rows: usize,
+        link: &mut Link,
+    ) -> Result<(), Failure> {
         let mut sent = 0;
         loop {
             for batch in &portal.peek(max_rows - sent) {
@@ -478,8 +548,8 @@ impl Session {
             }
             Box::pin(link.unless_disconnected(portal.read_ahead(1, &mut self.runner))).await??;
             portal.require_described_columns()?;
+            self.runner.send_notices(link)?;
         }
-        self.runner.send_notices(link)?;
         if !portal.has_sent_all() {
             return Ok(link.send(PortalSuspended::new())?);
         }

@@ -1,6 +1,6 @@
 //! Executes the commands that return no rows, such as `SET`, `BEGIN` and `INSERT`.
 
-use super::Session;
+use super::{CHANGES_STAY, LAST_CHANGE_AFTER, Session, State};
 use crate::{
     Code,
     postgres::{
@@ -23,13 +23,18 @@ impl Session {
         arguments: &[Argument],
         link: &mut Link,
     ) -> Result<String, Failure> {
+        if self.stopping_since.is_some_and(|since| since.elapsed() > LAST_CHANGE_AFTER) {
+            return Err(Code::Unavailable.because("this broker is stopping, so the statement was not run").into());
+        }
+        self.runner.settings.fix_access_mode();
         let outcome = link.unless_disconnected(self.runner.change(change, sql, arguments)).await?;
-        self.has_changes |=
-            outcome.as_ref().map_or_else(|it| it.code == Code::OutcomeUnknown, |(_, it)| it.version.is_some());
+        if outcome.as_ref().map_or_else(|it| it.code == Code::OutcomeUnknown, |(_, it)| !it.has_no_effect) {
+            self.transaction.changes += 1;
+        }
         let (tag, changed) = outcome?;
         self.runner.stale = changed.stale;
         changed.note.iter().try_for_each(|note| link.notice(note))?;
-        if self.in_transaction && changed.version.is_some() {
+        if self.transaction.state == State::Open && !changed.has_no_effect {
             link.notice("this has taken effect without a COMMIT, and no ROLLBACK can undo it")?;
         }
         Ok(tag)
@@ -89,24 +94,31 @@ impl Session {
             }
             Command::Begin(access) => {
                 access.iter().try_for_each(|it| self.runner.settings.change(it))?;
-                self.in_transaction = true;
+                self.transaction.state = State::Open;
                 "BEGIN".into()
             }
-            Command::Commit => {
+            Command::Commit if self.transaction.state != State::Failed => {
                 self.end_transaction();
                 "COMMIT".into()
             }
-            Command::Rollback { is_to_savepoint } => {
-                let has_changes = self.has_changes;
-                if !is_to_savepoint {
-                    self.end_transaction();
-                }
-                if has_changes {
-                    return Err(Code::Unsupported
-                        .because("ROLLBACK has undone nothing, since no change can be undone")
-                        .into());
-                }
+            command @ (Command::Commit | Command::Rollback) => {
+                let undone = self.transaction.roll_back(&mut self.runner.settings);
+                self.end_transaction();
+                undone.map_err(|error| match command {
+                    Command::Commit => {
+                        error.code.because(format!("a statement has failed, and none after it has run. {CHANGES_STAY}"))
+                    }
+                    _ => error,
+                })?;
                 "ROLLBACK".into()
+            }
+            Command::Savepoint(name) => {
+                self.transaction.save(name, &mut self.runner.settings);
+                "SAVEPOINT".into()
+            }
+            Command::Release(name) => self.transaction.release(name).map(|()| "RELEASE".into())?,
+            Command::RollbackTo(name) => {
+                self.transaction.roll_back_to(name, &mut self.runner.settings).map(|()| "ROLLBACK".into())?
             }
             Command::Deallocate(name) => {
                 self.statements.retain(|it, _| name.is_some() && it != name);

@@ -233,12 +233,13 @@ class Writes(Case):
             connection = await asyncpg.connect(PG)
             await connection.prepare("INSERT INTO once SELECT 9")
             await connection.executemany("INSERT INTO once SELECT cents FROM sales WHERE cents = $1", [(4,), (5,)])
-            async with connection.transaction():
-                portal = await connection.cursor("INSERT INTO once SELECT 6")
-                await portal.fetch(1)
-                portal._exhausted = False
-                with self.assertRaisesRegex(asyncpg.PostgresError, "has been run"):
+            with self.assertRaisesRegex(asyncpg.PostgresError, "a statement has failed"):
+                async with connection.transaction():
+                    portal = await connection.cursor("INSERT INTO once SELECT 6")
                     await portal.fetch(1)
+                    portal._exhausted = False
+                    with self.assertRaisesRegex(asyncpg.PostgresError, "has been run"):
+                        await portal.fetch(1)
             await connection.close()
 
         asyncio.run(prepared())
@@ -263,6 +264,36 @@ class Writes(Case):
             self.assertRaises(psycopg.errors.ReadOnlySqlTransaction, pg.execute, "DROP TABLE sales")
             pg.execute(end)
             self.assertEqual(rows("SHOW transaction_read_only"), [("off",)])
+
+    def test_a_transaction_stops_at_an_error_and_settings_follow_it(self):
+        tokyo, zone, mode = "SET TimeZone = 'Asia/Tokyo'", "SHOW TimeZone", "SHOW transaction_read_only"
+        for steps, wanted in [
+            (["BEGIN", "SELECT nope", "SELECT 1"], "25P02"),
+            (["BEGIN", "SELEC", "BEGIN"], "25P02"),
+            (["BEGIN", "SAVEPOINT s", "SELECT nope", "RELEASE s"], "25P02"),
+            (["BEGIN", "SELECT nope", "ROLLBACK TO absent", "DROP TABLE sales"], "25P02"),
+            (["BEGIN", "SELECT nope", "COMMIT"], "ROLLBACK"),
+            (["BEGIN", "SAVEPOINT s", "SELECT nope", "ROLLBACK TO s", "SELECT 1"], 1),
+            (["BEGIN", tokyo, "SELECT nope", "COMMIT", zone], "UTC"),
+            ([f"{tokyo}; SELECT nope", zone], "UTC"),
+            ([f"{tokyo}; COMMIT; SELECT nope", zone], "Asia/Tokyo"),
+            (["BEGIN", "SAVEPOINT s", tokyo, "ROLLBACK TO s", "COMMIT", zone], "UTC"),
+            (["BEGIN", "SAVEPOINT s", tokyo, "SAVEPOINT s", "ROLLBACK TO s", "COMMIT", zone], "Asia/Tokyo"),
+            ([tokyo, "BEGIN", "RESET ALL", "ROLLBACK", zone], "Asia/Tokyo"),
+            (["BEGIN READ ONLY", "DISCARD ALL", mode], "on"),
+            (["BEGIN READ ONLY", "SET TRANSACTION READ WRITE", mode], "off"),
+            (["BEGIN READ ONLY", "SELECT 1", "SET TRANSACTION READ WRITE"], "55000"),
+            (["BEGIN READ ONLY", "RESET transaction_read_only"], "55000"),
+            (["SET default_transaction_read_only = on", "BEGIN", "SET default_transaction_read_only = off", mode], "on"),
+        ]:
+            with self.subTest(steps), psycopg.connect(PG, autocommit=True) as session:
+                for step in steps:
+                    try:
+                        reply = session.execute(step)
+                        last = reply.fetchone()[0] if reply.description else reply.statusmessage
+                    except psycopg.Error as error:
+                        last = error.sqlstate
+                self.assertEqual(last, wanted)
 
 
 unittest.main()

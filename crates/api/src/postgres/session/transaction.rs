@@ -1,0 +1,92 @@
+//! A session's transaction. It can undo no change, but it stops at its first error, and its rollback undoes settings.
+
+use crate::{
+    ApiError, Code,
+    postgres::settings::{SavedSettings, Settings},
+};
+use pgwire::messages::response::TransactionStatus;
+
+/// Beyond this many savepoints an old one is forgotten, since some drivers make one for each statement and release none.
+const MAX_SAVEPOINTS: usize = 256;
+
+/// Statements that are sent together without `BEGIN` count as one transaction too, as they do in PostgreSQL.
+#[derive(Default)]
+pub struct Transaction {
+    pub state: State,
+    /// How many of its statements have changed something, or may have.
+    pub changes: usize,
+    savepoints: Vec<Savepoint>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum State {
+    /// No `BEGIN` has come.
+    #[default]
+    Implicit,
+    Open,
+    /// A statement has failed, so only a rollback or the transaction's end may follow.
+    Failed,
+}
+
+struct Savepoint {
+    name: String,
+    changes: usize,
+    settings: SavedSettings,
+}
+
+fn nothing_undone() -> ApiError {
+    Code::Unsupported.because("ROLLBACK has undone nothing, since no change can be undone")
+}
+
+impl Transaction {
+    pub fn status(&self) -> TransactionStatus {
+        match self.state {
+            State::Implicit => TransactionStatus::Idle,
+            State::Open => TransactionStatus::Transaction,
+            State::Failed => TransactionStatus::Error,
+        }
+    }
+
+    pub fn fail(&mut self, settings: &mut Settings) {
+        match self.state {
+            State::Implicit => settings.undo_transaction(),
+            _ => self.state = State::Failed,
+        }
+    }
+
+    /// Undoes what can be undone of a transaction that ends without success, and fails if that is not all.
+    pub fn roll_back(&self, settings: &mut Settings) -> Result<(), ApiError> {
+        settings.undo_transaction();
+        if self.changes > 0 { Err(nothing_undone()) } else { Ok(()) }
+    }
+
+    pub fn save(&mut self, name: &str, settings: &mut Settings) {
+        if self.savepoints.len() >= MAX_SAVEPOINTS {
+            self.savepoints.remove(self.savepoints.iter().position(|it| it.name == name).unwrap_or(0));
+        }
+        settings.fix_access_mode();
+        self.savepoints.push(Savepoint { name: name.into(), changes: self.changes, settings: settings.save() });
+    }
+
+    fn find(&self, name: &str) -> Result<usize, ApiError> {
+        let place = self.savepoints.iter().rposition(|it| it.name == name);
+        place.ok_or_else(|| Code::InvalidQuery.because(format!("there is no savepoint {name:?}")))
+    }
+
+    pub fn release(&mut self, name: &str) -> Result<(), ApiError> {
+        self.find(name).map(|place| self.savepoints.truncate(place))
+    }
+
+    pub fn roll_back_to(&mut self, name: &str, settings: &mut Settings) -> Result<(), ApiError> {
+        let place = self.find(name)?;
+        if self.changes > self.savepoints[place].changes {
+            return Err(nothing_undone());
+        }
+        self.savepoints.truncate(place + 1);
+        settings.restore(&self.savepoints[place].settings);
+        if self.state == State::Failed {
+            self.state = State::Open;
+        }
+        Ok(())
+    }
+}

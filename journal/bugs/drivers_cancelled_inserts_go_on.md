@@ -1,0 +1,15 @@
+# A cancelled batch of INSERTs went on
+
+**How it showed.** All 40 rows were stored.
+
+**Found by** the independent search for bugs at 92073b48.
+
+**Cause.** A cancellation reached only a query that ran at that instant.
+
+**Fix.** `Statement::run` has one deadline and one `Cancellation` for all its steps, and a session keeps a cancellation until its next
+`Sync`. A statement that is stopped in its last commit aborts its load, and reports which of the two the catalog took. If it cannot learn
+that in 3 s, the outcome is unknown (state 08007).
+
+**Test.** The script of this name.
+
+**Cost.** Not measured.
