@@ -22,3 +22,20 @@ None of the others was built. The formats are a function of the log up to an off
 
 **What is left.** If producers write one partition's keys in two formats, a deletion that is valid in both goes by the last value. To Kafka those bytes are that key too.
 And a value whose Kafka key fits two formats by chance makes the deletion right after it wait, as the text `28` does beside an Avro schema of two longs.
+
+## Every record is checked
+
+Going by the last record failed in a dozen set-ups, which `bugs/keys_chance_match_ends_the_doubt.md` and its neighbours describe. `Decoding::V0_4_1` takes the option
+that was turned down above, with two changes that answer its objections.
+
+- A key is first read only in the ways that fit all earlier records, which is usually one. The others are tried if that fails.
+- A partition keeps three sets: the readings that fit every record, those that fit some, and those that gave a record another row's key. Only the last forbid a
+  deletion, so a producer can still change its format if the two cannot be confused.
+
+A reading is a format, and whether the Kafka key has the inputs or the results of the key's formulas. A declared format is checked too. The Kafka key is decoded to the
+same tokens as a value, and converted by the same code, instead of passing through JSON.
+
+Requiring `key_format` in every definition was turned down. It would stop every existing table, and most of the faults were not in the format but in what the key means,
+which only the comparison shows. The earlier code stays in `kafka_key/v0_4`, since its checkpoints must be rebuilt by it.
+
+**What is left.** In a partition that has no value at all, a deletion that can be read in only one way goes ahead unchecked.

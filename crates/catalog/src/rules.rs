@@ -47,6 +47,10 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Invalid,
             "columns: a name needs more than spaces"
         );
+        // The same goes for such a condition.
+        if catalog.table(&spec.name).is_none_or(|it| it.spec.check_where_with_key().is_ok()) {
+            spec.check_where_with_key().map_err(invalid)?;
+        }
     }
     match op {
         Op::FinishUpgrade(format) => {

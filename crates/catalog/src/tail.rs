@@ -10,9 +10,9 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Content, Epoch, FileId, Format, Interval, Intervals, KeyFormats, Millis, NodeId, Offset, Offsets, Partition,
-    SegmentMeta,
-    format::{Since0_3, Since0_3_1, Since0_4},
+    Content, Epoch, FileId, Format, Interval, Intervals, KeyFindings, KeyFormats, KeysShown, Millis, NodeId, Offset,
+    Offsets, Partition, SegmentMeta,
+    format::{Since0_3, Since0_3_1, Since0_4, Since0_4_1},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, OnceLock};
@@ -64,6 +64,9 @@ pub struct Tail {
     /// The last checkpoint's [`KeyFormatChange::after`].
     #[serde(with = "Since0_4")]
     pub key_formats: Option<KeyFormats>,
+    /// The last checkpoint's [`KeyFormatChange::findings_after`].
+    #[serde(with = "Since0_4_1")]
+    pub key_findings: Option<KeyFindings>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -122,6 +125,8 @@ pub struct TailEntry {
     /// What its deletions before its first record with a value went by. A rebuild needs it.
     #[serde(with = "Since0_4")]
     pub key_formats: Option<KeyFormats>,
+    #[serde(with = "Since0_4_1")]
+    pub key_findings: Option<KeyFindings>,
 }
 
 /// For a table with a key: the formats in which the last record with a value had its row's key as its Kafka key, at each end
@@ -130,6 +135,17 @@ pub struct TailEntry {
 pub struct KeyFormatChange {
     pub before: Option<KeyFormats>,
     pub after: Option<KeyFormats>,
+    /// What all records with values have shown. From `Decoding::V0_4_1` on, these take the place of the formats.
+    #[serde(with = "Since0_4_1")]
+    pub findings_before: Option<KeyFindings>,
+    #[serde(with = "Since0_4_1")]
+    pub findings_after: Option<KeyFindings>,
+}
+
+impl KeyFormatChange {
+    pub fn shown_after(self) -> KeysShown {
+        KeysShown { formats: self.after, findings: self.findings_after }
+    }
 }
 
 /// A hash of some rows' values, however they are ordered or encoded. The digests of two sets of rows add up to the
@@ -445,8 +461,11 @@ impl Tail {
         // A deletion that was saved without a format to go by gives the same row by any.
         let key_formats =
             self.entries[replaced.clone()].iter().find_map(|it| it.key_formats.filter(|it| !it.is_empty()));
-        self.entries
-            .splice(replaced, [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped, key_formats })]);
+        let key_findings = self.entries[replaced.clone()].iter().find_map(|it| it.key_findings);
+        self.entries.splice(
+            replaced,
+            [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped, key_formats, key_findings })],
+        );
         Ok(())
     }
 
@@ -556,8 +575,9 @@ impl Table {
             digest,
             dropped,
             key_formats: key_formats.before,
+            key_findings: key_formats.findings_before,
         });
-        tail.key_formats = key_formats.after;
+        (tail.key_formats, tail.key_findings) = (key_formats.after, key_formats.findings_after);
         tail.log = Some(log);
         if bookmarks.as_slice().iter().any(|bookmark| bookmark.follows_unverified) {
             tail.unverified_at = Some(step.at);
@@ -754,6 +774,7 @@ impl Table {
                 digest,
                 dropped,
                 key_formats: tail.key_formats,
+                key_findings: tail.key_findings,
             });
         } else {
             let shift = saved.0.checked_signed_diff(resume.0);

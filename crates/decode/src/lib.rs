@@ -35,7 +35,7 @@ mod writer;
 
 pub use ids::{EachId, RowGate};
 pub use json::is_meant_as_json;
-pub use kafka_key::{Doubt, KeyEvidence, UnclearKey};
+pub use kafka_key::{Doubt, KeyEvidence, UnclearKey, keys_that_name_schemas};
 pub use key_values::Wrapper;
 pub use numbers::{
     MAX_EXACT_WHOLE, double_of_float, is_changed_as_double, loses_digits_as_double, needs_no_time_format,

@@ -7,7 +7,7 @@ use crate::{
     formulas::{Formulas, Located},
     ids::{EachId, RowGate, id_of},
     json::JsonDecoder,
-    kafka_key::{Deletions, KeyEvidence},
+    kafka_key::{self, Deletions, KeyEvidence, Run, Values},
     rejection::{Rejection, Result},
     schema,
     selection::Selection,
@@ -18,7 +18,7 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
-    Format, KeyFormats, Millis, Offset, SpecError, TIME, TableSpec,
+    Format, KeysShown, Millis, Offset, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     dedupe::{EventId, IdKey},
     keyed::WITHOUT_VALUE,
@@ -54,7 +54,8 @@ impl<'a> Record<'a> {
 /// What became of a record.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Outcome {
-    /// `rows` of the record's rows were stored or put to the gate, and `too_old` were left out as too old. The sum is at least one.
+    /// `rows` of the record's rows were stored or put to the gate, and `too_old` were too old. The sum is at least one.
+    /// Only a table with a key stores rows that are too old, and so counts them in both.
     Kept { rows: u32, too_old: u32 },
     /// The record had no value or nothing to explode, or none of its rows met the `where`.
     Filtered,
@@ -83,7 +84,7 @@ pub struct Shaper {
     decoder: Box<dyn Decoder>,
     table: Table,
     /// For a table with a key: what makes a row of a Kafka record without a value.
-    deletions: Option<Box<Deletions>>,
+    deletions: Option<Box<dyn Deletions>>,
 }
 
 /// All of a [`Shaper`] that does not depend on the records' format.
@@ -102,6 +103,8 @@ pub(crate) struct Table {
     ranking: Vec<(Located, String)>,
     /// The columns of the key alone.
     key: Vec<Located>,
+    /// While this is set, it gets a hash of each row's key, with the position of the row's record.
+    pub noted_keys: Option<Vec<(usize, EventId)>>,
     /// The position of a record's first row.
     first_position: u64,
     stage: Stage,
@@ -120,7 +123,7 @@ impl Shaper {
     /// must have those that the records name: see [`crate::Registry`].
     pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
         let decoder = schema::decoder(&spec.source, schemas, spec.decoding)?;
-        let deletions = spec.has_key().then(|| Deletions::new(spec, rows, schemas).map(Box::new)).transpose()?;
+        let deletions = kafka_key::deletions(spec, rows, schemas)?;
         Ok(Self { decoder, table: Table::new(spec, rows, Provenance::Kafka, spec.decoding)?, deletions })
     }
 
@@ -163,14 +166,14 @@ impl Shaper {
     }
 
     /// Goes on after records whose [`KeyEvidence::last`] was this.
-    pub fn go_on_from(&mut self, key_formats: Option<KeyFormats>) {
+    pub fn go_on_from(&mut self, shown: KeysShown) {
         if let Some(deletions) = &mut self.deletions {
-            deletions.evidence.last = key_formats;
+            deletions.go_on_from(shown);
         }
     }
 
     pub fn key_evidence(&self) -> KeyEvidence {
-        self.deletions.as_ref().map(|it| it.evidence.clone()).unwrap_or_default()
+        self.deletions.as_ref().map(|it| it.evidence()).unwrap_or_default()
     }
 
     /// Adds one record's rows. For many records, [`Self::push_all`] is faster.
@@ -202,36 +205,24 @@ impl Shaper {
         mut report: impl FnMut(usize, Outcome),
     ) -> usize {
         let Self { decoder, table, deletions } = self;
-        let mut decode = |_, to: &mut Writer| match to.record.len() {
-            0..=MAX_RECORD_BYTES => decoder.decode(0, to),
-            bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
-        };
         let Some(deletions) = deletions else {
+            let mut decode = |_, to: &mut Writer| decode_value(decoder.as_mut(), to);
             return table.push_all(rows, records, None, is_late, gate, &mut decode, &mut report);
         };
         let mut taken = 0;
         for run in records.chunk_by(|a, b| a.has_value == b.has_value) {
-            let mut stored = Vec::new();
-            let mut report = |position: usize, outcome| {
-                if run[position].has_value && matches!(outcome, Outcome::Kept { rows: 1.., .. }) {
-                    stored.truncate(1);
-                    stored.push(position);
-                }
-                report(taken + position, outcome);
-            };
+            let next =
+                Run { records: run, is_late, report: &mut |position, outcome| report(taken + position, outcome) };
             let more = if run[0].has_value {
-                table.push_all(rows, run, None, is_late, gate.as_deref_mut(), &mut decode, &mut report)
+                deletions.push_values(
+                    rows,
+                    next,
+                    Values { table, decoder: decoder.as_mut(), gate: gate.as_deref_mut() },
+                )
             } else {
                 table.flush(rows);
-                deletions.push_all(rows, run, is_late, &mut report)
+                deletions.push_deletions(rows, next)
             };
-            // Of a run's stored records only the last counts, and the very first.
-            let first = stored.first().filter(|_| deletions.evidence.first.is_none());
-            for record in first.into_iter().chain(stored.last()).map(|position| &run[*position]) {
-                let keys =
-                    |rows: &mut Rows| table.keys_of(rows, &[*record], &mut decode).into_iter().map(|it| it.1).collect();
-                deletions.learn(rows, record, keys);
-            }
             taken += more;
             if more < run.len() {
                 break;
@@ -258,6 +249,14 @@ impl Shaper {
         self.table.push_all(rows, &records, Some(arrow::ROW_BYTES), &|| false, None, &mut decode, &mut report);
         self.flush(rows);
         Ok(())
+    }
+}
+
+#[inline]
+pub(crate) fn decode_value(decoder: &mut dyn Decoder, to: &mut Writer) -> Result<()> {
+    match to.record.len() {
+        0..=MAX_RECORD_BYTES => decoder.decode(0, to),
+        bytes => Err(Rejection::new(format_args!("the record has {bytes} bytes; the limit is {MAX_RECORD_BYTES}"))),
     }
 }
 
@@ -325,6 +324,7 @@ impl Table {
             time,
             ranking: Vec::new(),
             key: Vec::new(),
+            noted_keys: None,
             first_position: 0,
             stage: Stage::default(),
             accepted: RowBuffer::for_rows(rows),
@@ -414,6 +414,7 @@ impl Table {
                 let accepted = self.accept(rows, position, record, gate.as_deref_mut());
                 report(first + position, accepted.unwrap_or_else(Outcome::Rejected));
             }
+            self.note_keys(staged, first);
             first += staged.len();
             if self.accepted.rows() >= BATCH_ROWS || self.stage.scratch.len() >= BATCH_BYTES {
                 self.flush(rows);
@@ -429,6 +430,18 @@ impl Table {
         ids.extend(stage.rows.iter().enumerate().map(|(row, staged)| {
             let cells = columns.iter().map(|column| formulas.cell(stage, row, *column));
             id_of(*key, cells, records[staged.record].payload, &stage.scratch)
+        }));
+    }
+
+    /// `first` is the position of the first of the staged `records`.
+    fn note_keys(&mut self, records: &[Record], first: usize) {
+        let Self { noted_keys: Some(noted), key, stage, formulas, .. } = self else { return };
+        noted.extend(stage.rows.iter().enumerate().filter(|(_, it)| !it.is_filtered).filter_map(|(row, staged)| {
+            let cells = key.iter().map(|column| formulas.cell(stage, row, *column));
+            Some((
+                first + staged.record,
+                id_of(IdKey::default(), cells, records[staged.record].payload, &stage.scratch)?,
+            ))
         }));
     }
 
@@ -480,8 +493,9 @@ impl Table {
         let is_too_old = |row| -> Result<bool> {
             self.ranking.iter().try_for_each(|column| needed(row, column).map(drop))?;
             let time = self.time.as_ref().map(|time| needed(row, time)).transpose()?;
-            // However old a change's time is, it replaces its key's row.
-            Ok(self.ranking.is_empty() && matches!(time, Some(Cell::Long(time)) if time < record.accepted_from)
+            // The row of a record without a value has no time of its own.
+            Ok(self.first_position != WITHOUT_VALUE as u64
+                && matches!(time, Some(Cell::Long(time)) if time < record.accepted_from)
                 || record.accepted_from == Millis::MAX)
         };
         let check = |row| {
@@ -509,7 +523,10 @@ impl Table {
         for row in kept.filter(|row| checked.is_ok() || check(*row).is_ok()) {
             if is_too_old(row)? {
                 too_old += 1;
-                continue;
+                // However old a change's time is, it replaces its key's row, unless its offset was skipped.
+                if self.ranking.is_empty() || record.accepted_from == Millis::MAX {
+                    continue;
+                }
             }
             rows += 1;
             if gate.as_mut().is_some_and(|gate| !gate.admits(record.offset, self.ids.get(row).copied().flatten())) {

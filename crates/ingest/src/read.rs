@@ -24,8 +24,9 @@ use baton_decode::{EachId, KeyEvidence, RowGate, Schemas, UnclearKey};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
 use baton_segment::{Rows, Segment};
 use baton_types::{
-    EnvExt, FileId, KeyFormats, Millis, Offsets, Partition, Reservation, SegmentMeta, TableSpec,
+    EnvExt, FileId, KeysShown, Millis, Offset, Offsets, Partition, Reservation, SegmentMeta, TableSpec, Tombstones,
     dedupe::{EventId, IdKey},
+    shaping::Decoding,
 };
 use baton_wire::Ingestion;
 use bytes::Bytes;
@@ -140,7 +141,8 @@ impl Checkpointer {
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
-        let mut key_formats = tail.key_formats;
+        let mut keys_shown = KeysShown { formats: tail.key_formats, findings: tail.key_findings };
+        let mut valueless_to = tail.saved;
         let mut pace = Pace::HeldUp;
         loop {
             let mut fetches = VecDeque::new();
@@ -152,13 +154,11 @@ impl Checkpointer {
                 sleep_until(self.next_step(STEPS_PER_INTERVAL)).await;
             }
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
-            let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous()).await;
-            let is_learned = spec.has_key() && spec.source.key_format.is_none();
-            if is_learned && key_formats.is_none() && fetches.iter().any(|it| !it.valueless.is_empty()) {
-                // The deletions before a partition's first value go by that one.
-                let (_, evidence) = self.parse_ahead(state, &log, &schemas, fetches.clone(), None).await;
-                key_formats = evidence.first.filter(|formats| !formats.is_empty());
+            if spec.has_key() && keys_shown == KeysShown::default() && fetches.iter().any(|it| !it.valueless.is_empty())
+            {
+                keys_shown = self.first_shown(state, tail, &log, fetches.clone(), &mut valueless_to).await;
             }
+            let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
             while !fetches.is_empty() {
                 let mut gate = None;
                 if let Some(now) = log_time {
@@ -168,8 +168,8 @@ impl Checkpointer {
                 }
                 let expected = self.packer.expect();
                 let mut unsaved =
-                    self.checkpoint(state, &log, (&schemas, key_formats), gate, &mut fetches, &mut charge).await?;
-                key_formats = unsaved.key_formats.after;
+                    self.checkpoint(state, &log, (&schemas, keys_shown), gate, &mut fetches, &mut charge).await?;
+                keys_shown = unsaved.key_formats.shown_after();
                 state.status.lock().unclear_key = None;
                 drop(expected);
                 log_time = unsaved.ids.as_ref().map(|(ids, _)| ids.clock);
@@ -181,6 +181,37 @@ impl Checkpointer {
             pace = pace.after_checkpoint(is_paced, Instant::now());
             gathered?;
         }
+    }
+
+    /// What the partition's first record with a value shows, which the deletions before it go by. It is looked for in `fetches`, and
+    /// then in the log from `searched_to` on, since a compacted topic can begin with any number of deletions.
+    async fn first_shown(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        log: &LogPartition,
+        mut fetches: VecDeque<Fetched>,
+        searched_to: &mut Offset,
+    ) -> KeysShown {
+        let (spec, nothing, mut cursor) = (state.held.borrow().spec.clone(), KeysShown::default(), None);
+        while let Some(last) = fetches.back().filter(|_| spec.source.tombstones != Tombstones::Ignored) {
+            *searched_to = last.offsets.end.max(*searched_to);
+            if fetches.iter().any(|it| it.valueless.len() < it.records.len()) {
+                let schemas = self.wait_for_schemas(state, &spec, log, fetches.make_contiguous(), nothing).await;
+                let shown = self.parse_ahead(state, log, &schemas, fetches, None).await.1.first;
+                if shown != nothing {
+                    return KeysShown { formats: shown.formats.filter(|formats| !formats.is_empty()), ..shown };
+                }
+            }
+            let cursor = cursor.get_or_insert_with(|| self.source.cursor(state, tail, *searched_to, &spec));
+            let has_more = state.status.lock().log_end.is_some_and(|(end, _)| cursor.position < end);
+            if !has_more || cursor.caught_up.is_some() || spec.decoding < Decoding::V0_4_1 {
+                break;
+            }
+            // The partition's own cursor will meet a failure too. Without a value, only deletions that leave no doubt go ahead.
+            fetches = cursor.fetch().await.into_iter().collect();
+        }
+        nothing
     }
 
     /// The ids of all the rows that the fetched records give, each once, and what their Kafka keys show.
@@ -366,9 +397,10 @@ impl Checkpointer {
         spec: &TableSpec,
         log: &LogPartition,
         fetches: &[Fetched],
+        keys_shown: KeysShown,
     ) -> Schemas {
         loop {
-            let mut fetching = pin!(self.source.schemas(spec, log, fetches));
+            let mut fetching = pin!(self.source.schemas(spec, log, fetches, keys_shown));
             let fetched = match timeout(SLOW_SCHEMAS_AFTER, &mut fetching).await {
                 Ok(fetched) => fetched,
                 Err(_) => {
@@ -392,7 +424,7 @@ impl Checkpointer {
         &'a self,
         state: &PartitionState,
         log: &LogPartition,
-        (schemas, key_formats): (&Schemas, Option<KeyFormats>),
+        (schemas, keys_shown): (&Schemas, KeysShown),
         gate: Option<Deduplicator>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
@@ -419,7 +451,7 @@ impl Checkpointer {
                     let cutoffs = vec![Cutoff { offsets: draft.unparsed.clone(), accepted_from }];
                     let key = draft.gate.as_ref().map(|gate| gate.key);
                     let parser = Parser::new(&spec, &draft.rows, &schemas, (partition, &log), cutoffs, key)?;
-                    draft.parser.insert(parser).shaper.go_on_from(key_formats);
+                    draft.parser.insert(parser).shaper.go_on_from(keys_shown);
                 }
                 let turn_ends = spec.has_sql().then(|| Instant::now() + TURN);
                 let is_whole = draft.parse(most_bytes, turn_ends, |rows, step_bytes| {
@@ -451,7 +483,12 @@ impl Checkpointer {
         let Draft { taken: CheckpointRange { offsets, log, bookmarks }, parser, left, .. } = draft;
         let evidence = parser.as_ref().map(|parser| parser.shaper.key_evidence()).unwrap_or_default();
         evidence.unclear.map_or(Ok(()), Err)?;
-        let key_formats = KeyFormatChange { before: key_formats, after: evidence.last };
+        let key_formats = KeyFormatChange {
+            before: keys_shown.formats,
+            after: evidence.last.formats,
+            findings_before: evidence.first.findings,
+            findings_after: evidence.last.findings,
+        };
         let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;
         charge.set(left_bytes);

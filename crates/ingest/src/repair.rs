@@ -26,7 +26,7 @@ use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
 use baton_types::{
-    EnvExt, FileId, FileLimits, FileRef, KeyFormats, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey,
+    EnvExt, FileId, FileLimits, FileRef, KeysShown, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::Instant};
@@ -231,7 +231,7 @@ impl Repairer {
     ) -> Result<Reread, RepairError> {
         let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
         let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(&entry.dropped, lost));
-        reread.key_formats = entry.key_formats;
+        reread.keys_shown = KeysShown { formats: entry.key_formats, findings: entry.key_findings };
         for (mut share, definition) in definitions {
             let definition = Arc::new(definition.connected_as(&spec));
             while !share.is_empty() {
@@ -270,7 +270,10 @@ impl Repairer {
                 Err(LogError::Throttled) => {}
                 // Each fetch is parsed at once, since events can be far larger than their rows.
                 Ok(fetched) => {
-                    let schemas = self.source.schemas(definition, &log, std::slice::from_ref(&fetched)).await?;
+                    let schemas = self
+                        .source
+                        .schemas(definition, &log, std::slice::from_ref(&fetched), reread.keys_shown)
+                        .await?;
                     let cutoffs = tail.cutoffs_in(&offsets);
                     let (definition, log, offsets) = (definition.clone(), log.clone(), offsets.clone());
                     let (budgets, piece_bytes) =
@@ -280,7 +283,7 @@ impl Repairer {
                         let key = reread.gate.lost.as_ref().map(|lost| lost.key);
                         let mut parser =
                             Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs, key)?;
-                        parser.shaper.go_on_from(reread.key_formats);
+                        parser.shaper.go_on_from(reread.keys_shown);
                         reread.gate.expect(&fetched, &offsets);
                         parser.parse(
                             &mut reread.rows,
@@ -292,7 +295,7 @@ impl Repairer {
                                 headroom.cover(ENCODING_COPIES * rows.memory() as u64 + step_bytes as u64);
                             },
                         );
-                        reread.key_formats = parser.shaper.key_evidence().last;
+                        reread.keys_shown = parser.shaper.key_evidence().last;
                         if reread.rows.memory() >= piece_bytes {
                             reread.pack()?;
                         }
@@ -332,7 +335,7 @@ struct Reread {
     gap: Option<RepairError>,
     gate: RecordedGate,
     /// What the records so far have shown of their Kafka keys.
-    key_formats: Option<KeyFormats>,
+    keys_shown: KeysShown,
 }
 
 impl Reread {
@@ -347,7 +350,7 @@ impl Reread {
             rows,
             gap: None,
             gate,
-            key_formats: None,
+            keys_shown: KeysShown::default(),
         }
     }
 

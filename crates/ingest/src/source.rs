@@ -4,9 +4,9 @@
 
 use crate::partition::PartitionState;
 use baton_catalog::{LogPartition, Tail};
-use baton_decode::{Registry, RegistryError, Schemas};
+use baton_decode::{Registry, RegistryError, Schemas, keys_that_name_schemas};
 use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
-use baton_types::{KeyFormat, Offset, TableSpec};
+use baton_types::{KeysShown, Offset, TableSpec};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::Semaphore,
@@ -48,13 +48,11 @@ impl LogSource {
         spec: &TableSpec,
         log: &LogPartition,
         fetches: &[Fetched],
+        keys_shown: KeysShown,
     ) -> Result<Schemas, RegistryError> {
         let fetches = if *log == LogPartition::Builtin || spec.source.registry.is_none() { &[] } else { fetches };
         let mut named: Vec<_> = fetches.iter().flat_map(|it| &it.records).map(|(_, payload)| &payload[..]).collect();
-        if spec.has_key() && spec.source.key_format.is_none_or(|format| format == KeyFormat::LikeValues) {
-            // A small binary number seems to name the schema 0, which no registry has.
-            named.extend(fetches.iter().flat_map(Fetched::keys_without_values).filter(|key| !key.starts_with(&[0; 5])));
-        }
+        named.extend(keys_that_name_schemas(spec, keys_shown, fetches.iter().flat_map(Fetched::keys)));
         self.registry.schemas(&spec.source, named.into_iter()).await
     }
 }

@@ -180,11 +180,11 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    /// The Kafka keys of the records that have no value, if envelopes were asked for.
-    pub fn keys_without_values(&self) -> impl Iterator<Item = &[u8]> {
+    /// The records' Kafka keys, each with whether its record has a value.
+    pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
         let records = self.records.iter().zip(&self.envelopes);
-        let valueless = records.filter(|((offset, _), _)| self.valueless.binary_search(offset).is_ok());
-        valueless.filter_map(|(_, envelope)| envelope.key.as_deref())
+        records
+            .filter_map(|((offset, _), it)| Some((it.key.as_deref()?, self.valueless.binary_search(offset).is_err())))
     }
 }
 

@@ -5,7 +5,7 @@
 
 use crate::{
     Column, ColumnType, FileRef, Interval, Intervals, Layout, Millis, NodeId, Offset, Partition, SpecError, TIME,
-    TableId, TableSpec, Version, dedupe::IdKey, scan::Filter, table::require,
+    TableId, TableSpec, Tombstones, Version, dedupe::IdKey, scan::Filter, table::require,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -210,6 +210,14 @@ impl TableSpec {
             self.source.key_format.is_none() || self.has_key() && self.source.kafka.is_some(),
             "source.key_format: it is for a table with a key that reads from Kafka"
         );
+        require!(
+            self.source.tombstones.is_checked() || self.has_key() && self.source.kafka.is_some(),
+            "source.tombstones: it is for a table with a key that reads from Kafka"
+        );
+        require!(
+            self.source.tombstones != Tombstones::Unchecked || self.source.key_format.is_some(),
+            "source.tombstones: unchecked needs a source.key_format to go by"
+        );
         if !self.has_key() {
             require!(self.version.is_none(), "version: it goes with a key; add one, or leave this out");
             require!(self.deleted.is_none(), "deleted: it goes with a key; add one, or leave this out");
@@ -243,6 +251,25 @@ impl TableSpec {
         if self.column(TIME).is_none() {
             require!(self.retention.is_none(), "retention: it goes by __time, which the table does not have");
             require!(self.source.time_field.is_none(), "source.time_field: add the column __time, or leave this out");
+        }
+        Ok(())
+    }
+
+    /// Refuses a `where` that could keep some changes of a key and leave out others.
+    pub fn check_where_with_key(&self) -> Result<(), SpecError> {
+        let mut of_key: Vec<_> = self.key.iter().filter_map(|it| Some(&*self.columns.owner_of(it)?.name)).collect();
+        for formula in self.formulas.iter().filter(|_| self.has_key()) {
+            match (&formula.column, formula.operands().into_iter().find(|it| !of_key.contains(it))) {
+                (Some(column), None) => of_key.push(column),
+                (None, Some(other)) => {
+                    return Err(SpecError(format!(
+                        "source.where: with a key it may read only the key's columns, since a change that it left out would leave \
+                         an outdated row; add {other:?} to the key if it never changes, or else store the column and put the \
+                         opposite condition into \"deleted\""
+                    )));
+                }
+                _ => {}
+            }
         }
         Ok(())
     }

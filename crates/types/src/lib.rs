@@ -44,7 +44,7 @@ pub use ids::{
     AccountId, ClusterId, Epoch, FileId, LayoutId, LoadId, Membership, NodeId, Offset, Offsets, Partition, QueryId,
     SummaryId, TableId, Version,
 };
-pub use key_format::{KeyFormat, KeyFormats};
+pub use key_format::{KeyFindings, KeyFormat, KeyFormats, KeyReading, KeyReadings, KeysShown, Tombstones};
 pub use layout::{Choices, Layout, TuningMode};
 pub use segment_meta::{
     Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,

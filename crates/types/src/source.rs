@@ -1,6 +1,10 @@
 //! The `source` of a table file: where its records come from, and how they are encoded. See docs/guides/ingesting.md.
 
-use crate::{KeyFormat, KeyFormats, Millis, SpecError, TableSpec, convert, format::Since0_4, table::require};
+use crate::{
+    KeyFormat, KeyFormats, Millis, SpecError, TableSpec, Tombstones, convert,
+    format::{Since0_4, Since0_4_1},
+    table::require,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, fmt};
 
@@ -58,6 +62,8 @@ pub struct Source {
     /// For a table with a key. Without it, the format is learned from the records that have values.
     #[serde(default, with = "Since0_4", skip_serializing_if = "Option::is_none")]
     pub key_format: Option<KeyFormat>,
+    #[serde(default, with = "Since0_4_1", skip_serializing_if = "Tombstones::is_checked")]
+    pub tombstones: Tombstones,
 }
 
 /// How the values of a topic's records are encoded.
@@ -120,7 +126,9 @@ impl Source {
     pub(crate) fn decodes_like(&self, other: &Self) -> bool {
         let encoding =
             |it: &Self| (it.format, it.registry.is_some(), it.schema.clone(), it.imports.clone(), it.message.clone());
-        encoding(self) == encoding(other) && self.key_format == other.key_format && self.shapes_like(other)
+        encoding(self) == encoding(other)
+            && (self.key_format, self.tombstones) == (other.key_format, other.tombstones)
+            && self.shapes_like(other)
     }
 
     /// Whether both sources make the same rows of a record's values.

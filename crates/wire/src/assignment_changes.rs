@@ -127,8 +127,17 @@ mod tests {
     use baton_types::{Offset, TableSpec, format};
 
     fn entry(from: u64, to: u64) -> Arc<TailEntry> {
-        let (files, at, cutoffs, digest, dropped, key_formats) = Default::default();
-        Arc::new(TailEntry { offsets: Offset(from)..Offset(to), files, at, cutoffs, digest, dropped, key_formats })
+        let (files, at, cutoffs, digest, dropped, key_formats, key_findings) = Default::default();
+        Arc::new(TailEntry {
+            offsets: Offset(from)..Offset(to),
+            files,
+            at,
+            cutoffs,
+            digest,
+            dropped,
+            key_formats,
+            key_findings,
+        })
     }
 
     fn partition(number: u32, entries: &[&Arc<TailEntry>]) -> AssignedPartition {

@@ -149,6 +149,8 @@ fn a_kafka_record_without_a_value_deletes_the_key_that_its_kafka_key_gives() {
         guide.split("```").filter_map(|block| serde_json::from_str::<Value>(block.strip_prefix("json")?).ok());
     let mut spec = blocks.find(|spec| spec["source"]["kafka"].is_string()).unwrap();
     spec["source"] = json!({"kafka": kafka.address(), "topic": "changes", "start": "latest"});
+    spec["version"] = json!("lsn");
+    spec["columns"].as_array_mut().unwrap().push(json!({"name": "lsn", "type": "long", "from": "source.lsn"}));
     define(&cluster, "create", &spec).unwrap();
     let envelope =
         |op, side: &str, id, lsn| json!({"op": op, side: {"id": id, "name": "n"}, "source": {"lsn": lsn}}).to_string();

@@ -128,6 +128,15 @@ impl JsonDecoder {
         Self { takes_batches: decoding >= Decoding::V0_4, ..Self::default() }
     }
 
+    /// Reads the rest of the writer's record as one value, which need not be an object.
+    pub fn any_value(&mut self, start: usize, to: &mut Writer) -> Result<()> {
+        str::from_utf8(&to.record[start..]).map_err(Rejection::new)?;
+        let mut cursor = Cursor { record: to.record, at: start };
+        self.padded.set(to.record);
+        self.value(&mut cursor, to, to.selection.root(), 0)?;
+        expect_end(cursor)
+    }
+
     #[inline(always)]
     fn value(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
         // Each arm hands its own value on, so that the compiler knows its type there.

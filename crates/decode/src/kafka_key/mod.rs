@@ -1,29 +1,27 @@
 //! Finds the key that a Kafka record without a value deletes, in a table with a `key`.
 //!
-//! A Kafka key's bytes do not say how they were written: `2` is the text of 2, and also 25 in Avro. But a record with a value has its
-//! key in both places. So unless the table declares the format, a deletion goes by the formats in which the last stored
-//! record's Kafka key gave that record's own key. That follows from the log alone, however it is divided into checkpoints.
+//! A Kafka key's bytes do not say how they were written: `2` is the text of 2, and also 25 in Avro. Nor need they be the table's
+//! key at all. But a record with a value has its key in both places, so each of those is checked, and a deletion goes only by
+//! a reading that none of them has disproved. That follows from the log alone, however it is divided into checkpoints.
 
-mod reader;
+mod checked;
+mod choice;
+mod fields;
+mod parse;
+mod v0_4;
 
-use crate::{
-    Decoder, Outcome, Record, Schemas,
-    json::JsonDecoder,
-    rejection::{Rejection, Result},
-    schema::schema_id,
-    shaper::Table,
-    writer::Writer,
-};
+pub use checked::keys_that_name_schemas;
+
+use crate::{Decoder, Outcome, Record, RowGate, Schemas, shaper::Table};
 use baton_segment::Rows;
-use baton_types::{KeyFormat, KeyFormats, Millis, Offset, SpecError, TableSpec, dedupe::EventId};
-use reader::KafkaKeyReader;
+use baton_types::{KeyFormat, KeyFormats, KeysShown, SpecError, TableSpec, Tombstones, shaping::Decoding};
 
 /// A record without a value whose Kafka key could be read in a way that deletes the wrong row. It must wait until more is known.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-#[error("a record without a value cannot delete its row, since {doubt}; set source.key_format to {}", names(*.readable))]
+#[error("a record without a value cannot delete its row, since {doubt}; {}", advice(*.readable))]
 pub struct UnclearKey {
     pub doubt: Doubt,
-    /// The formats in which its Kafka key gives a key of the table.
+    /// The formats in which its Kafka key gives a key of the table, and which no record has disproved.
     pub readable: KeyFormats,
 }
 
@@ -33,168 +31,68 @@ pub enum Doubt {
     NothingShown,
     #[error("its Kafka key gives different keys in different formats")]
     SeveralKeys,
-    #[error("the Kafka key of the record before it does not give that record's key in any format")]
+    #[error("the Kafka keys of some records with values do not name those records' own rows")]
     OtherKeys,
 }
 
-fn names(formats: KeyFormats) -> String {
-    formats.iter().map(KeyFormat::name).collect::<Vec<_>>().join(" or ")
+fn advice(formats: KeyFormats) -> String {
+    match Vec::from_iter(formats.iter().map(KeyFormat::name)).join(" or ") {
+        names if names.is_empty() => {
+            "if the topic is keyed by something else than the table, set source.tombstones to ignored; \
+            if those records were strays, give source.key_format and set source.tombstones to unchecked"
+                .into()
+        }
+        names => format!("set source.key_format to {names}"),
+    }
 }
 
-/// What records with values have shown of their Kafka keys. Each set is `None` until there was such a record.
+/// Some records that all have a value, or all have none, and what becomes of them.
+pub(crate) struct Run<'a, 'r> {
+    pub records: &'a [Record<'r>],
+    pub is_late: &'a dyn Fn() -> bool,
+    pub report: &'a mut dyn FnMut(usize, Outcome),
+}
+
+/// What makes rows of the records with values.
+pub(crate) struct Values<'a, 'g> {
+    pub table: &'a mut Table,
+    pub decoder: &'a mut dyn Decoder,
+    pub gate: Option<&'a mut (dyn RowGate + 'g)>,
+}
+
+/// Makes rows of the records without a value, by what those with values show. Pushing returns how many records were taken in time.
+pub(crate) trait Deletions: Send {
+    fn go_on_from(&mut self, shown: KeysShown);
+    fn evidence(&self) -> KeyEvidence;
+    fn push_values(&mut self, rows: &mut Rows, run: Run, values: Values) -> usize;
+    fn push_deletions(&mut self, rows: &mut Rows, run: Run) -> usize;
+}
+
+/// `None` if records without a value delete nothing in this table.
+pub(crate) fn deletions(
+    spec: &TableSpec,
+    rows: &Rows,
+    schemas: &Schemas,
+) -> Result<Option<Box<dyn Deletions>>, SpecError> {
+    Ok(if !spec.has_key() || spec.source.tombstones == Tombstones::Ignored {
+        None
+    } else if spec.decoding < Decoding::V0_4_1 {
+        Some(Box::new(v0_4::ByLastRecord::new(spec, rows, schemas)?))
+    } else {
+        Some(Box::new(checked::Checked::new(spec, rows, schemas)?))
+    })
+}
+
+/// What records with values have shown of their Kafka keys.
 #[derive(Clone, Debug, Default)]
 pub struct KeyEvidence {
-    pub first: Option<KeyFormats>,
-    pub last: Option<KeyFormats>,
+    /// What was known when anything first was. Deletions before a partition's first value go by it.
+    pub first: KeysShown,
+    pub last: KeysShown,
     /// The first record that was rejected only for want of evidence.
     pub unclear: Option<UnclearKey>,
 }
 
-/// A Kafka key in one format.
-struct Reading {
-    format: KeyFormat,
-    /// See [`KafkaKeyReader::record_of`].
-    record: Result<Vec<u8>>,
-    /// The hash of the table's key that it gives, if any.
-    key: Option<EventId>,
-}
-
-/// Makes rows of the records without a value.
-pub(crate) struct Deletions {
-    reader: KafkaKeyReader,
-    json: JsonDecoder,
-    table: Table,
-    /// Set if no evidence is needed.
-    declared: Option<KeyFormat>,
-    has_registry: bool,
-    pub evidence: KeyEvidence,
-}
-
-impl Deletions {
-    pub fn new(spec: &TableSpec, rows: &Rows, schemas: &Schemas) -> std::result::Result<Self, SpecError> {
-        let (reader, of_keys) = KafkaKeyReader::new(spec, schemas)?;
-        Ok(Self {
-            declared: spec.source.key_format.or(reader.reads_nothing().then_some(KeyFormat::Text)),
-            reader,
-            json: JsonDecoder::default(),
-            table: Table::of_kafka_keys(spec, &of_keys, rows)?,
-            has_registry: spec.source.registry.is_some(),
-            evidence: KeyEvidence::default(),
-        })
-    }
-
-    /// Learns from a record with a value, whose rows have the `keys`.
-    pub fn learn(&mut self, rows: &mut Rows, record: &Record, keys: impl FnOnce(&mut Rows) -> Vec<EventId>) {
-        let formats = match kafka_key(record).filter(|key| !key.is_empty()) {
-            // Only deletions have Kafka keys here. Those are plain text, or in the source's format.
-            None => self.reader.formats.iter().filter(|format| *format != KeyFormat::Integer).collect(),
-            Some(kafka_key) => {
-                let keys = keys(rows);
-                // The registry is asked only for the schemas of deletions, since any binary number can seem to name one.
-                let is_tried = |format: &KeyFormat| !(self.has_registry && *format == KeyFormat::LikeValues);
-                let readings = self.read(rows, record, self.reader.formats.iter().filter(is_tried).collect());
-                let fitting = readings.iter().filter(|it| it.key.is_some_and(|key| keys.contains(&key)));
-                let fitting: KeyFormats = fitting.map(|it| it.format).collect();
-                let is_by_registry = fitting.is_empty() && self.has_registry && schema_id(kafka_key) > Some(0);
-                // A bare number is JSON too, but does not show that strings are quoted.
-                let is_shown = |format: &KeyFormat| *format != KeyFormat::Json || !fitting.contains(KeyFormat::Text);
-                fitting.iter().filter(is_shown).chain(is_by_registry.then_some(KeyFormat::LikeValues)).collect()
-            }
-        };
-        self.evidence.first.get_or_insert(formats);
-        self.evidence.last = Some(formats);
-    }
-
-    /// As [`crate::Shaper::push_buffered_until`], for records without a value.
-    pub fn push_all(
-        &mut self,
-        rows: &mut Rows,
-        records: &[Record],
-        is_late: &dyn Fn() -> bool,
-        report: &mut dyn FnMut(usize, Outcome),
-    ) -> usize {
-        let in_time = records.iter().take_while(|_| !is_late());
-        let keys: Vec<_> = in_time.map(|record| self.record_of(rows, record)).collect();
-        let records: Vec<_> = records.iter().zip(&keys).map(|(record, key)| with_value(record, key)).collect();
-        let mut decode = |position: usize, to: &mut Writer| match &keys[position] {
-            Ok(_) => self.json.decode(0, to),
-            Err(rejection) => Err(rejection.clone()),
-        };
-        let taken = self.table.push_all(rows, &records, None, is_late, None, &mut decode, report);
-        self.table.flush(rows);
-        taken
-    }
-
-    fn record_of(&mut self, rows: &mut Rows, record: &Record) -> Result<Vec<u8>> {
-        let kafka_key = kafka_key(record).ok_or_else(|| Rejection::new("the record has neither a value nor a key"))?;
-        if let Some(format) = self.declared {
-            return self.reader.record_of(kafka_key, format);
-        }
-        choose(&self.read(rows, record, self.reader.formats), self.evidence.last).unwrap_or_else(|unclear| {
-            let rejection = Rejection::new(&unclear);
-            self.evidence.unclear.get_or_insert(unclear);
-            Err(rejection)
-        })
-    }
-
-    /// Reads the record's Kafka key in each of the `formats`.
-    fn read(&mut self, rows: &mut Rows, of: &Record, formats: KeyFormats) -> Vec<Reading> {
-        let kafka_key = kafka_key(of).unwrap_or_default();
-        let reading = |format| Reading { format, record: self.reader.record_of(kafka_key, format), key: None };
-        let mut readings: Vec<_> = formats.iter().map(reading).collect();
-        let numbered = |(it, number): (&'_ Reading, _)| (it.record.clone(), Offset(number));
-        let parsed: Vec<_> = readings.iter().zip(0..).filter(|(it, _)| it.record.is_ok()).map(numbered).collect();
-        let records = parsed.iter().map(|(key, offset)| Record {
-            offset: *offset,
-            accepted_from: Millis::MIN,
-            ..with_value(of, key)
-        });
-        for (number, key) in self.table.keys_of(rows, &Vec::from_iter(records), &mut |_, to| self.json.decode(0, to)) {
-            readings[number.0 as usize].key = Some(key);
-        }
-        readings
-    }
-}
-
-/// The reading that a deletion goes by, after a record whose Kafka key has `shown` these formats.
-fn choose(readings: &[Reading], shown: Option<KeyFormats>) -> std::result::Result<Result<Vec<u8>>, UnclearKey> {
-    let readable: Vec<_> = readings.iter().filter(|it| it.key.is_some()).collect();
-    let unclear = |doubt| UnclearKey { doubt, readable: readable.iter().map(|it| it.format).collect() };
-    let agree = |some: &[&Reading]| some.iter().all(|it| it.key == some[0].key);
-    let is_shown = |it: &&Reading| shown.is_some_and(|shown| shown.contains(it.format));
-    // Nearly any bytes of the right length are a binary number, so those formats need evidence.
-    let is_evident = |it: &&Reading| !matches!(it.format, KeyFormat::Integer | KeyFormat::AvroFields);
-    let fitting: Vec<_> = readable.iter().copied().filter(is_shown).collect();
-    if let Some(first) = fitting.first() {
-        return if agree(&fitting) { Ok(first.record.clone()) } else { Err(unclear(Doubt::SeveralKeys)) };
-    }
-    match (readable.first(), shown) {
-        (Some(_), Some(shown)) if shown.is_empty() => Err(unclear(Doubt::OtherKeys)),
-        (Some(first), _) if agree(&readable) && readable.iter().any(is_evident) => Ok(first.record.clone()),
-        (Some(_), None) => Err(unclear(Doubt::NothingShown)),
-        _ => {
-            let is_expected = |it: &&Reading| is_shown(it) || shown.is_none_or(KeyFormats::is_empty);
-            Ok(to_reject(&Vec::from_iter(readings.iter().filter(is_expected))))
-        }
-    }
-}
-
-/// Of readings that give no key, the one whose rejection says most.
-fn to_reject(expected: &[&Reading]) -> Result<Vec<u8>> {
-    let parsed = expected.iter().rfind(|it| it.record.is_ok() || it.format == KeyFormat::LikeValues);
-    parsed.map_or_else(
-        || {
-            let formats: Vec<_> = expected.iter().map(|it| it.format.to_string()).collect();
-            Err(Rejection::new(format_args!("expected {}", formats.join(" or "))).within("$kafka.key"))
-        },
-        |it| it.record.clone(),
-    )
-}
-
 fn kafka_key<'a>(record: &Record<'a>) -> Option<&'a [u8]> {
     record.envelope?.key.as_deref()
-}
-
-fn with_value<'a>(record: &Record<'a>, value: &'a Result<Vec<u8>>) -> Record<'a> {
-    Record { payload: value.as_deref().unwrap_or_default(), has_value: true, ..*record }
 }

@@ -2,7 +2,10 @@
 
 use super::*;
 use baton_decode::Doubt;
-use baton_types::shaping::Envelope;
+use baton_types::{
+    KeysShown,
+    shaping::{Decoding, Envelope},
+};
 
 const SCHEMA: &str =
     r#"{"type": "record", "name": "V", "fields": [{"name": "n", "type": "long"}, {"name": "id", "type": "ID"}]}"#;
@@ -18,7 +21,11 @@ fn keyed(column: &str, avro: Option<&str>, key_format: Option<&str>) -> TableSpe
         (source["format"], source["schema"]) = ("avro".into(), SCHEMA.replace("ID", field).into());
     }
     let spec = json!({"name": "t", "key": ["id"], "columns": [{"name": "id", "type": column}], "source": source});
-    TableSpec::from_json(&spec.to_string()).unwrap()
+    newest(&spec)
+}
+
+fn newest(spec: &Value) -> TableSpec {
+    TableSpec { decoding: Decoding::NEWEST, ..TableSpec::from_json(&spec.to_string()).unwrap() }
 }
 
 fn text(id: &Value) -> Vec<u8> {
@@ -48,7 +55,8 @@ fn read(spec: &TableSpec, sent: &[Sent], at_once: usize) -> (Vec<Vec<u8>>, Vec<S
         envelope: Some(envelope),
         ..Record::of(value.as_deref().unwrap_or_default())
     });
-    let (mut rows, mut rejections, mut formats, mut doubt) = (Rows::with_offsets(spec), Vec::new(), None, None);
+    let (mut rows, mut rejections, mut formats, mut doubt) =
+        (Rows::with_offsets(spec), Vec::new(), KeysShown::default(), None);
     for records in Vec::from_iter(records).chunks(at_once) {
         let mut shaper = Shaper::new(spec, &rows, &Schemas::default()).unwrap();
         shaper.go_on_from(formats);
@@ -73,7 +81,8 @@ fn each_producers_deletions_give_their_own_keys_however_the_log_is_divided() {
     let strings = ["abc", "\"abc\"", r#"{"id":"abc"}"#, "1234", " 1", "null", &"0".repeat(25), &"\"".repeat(17)];
     let strings = strings.map(Value::from).to_vec();
     for (column, field, ids) in [("long", "long", &longs), ("string", "long", &longs), ("string", "string", &strings)] {
-        for spec in [keyed(column, None, None), keyed(column, Some(field), None)] {
+        let by = |decoding| [None, Some(field)].map(|avro| TableSpec { decoding, ..keyed(column, avro, None) });
+        for spec in [Decoding::V0_4, Decoding::NEWEST].into_iter().flat_map(by) {
             let like_values = |id: &Value| value(&spec, id);
             let mut producers: Vec<KeyWriter> = vec![
                 &text,
@@ -131,4 +140,47 @@ fn a_deletion_that_could_hit_another_row_waits_until_the_format_is_known() {
     }
     let (_, rejections, doubt) = read(&spec, &[with_key(Some(b"7")), deletion(&2i64.to_be_bytes())], 9);
     assert_eq!((rejections, doubt), (vec!["$kafka.key: expected text".into()], None));
+}
+
+#[test]
+fn one_record_that_disproves_a_format_counts_wherever_it_is() {
+    for key_format in [None, Some("text")] {
+        let mut spec = keyed("long", None, key_format);
+        for (stray, at_once) in (0..5).flat_map(|stray| [(stray, 1), (stray, 2), (stray, 9)]) {
+            let record = |id: i64| (Some(text(&(id + i64::from(id == stray)).into())), Some(value(&spec, &id.into())));
+            let sent: Vec<_> = (0..5).map(record).chain([(Some(b"3".into()), None)]).collect();
+            use baton_types::Tombstones::*;
+            for (tombstones, rows, doubt) in
+                [(Checked, 5, Some(Doubt::OtherKeys)), (Ignored, 5, None), (Unchecked, 6, None)]
+            {
+                spec.source.tombstones = tombstones;
+                let found = read(&spec, &sent, at_once);
+                assert_eq!((found.0.len(), found.2), (rows, doubt), "{key_format:?}, {tombstones:?}, {stray}");
+            }
+        }
+    }
+}
+
+#[test]
+fn each_field_of_a_kafka_key_goes_to_its_own_column() {
+    // The paths of the columns `shop_id` and `id`, and their fields in the Kafka key.
+    for (paths, fields) in [
+        (["shop.id", "id"], ["shop_id", "id"]),
+        (["shop.id", "order.id"], ["shop_id", "id"]),
+        (["store.id", "order.id"], ["storeId", "orderId"]),
+        (["after.store.id", "after.id"], ["shop_id", "id"]),
+        (["after.id", "after.number"], ["id", "number"]),
+        (["id", "shop_id"], ["id", "shop_id"]),
+    ] {
+        let columns = [("shop_id", paths[0]), ("id", paths[1])]
+            .map(|(name, from)| json!({"name": name, "type": "string", "from": from}));
+        let spec =
+            newest(&json!({"name": "t", "key": ["shop_id", "id"], "columns": columns, "source": {"kafka": "k:1"}}));
+        let key = format!(r#"{{"{}": 89014103211118510720, "{}": 12.50}}"#, fields[0], fields[1]);
+        let (envelope, mut rows) =
+            (Envelope { key: Some(key.into()), ..Envelope::default() }, Rows::with_offsets(&spec));
+        let deletion = Record { has_value: false, envelope: Some(&envelope), ..Record::of(&[]) };
+        Shaper::new(&spec, &rows, &Schemas::default()).unwrap().push(&mut rows, deletion).into_result().unwrap();
+        assert_eq!(rows_as_json(&spec, &rows), json!([["89014103211118510720", "12.50"]]), "{paths:?}");
+    }
 }

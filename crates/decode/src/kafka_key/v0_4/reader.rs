@@ -6,8 +6,9 @@
 use crate::{
     Decoder, Schemas,
     avro::{AvroDecoder, folded},
+    kafka_key::parse::json_of,
     rejection::{Rejection, Result},
-    schema::{self, Schema, record_as_json, without_schema_id},
+    schema::{self, Schema, record_as_json},
 };
 use baton_types::{
     KeyFormat, KeyFormats, RecordFormat, SpecError, TableSpec,
@@ -118,9 +119,7 @@ impl KafkaKeyReader {
 }
 
 fn parse_json(key: &[u8]) -> Option<Value> {
-    // A binary number can start as a schema's id does.
-    let framed = Some(without_schema_id(key)).filter(|rest| matches!(rest, [b'{', .., b'}'] | [b'"', .., b'"']));
-    let text = str::from_utf8(framed.unwrap_or(key)).ok()?;
+    let text = str::from_utf8(json_of(key)).ok()?;
     // A number stays text, which keeps all its digits.
     serde_json::from_str(text).ok().map(|json: Value| if json.is_number() { text.trim().into() } else { json })
 }
