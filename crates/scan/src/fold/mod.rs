@@ -25,7 +25,7 @@ mod text_sources;
 pub(crate) mod vocabulary;
 
 use crate::{
-    Input, Partial,
+    Input, Partial, ScanError,
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{
@@ -43,7 +43,7 @@ use crate::{
 use baton_segment::{Column, Kind, Section};
 use baton_types::{
     ColumnType, TIME,
-    scan::{Expr, Order, Output, Scan},
+    scan::{Expr, Filter, Order, Output, Scan},
 };
 use bounds::Bounds;
 use feed::Grouped;
@@ -108,7 +108,9 @@ pub(crate) struct BoundScan<'a> {
     bounds: Option<Bounds<'a>>,
     /// The value of [`Aggregator::threshold`] that has been added to the selector's predicate.
     threshold: i64,
-    /// Set if the scan has a row filter.
+    /// Set while the scan can still change over to `own_rows`.
+    input: Option<&'a Input>,
+    /// Set if the scan has a row filter, or would cost too much for the input's longest values.
     own_rows: Option<Box<OwnRows<'a>>>,
     partners: Vec<split::Partners<'a>>,
 }
@@ -131,6 +133,7 @@ impl<'a> BoundScan<'a> {
             sifted: None,
             bounds: None,
             threshold: i64::MAX,
+            input: None,
             own_rows: None,
             partners: Vec::new(),
         }
@@ -180,7 +183,7 @@ impl<'a> Outputs<'a> {
                 weights: columns.summary().map(|section| full_column(section, summary::ROWS)).transpose()?,
             },
             Output::Rows(_) if columns.summary().is_some() => {
-                return Err(crate::ScanError::Internal("a summary has no raw rows".into()));
+                return Err(ScanError::Internal("a summary has no raw rows".into()));
             }
             Output::Rows(values) => {
                 Self::Rows(values.iter().map(|it| BoundExpr::bind(it, columns)).collect::<Result<_>>()?)
@@ -233,6 +236,8 @@ pub(crate) struct Aggregator<'a> {
     batch: Batch,
     scratch: Scratch,
 }
+
+static NO_CONDITION: Filter = Filter::TRUE;
 
 /// What is done once outputs have been bound to an input that will give so many rows. See [`Aggregator::prepare_table`].
 type PrepareTable<'a, 'b> = fn(&mut Aggregator<'a>, &mut Outputs<'b>, usize) -> Result<()>;
@@ -289,14 +294,35 @@ impl<'a> Aggregator<'a> {
     /// Binds the scan to an input. The partial counts only once [`Self::close`] has passed for each.
     pub fn open(&self, input: &'a Input) -> Result<BoundScan<'a>> {
         let scan = input.scan(self.scan)?;
-        let mut selector = Selector::new(input, scan.filter.prunable(), self.budget)?;
+        if let Some((_, conditions)) = scan.filter.as_restricted() {
+            return self.open_own_rows(input, scan, scan.filter.prunable(), conditions);
+        }
+        let mut selector = self.selector(input, scan, scan.filter.prunable())?;
+        match selector.check_cost(self.memory_bytes) {
+            // That goes by the file's longest values, which the simple conditions may leave out.
+            Err(ScanError::TooCostly) => return self.open_own_rows(input, scan, &NO_CONDITION, &scan.filter),
+            checked => checked?,
+        }
+        // Not under a row filter: which lines have a checksum follows from the rows that other users have selected.
+        selector.may_check_lines(self.hashes);
+        Ok(BoundScan { input: Some(input), partners: split::Partners::of(input)?, ..self.bind(scan, selector)? })
+    }
+
+    fn selector(&self, input: &'a Input, scan: &'a Scan, filter: &'a Filter) -> Result<Selector<'a>> {
+        let mut selector = Selector::new(input, filter, self.budget)?;
         selector.will_read(|| ColumnsRead::of_output(&scan.output));
-        let Some((_, conditions)) = scan.filter.as_restricted() else {
-            selector.check_cost(self.memory_bytes)?;
-            // Not under a row filter: which lines have a checksum follows from the rows that other users have selected.
-            selector.may_check_lines(self.hashes);
-            return Ok(BoundScan { partners: split::Partners::of(input)?, ..self.bind(scan, selector)? });
-        };
+        Ok(selector)
+    }
+
+    /// Binds the scan so that only the rows which pass `filter` decide what its `conditions` and its outputs may cost.
+    fn open_own_rows(
+        &self,
+        input: &'a Input,
+        scan: &'a Scan,
+        filter: &'a Filter,
+        conditions: &'a Filter,
+    ) -> Result<BoundScan<'a>> {
+        let mut selector = self.selector(input, scan, filter)?;
         let own_rows = Some(Box::new(OwnRows::new(input, scan, conditions, &mut selector)?));
         let step = selector.section.rows().next_power_of_two();
         Ok(BoundScan { own_rows, step, ..BoundScan::new(scan, selector, self.budget) })
@@ -369,6 +395,12 @@ impl<'a> Aggregator<'a> {
                 .fold_rows(bound_scan, rows.clone(), Self::prepare_table)
                 .map(|all| if all { rows.len() } else { 0 }),
         };
+        // The outputs would cost too much for the file's longest values, but perhaps not for those of the selected rows.
+        if let (Err(ScanError::TooCostly), Some(input)) = (&done, bound_scan.input) {
+            let scan = bound_scan.scan;
+            let by_own_rows = self.open_own_rows(input, scan, scan.filter.prunable(), &NO_CONDITION)?;
+            return self.close(std::mem::replace(bound_scan, by_own_rows)).map(|()| 0);
+        }
         // Rotten bytes can cause any error.
         done.or_else(|error| bound_scan.selector.check_reads().and(Err(error)))
     }
@@ -382,7 +414,7 @@ impl<'a> Aggregator<'a> {
         };
         match is_added {
             Ok(true) => self.close(bound_scan).map(|()| true),
-            Ok(false) => Ok(false),
+            Ok(false) | Err(ScanError::TooCostly) => Ok(false),
             Err(error) => bound_scan.selector.check_reads().and(Err(error)),
         }
     }

@@ -65,6 +65,8 @@ pub(crate) struct RowCost {
     bytes: usize,
     /// The memory that is held however few the rows are, lookup tables included.
     fixed_bytes: usize,
+    /// The part of `fixed_bytes` for the buffers that all predicates use in turn.
+    scratch_bytes: usize,
     /// The bytes that are left for lookup tables, which have an entry for each code of a dictionary.
     table_allowance: usize,
     /// Set if `nanos` holds only for ordinary rows. See [`baton_types::functions::Kernel::may_overrun`].
@@ -117,6 +119,12 @@ impl RowCost {
 
     pub fn add_fixed(&mut self, bytes: usize) {
         self.fixed_bytes = self.fixed_bytes.saturating_add(bytes);
+    }
+
+    /// Makes room for a use of the buffers that all predicates use in turn.
+    pub fn add_scratch(&mut self, bytes: usize) {
+        self.add_fixed(bytes.saturating_sub(self.scratch_bytes));
+        self.scratch_bytes = self.scratch_bytes.max(bytes);
     }
 
     /// Returns whether there is room for a table that only saves time. If not, the caller must do without it.

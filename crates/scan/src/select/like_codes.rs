@@ -12,6 +12,7 @@ use super::{
 use baton_segment::{BLOCK, Column, Mask, Needle};
 use parking_lot::Mutex;
 use std::{
+    cell::RefCell,
     collections::BTreeMap,
     ops::{Range, RangeInclusive},
     sync::{
@@ -35,6 +36,14 @@ const MOST_RANGES: usize = 1_024;
 const FEW_RANGES: usize = 8;
 /// The most that looking up a row's verdict takes, in nanoseconds.
 const LOOKUP_NANOS: usize = 20;
+
+/// Between two uses, [`DECODED`] keeps room for an ordinary chunk of values, but not for one very long value.
+const KEPT_DECODED_BYTES: usize = 1 << 20;
+
+thread_local! {
+    /// The values that a pattern is being tested on. A query may have thousands of patterns, so they share it.
+    static DECODED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
 
 const UNKNOWN: u8 = 0;
 const FAILS: u8 = 1;
@@ -109,9 +118,8 @@ pub(crate) struct LikeCodes<'a> {
     verdicts: Option<Arc<Verdicts>>,
     /// Made once so many values are tested at a time that it pays.
     needle: Option<Box<Needle>>,
-    /// What [`baton_segment::Dictionary::gather`] writes to.
+    /// What [`baton_segment::Dictionary::gather`] writes to, beside [`DECODED`].
     ends: Vec<i64>,
-    bytes: Vec<u8>,
 }
 
 impl<'a> LikeCodes<'a> {
@@ -123,17 +131,7 @@ impl<'a> LikeCodes<'a> {
         candidates: &RangeInclusive<i64>,
     ) -> Self {
         let candidates = *candidates.start() as u32..*candidates.end() as u32 + 1;
-        Self {
-            column,
-            pattern,
-            source,
-            candidates,
-            has_room: false,
-            verdicts: None,
-            needle: None,
-            ends: Vec::new(),
-            bytes: Vec::new(),
-        }
+        Self { column, pattern, source, candidates, has_room: false, verdicts: None, needle: None, ends: Vec::new() }
     }
 
     pub fn column(&self) -> &'a Column {
@@ -149,7 +147,11 @@ impl<'a> LikeCodes<'a> {
         cost.add_search(dictionary.longest(), 2 + self.pattern.passes());
         // A chunk of values, twice while a compressed dictionary puts them in order, and one with its case folded.
         let chunk_bytes = dictionary.values_per_chunk() * (dictionary.longest() + size_of::<i64>());
-        cost.add_fixed(self.pattern.heap_bytes() + 2 * chunk_bytes + dictionary.longest());
+        cost.add_fixed(self.pattern.heap_bytes() + dictionary.values_per_chunk() * size_of::<i64>());
+        cost.add_scratch(2 * chunk_bytes);
+        if self.pattern.changes_case() {
+            cost.add_fixed(dictionary.longest());
+        }
         // Sweeping multiplies the time, so it is left out where a single value is slow to match.
         if self.sweeps() {
             cost.add_search(SWEPT_PER_ROW * dictionary.longest(), 2 + self.pattern.passes());
@@ -297,9 +299,14 @@ impl<'a> LikeCodes<'a> {
         for (codes, first) in codes.chunks(chunk).zip((0..).step_by(chunk)) {
             self.ends.clear();
             self.ends.extend(codes.iter().map(|&code| i64::from(code)));
-            self.bytes.clear();
-            dictionary.gather(&mut self.ends, &mut self.bytes);
-            self.pattern.for_each_match(&mut self.bytes, &self.ends, |i| on_match(first + i));
+            DECODED.with_borrow_mut(|bytes| {
+                bytes.clear();
+                dictionary.gather(&mut self.ends, bytes);
+                self.pattern.for_each_match(bytes, &self.ends, |i| on_match(first + i));
+                if bytes.capacity() > KEPT_DECODED_BYTES {
+                    *bytes = Vec::new();
+                }
+            });
         }
     }
 }

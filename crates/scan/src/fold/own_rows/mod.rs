@@ -1,5 +1,5 @@
 //! Runs the scan of a user who has a row filter, so that no hidden row decides what is skipped, what a row may cost, or
-//! which error is met. See journal/tenants.md.
+//! which error is met. See journal/tenants.md. Any other scan runs so if it would cost too much for a file's longest values.
 //!
 //! A step has three stages. The selector finds the rows that pass the row filter and the user's simple conditions. The
 //! other conditions are applied to those, and what is left is aggregated. Each of the last two runs [in place](in_place),
