@@ -92,7 +92,13 @@ impl DeclaredSummary {
     /// A key that is the name of a column. `None` if it is other SQL.
     pub fn plain_key(text: &str, table: &TableSpec) -> Result<Option<Expr>, SpecError> {
         let is_word = text.chars().all(|c| c.is_alphanumeric() || c == '_');
-        if is_word || table.columns.find(text).is_some() { Ok(Some(column(text, table)?.value())) } else { Ok(None) }
+        let is_constant = text.starts_with(|c: char| c.is_ascii_digit()) && text.parse::<f64>().is_ok()
+            || ["TRUE", "FALSE", "NULL"].iter().any(|word| text.eq_ignore_ascii_case(word));
+        if is_word && !is_constant || table.columns.find(text).is_some() {
+            Ok(Some(column(text, table)?.value()))
+        } else {
+            Ok(None)
+        }
     }
 
     /// `COUNT(*)`, or a function of one column, whose name needs no quotes here. `None` if it is other SQL.
