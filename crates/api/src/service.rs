@@ -121,6 +121,7 @@ impl<'a> Query<'a> {
             dialect: self.dialect,
             join_rewrites: self.join_rewrites,
             may_stream: false,
+            starts_guarded: false,
             partitioned: self.partitioned,
         }
     }

@@ -13,10 +13,11 @@ use crate::{
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
+use baton_broker::Broker;
 use baton_catalog::Right;
 use baton_types::{
     DimensionClasses, EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary,
-    TableScan, TableSpec, Version, ViewSpec,
+    TableScan, TableSpec, ViewSpec,
     sample::{Need, Sampling},
     scan::{Demand, Dimension, Filter, Scan},
     shuffle::{PartnerFilter, Split, StageRows, Stages},
@@ -55,8 +56,11 @@ impl RestrictedSnapshot {
     /// A view's text tells of the tables below it, so it exists only for those who may read them all.
     fn may_read_view(&self, view: &ViewSpec) -> bool {
         let catalog = &self.caller.catalog;
-        self.caller.is_admin()
-            || catalog.names_below(view).into_iter().all(|name| catalog.view(name).is_some() || self.may_read(name))
+        let is_open = |view: &ViewSpec| {
+            !baton_sql::system_tables_in(&view.sql).iter().any(|name| Broker::is_system_table_for_admins(name))
+        };
+        let may_read = |name| catalog.view(name).map_or_else(|| self.may_read(name), |view| is_open(view));
+        self.caller.is_admin() || is_open(view) && catalog.names_below(view).into_iter().all(may_read)
     }
 
     /// Adds the caller's row filter to a scan, or fails if the caller may not read the table.
@@ -123,8 +127,8 @@ impl Snapshot for RestrictedSnapshot {
         self.pinned.view(name).filter(|view| self.may_read_view(view))
     }
 
-    fn views_changed_at(&self) -> Version {
-        self.pinned.views_changed_at()
+    fn definitions_mark(&self) -> u64 {
+        self.pinned.definitions_mark()
     }
 
     fn kept_summaries(&self, table: &str) -> Vec<Arc<Summary>> {

@@ -310,8 +310,8 @@ impl Snapshot for Pinned {
         self.catalog.view(name).cloned()
     }
 
-    fn views_changed_at(&self) -> baton_types::Version {
-        self.catalog.relations.views_changed_at
+    fn definitions_mark(&self) -> u64 {
+        self.catalog.definitions_mark()
     }
 
     fn table(&self, name: &str) -> Option<Arc<TableSpec>> {

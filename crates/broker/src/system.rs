@@ -128,7 +128,7 @@ pub(crate) async fn read_about(
     broker: &Broker,
     catalog: &Catalog,
 ) -> Result<(RecordBatch, Reservation), QueryError> {
-    if schemas().iter().any(|(table, schema)| *table == name && schema.column_with_name(TABLE_NAME).is_none()) {
+    if Broker::is_system_table_for_admins(name) {
         return Err(QueryError::Forbidden(format!("only an admin of the cluster may read sys.{name}")));
     }
     let mut visible = catalog.clone();
@@ -136,6 +136,13 @@ pub(crate) async fn read_about(
         visible.tables.remove(&table.id);
     }
     read(name, broker, Arc::new(visible), Some(user)).await
+}
+
+impl Broker {
+    /// Whether only an admin may read this table of the schema `sys`, since its rows are not about single tables.
+    pub fn is_system_table_for_admins(name: &str) -> bool {
+        schemas().iter().any(|(table, schema)| *table == name && schema.column_with_name(TABLE_NAME).is_none())
+    }
 }
 
 /// Builds a table a column at a time.

@@ -9,7 +9,11 @@ use crate::{
 use baton_types::{FileRef, LoadId, Offset, TableId, TableSpec, Version, ViewSpec, format::memory_bytes};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+};
 
 /// The limit on all views together, since they are in every snapshot of the catalog.
 const MAX_VIEW_BYTES: usize = 32 << 20;
@@ -82,6 +86,15 @@ impl Catalog {
             open.extend(new.filter_map(|name| self.view(name)).map(Arc::as_ref));
         }
         found
+    }
+
+    /// Changes whenever a statement could be resolved or typed in another way: with any table's definition, any view, or the
+    /// format. It is for comparisons within one process.
+    pub fn definitions_mark(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.format.0, self.relations.views_changed_at).hash(&mut hasher);
+        self.tables.values().for_each(|table| (table.id, table.declared_at).hash(&mut hasher));
+        hasher.finish()
     }
 
     pub fn require_free_name(&self, name: &str) -> Result<(), Refusal> {

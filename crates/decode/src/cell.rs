@@ -1,9 +1,7 @@
 //! Converts a record's values to the types of the columns that take them.
 
 use crate::{
-    numbers::{
-        MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, loses_digits_as_double, needs_no_time_format,
-    },
+    numbers::{MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, needs_no_time_format},
     rejection::{Rejection, Result},
     value::{Text, Value, children, time_text, write_json},
 };
@@ -150,10 +148,7 @@ impl Input {
         let mut quoted = Cow::Borrowed(tokens);
         for (at, token) in tokens.iter().enumerate().filter(|_| self.decoding >= Decoding::V0_4) {
             if let Value::Decimal(digits) = *token
-                && let text = text_of(*token, record, scratch)
-                && loses_digits_as_double(&text)
-                && text.parse::<u64>().is_err()
-                && text.parse::<i64>().is_err()
+                && json::is_long_number(&text_of(*token, record, scratch))
             {
                 quoted.to_mut()[at] = Value::String(digits);
             }

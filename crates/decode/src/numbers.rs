@@ -8,6 +8,8 @@ use baton_types::{
     time::{DAY, SECOND},
 };
 
+pub use baton_types::json::loses_digits_as_double;
+
 /// A double holds every whole number up to this size.
 pub const MAX_EXACT_WHOLE: u64 = 1 << 53;
 /// A float times one of these is exact as a double.
@@ -46,23 +48,6 @@ pub(crate) fn is_rounded_as_double(text: &str) -> bool {
     digits.len() > f64::DIGITS as usize
         && digits.bytes().all(|byte| byte.is_ascii_digit())
         && digits.parse().is_ok_and(|double: f64| format!("{double}") != digits && format!("{double:.0}") != digits)
-}
-
-/// Whether a number, with or without a fraction or an exponent, would come back from a double with other digits.
-pub fn loses_digits_as_double(text: &str) -> bool {
-    let significant = |text: &str| {
-        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
-        mantissa.trim_matches(['-', '+', '0', '.']).replace('.', "")
-    };
-    if text.trim_end_matches('0').len() <= f64::DIGITS as usize {
-        return false;
-    }
-    let digits = significant(text);
-    digits.len() > f64::DIGITS as usize
-        && text.parse().is_ok_and(|double: f64| {
-            significant(&format!("{double:e}")) != digits
-                && significant(&format!("{double:.0$e}", digits.len() - 1)) != digits
-        })
 }
 
 /// Whether a query would show another number than this decimal, which has no exponent, if it were stored as a double.

@@ -1,6 +1,7 @@
 //! Converts between our errors and DataFusion's. A [`QueryError`] tells the client what to do next, so [`classify`]
 //! sorts DataFusion's errors into its kinds.
 
+use crate::resolve::scopes::as_written;
 use baton_types::{QueryError, work_budget};
 use datafusion::{
     arrow::error::ArrowError,
@@ -95,8 +96,8 @@ pub fn classify(error: DataFusionError) -> QueryError {
         DataFusionError::SchemaError(error, _) => QueryError::Invalid(match &**error {
             SchemaError::FieldNotFound { field, valid_fields } => {
                 let near = valid_fields.iter().find(|it| it.name.eq_ignore_ascii_case(&field.name));
-                let hint = near.map_or(String::new(), |it| format!("; did you mean {}?", it.flat_name()));
-                format!("there is no column {}{hint}", field.flat_name())
+                let hint = near.map_or(String::new(), |it| format!("; did you mean {}?", as_written(&it.flat_name())));
+                format!("there is no column {}{hint}", as_written(&field.flat_name()))
             }
             other => other.to_string(),
         }),
@@ -152,7 +153,7 @@ fn unknown_function(message: &str) -> Option<String> {
 /// Rewords DataFusion's message about a column that is neither grouped by nor aggregated.
 fn ungrouped(message: &str) -> Option<String> {
     let column = message.split_once("\" must appear in the GROUP BY clause")?.0.split_once("column \"")?.1;
-    Some(format!("the column {column} must be in GROUP BY, or inside an aggregate such as MAX"))
+    Some(format!("the column {} must be in GROUP BY, or inside an aggregate such as MAX", as_written(column)))
 }
 
 /// Shortens DataFusion's long message about a call that fits no signature to one line, with our names for the types.

@@ -43,7 +43,7 @@ pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::{install_functions, scan_function_names},
 };
-pub use resolve::pg_catalog;
+pub use resolve::{pg_catalog, views::system_tables_in};
 pub use run::{process, refusal::ESTIMATE_ADVICE};
 pub use typing::{nested::lists::with_arrow_types, values::repeated};
 
@@ -102,6 +102,9 @@ pub struct Options {
     pub dialect: Dialect,
     /// Whether the caller streams a result that is too large. [`Engine::run_unless_large`] sets this.
     pub may_stream: bool,
+    /// Whether the first plan already keeps all guards. [`Engine::stream`] sets this, since it cannot take back rows to try again.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub starts_guarded: bool,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
@@ -131,6 +134,7 @@ impl Default for Options {
             row_limit: None,
             dialect: Dialect::BATON,
             may_stream: false,
+            starts_guarded: false,
         }
     }
 }

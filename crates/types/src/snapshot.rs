@@ -1,7 +1,7 @@
 //! The interface between SQL and the cluster: SQL hands [`TableScan`]s to a [`Snapshot`], which a broker implements.
 
 use crate::{
-    Format, Intervals, Millis, QueryError, TableSpec, Version, ViewSpec,
+    Format, Intervals, Millis, QueryError, TableSpec, ViewSpec,
     sample::{Need, Sampling, ValueRanges},
     scan::{Classified, Demand, Dimension, KeyClasses, Output, Scan},
     shuffle::{PartnerFilter, Split, StageRows, Stages},
@@ -81,9 +81,9 @@ pub trait Snapshot: Send + Sync {
         None
     }
 
-    /// The version that last made, changed or dropped any view.
-    fn views_changed_at(&self) -> Version {
-        Version::default()
+    /// Changes with any table's definition, any view, and the format.
+    fn definitions_mark(&self) -> u64 {
+        0
     }
 
     /// The summaries that the table's file declares or its closed days keep, as far as the query's user may know of them.

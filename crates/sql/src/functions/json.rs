@@ -23,6 +23,48 @@ pub const TIME_TEXT: &str = "json_time_text";
 /// Passes on a path that a query has computed, unless it has syntax that we lack.
 pub const CHECKED_PATH: &str = "json_checked_path";
 
+/// `PARSE_JSON` and `TRY_PARSE_JSON`. They give what a `json` column stores for the same text.
+pub const PARSE: &str = "parse_exact_json";
+pub const TRY_PARSE: &str = "try_parse_exact_json";
+
+/// These take what `JSON_VALUE` gives. See [`crate::typing`].
+pub const SCALAR_EQUALITY_KEY: &str = "json_scalar_equality_key";
+pub const SCALAR_SORT_KEY: &str = "json_scalar_sort_key";
+
+fn parse(text: &str) -> Result<Option<String>, json::Mismatch> {
+    let canonical = |text: &str| json::canonical(text.as_bytes(), ColumnType::Json);
+    let rounded = canonical(text)?;
+    json::quote_long_numbers(text).map_or(Ok(rounded), |quoted| canonical(&quoted))
+}
+
+/// Makes `1` equal `1.0`. A spelling that no stored number has, such as `1.10` or `007`, is a string's, and equals only itself.
+fn scalar_equality_key(scalar: &str) -> String {
+    let is_number = scalar.parse::<f64>().is_ok()
+        && json::canonical(scalar.as_bytes(), ColumnType::Json).is_ok_and(|it| it.as_deref() == Some(scalar));
+    if is_number { json::equality_key(scalar) } else { scalar.into() }
+}
+
+/// A text that sorts as the number does, with all its digits: its sign as 0, 1 or 2, its magnitude, and then the digits.
+fn number_sort_key(scalar: &str) -> Option<String> {
+    /// It exceeds any magnitude, so that all have the same width and no sign.
+    const MIDDLE: i64 = 5_000_000_000;
+    let unsigned = scalar.strip_prefix('-').unwrap_or(scalar);
+    scalar.parse::<f64>().ok().filter(|it| it.is_finite() && unsigned.starts_with(|it: char| it.is_ascii_digit()))?;
+    let (mantissa, exponent) = unsigned.split_once(['e', 'E']).unwrap_or((unsigned, "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = [whole, fraction].concat();
+    let digits = digits.trim_start_matches('0');
+    let magnitude = digits.len() as i64 - fraction.len() as i64 + i64::from(exponent.parse::<i32>().ok()?);
+    Some(match digits.trim_end_matches('0') {
+        "" => "1".into(),
+        digits if unsigned == scalar => format!("2{}{digits}", MIDDLE + magnitude),
+        digits => {
+            let reversed: String = digits.bytes().map(|digit| char::from(b'0' + b'9' - digit)).collect();
+            format!("0{}{reversed}~", MIDDLE - magnitude)
+        }
+    })
+}
+
 /// The refusal of a path for which [`Path::has_unsupported_syntax`] holds.
 pub fn unsupported_path(text: &str) -> String {
     format!(
@@ -77,6 +119,13 @@ pub const FUNCTIONS: &[Definition] =
         // The arguments of `json_object` alternate between a member's name and the canonical text of its value.
         define("json_object", &[Text], 0..=usize::MAX, Text, object),
         define("json_merge", &[Text], 1..=usize::MAX, Text, merge_all),
+        define(PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).map_err(|it| invalid(it.to_string()))?)),
+        define(TRY_PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).unwrap_or(None))),
+        define(SCALAR_EQUALITY_KEY, &[Text], 1..=1, Text, |c| Ok(Value::String(scalar_equality_key(c.text(0))))),
+        define(SCALAR_SORT_KEY, &[Text], 1..=1, Text, |c| {
+            Ok(Value::String(number_sort_key(c.text(0)).unwrap_or_else(|| format!("3{}", c.text(0)))))
+        }),
+        // These two round long numbers. Only stored expressions call them.
         define("parse_json", &[Text], 1..=1, Text, |c| {
             stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
         }),

@@ -1,14 +1,13 @@
 //! The values of `GENERATE_SERIES`, as an array's canonical text. The rewriter puts an `UNNEST` around the call.
 
 use super::{
-    MAX_STRING_BYTES, array_text,
     calendar::{self, Length},
     scalar::{Call, Definition, define},
 };
 use crate::error::{invalid, too_large};
 use baton_types::{
     ColumnType::{Long, String as Text},
-    Value,
+    Value, json,
     time::DAY,
 };
 use datafusion::error::Result;
@@ -19,8 +18,10 @@ pub const OF_LONGS: &str = "series_of_longs";
 /// Its arguments are the start, the end, and the step's months, days and milliseconds.
 pub const OF_TIMES: &str = "series_of_times";
 
-/// So many times fit in an array, with their 15 digits at most.
-const MAX_VALUES: usize = MAX_STRING_BYTES / 16 - 1;
+/// With so many values, a series is about as long as the longest computed string.
+const MAX_VALUES: usize = 65_535;
+/// The longest text of a series.
+pub const MAX_BYTES: usize = (MAX_VALUES + 1) * "-9223372036854775808,".len();
 
 pub const FUNCTIONS: &[Definition] = &[define(OF_LONGS, &[Long], 3..=3, Text, |c| {
     up_to(c.long(1), c.long(2), successors(Some(c.long(0)), |it| it.checked_add(c.long(2))))
@@ -54,5 +55,5 @@ fn up_to(end: i64, direction: i64, values: impl Iterator<Item = i64>) -> Result<
     if values.len() > MAX_VALUES {
         return Err(too_large(format!("GENERATE_SERIES gives at most {MAX_VALUES} values; take longer steps")));
     }
-    array_text(values.iter().map(i64::to_string))
+    Ok(Value::String(json::array(values.iter().map(i64::to_string))))
 }

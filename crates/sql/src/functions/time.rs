@@ -11,7 +11,7 @@ use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
     Grain, Interval, Millis, Value, Zone,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
-    time_text::{OffsetDay, Pattern, day_with_foreign_offset},
+    time_text::{OffsetDay, Pattern, day_with_foreign_offset, without_offset},
 };
 use chrono::{Datelike, NaiveTime, SecondsFormat, Timelike};
 use datafusion::{
@@ -34,6 +34,8 @@ pub const CALENDAR_DAY: &str = "calendar_day";
 pub const WRITTEN_DAY: &str = "written_day";
 /// Does so only for the text of a midnight.
 pub const WRITTEN_MIDNIGHT: &str = "written_midnight";
+/// Takes the offset from the text of a time.
+pub const WITHOUT_OFFSET: &str = "without_offset";
 /// [`calendar::wall_time`] for a comparison with dates, of which only the start of a day may equal one.
 pub const WALL_TIME: &str = "wall_time";
 /// Like [`WALL_TIME`], but it refuses a time that the clocks have shown before, and so keeps the order of times.
@@ -135,6 +137,9 @@ pub const FUNCTIONS: &[Definition] = &[
     define(CALENDAR_DAY, &[Timestamp], 1..=1, Timestamp, calendar_day),
     define(WRITTEN_DAY, &[Text], 1..=1, Text, |c| Ok(written_day(c, |_| true))),
     define(WRITTEN_MIDNIGHT, &[Text], 1..=1, Text, |c| Ok(written_day(c, |it| it.is_midnight))),
+    define(WITHOUT_OFFSET, &[Text], 1..=1, Text, |c| {
+        Ok(Value::String(without_offset(c.text(0)).unwrap_or(c.text(0)).into()))
+    }),
     define("timestampdiff", &[Text, Timestamp, Timestamp], 3..=3, Long, difference),
     define("time_extract", &[Timestamp, Text, Text], 2..=3, Long, |c| {
         let time = calendar::local(c.time(0)?, c.zone(2)?)?;

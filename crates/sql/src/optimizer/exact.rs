@@ -6,7 +6,7 @@ use crate::{
         self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, ordered_set, quantile,
         time::{COMPARED_CLOCK, ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
-    optimizer::pitfalls,
+    optimizer::{guards, pitfalls},
     pushdown::project_as,
     typing::{
         Calendar, Type, casts::CastKind, comparisons, copies, decimals, frames, intervals, is_spelled_out,
@@ -256,6 +256,7 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
         let (input, wanted) = (merge_schema(&plan.inputs()), plan.schema().clone());
         let changed = map_keeping_names(plan, &mut |expr| {
             expr.transform_down(|mut expr| {
+                let is_guarded = guards::keep_behind_filter(&mut expr, &input)?;
                 let changed = match &mut expr {
                     Expr::AggregateFunction(it) if it.func.name() == quantile::NAME => {
                         it.func = quantile::sketched(&it.params.args, &std::mem::take(&mut it.params.order_by))?;
@@ -281,7 +282,7 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                     Expr::WindowFunction(it) => fix_window(it, &input)?,
                     _ => false,
                 };
-                Ok(Transformed::new_transformed(expr, changed))
+                Ok(Transformed::new_transformed(expr, changed || is_guarded))
             })
         })?;
         if !changed.transformed && wanted.fields().iter().all(|field| *field.data_type() != DataType::Float64) {

@@ -81,11 +81,7 @@ pub fn chosen_by(plan: &LogicalPlan) -> Option<(&WindowFunctionParams, &LogicalP
 fn numbering(plan: &LogicalPlan) -> Option<(Column, &WindowFunctionParams, &LogicalPlan)> {
     let LogicalPlan::Window(Window { window_expr, input, schema }) = plan else { return None };
     let [call] = &window_expr[..] else { return None };
-    let mut call = call;
-    while let Expr::Alias(alias) = call {
-        call = &alias.expr;
-    }
-    let Expr::WindowFunction(call) = call else { return None };
+    let call = super::order::window_call(call)?;
     (call.fun.name() == "row_number").then_some((schema.columns().pop()?, &call.params, input))
 }
 

@@ -8,7 +8,7 @@ use super::{
     columns, condition_of,
     decorrelate::{as_outer, has_subquery, needs_join},
     detach::is_correlated,
-    is_cast_of_string,
+    is_fallible_cast,
 };
 use crate::{error::spend, functions::kernel, parse::bounds};
 use baton_types::TIME;
@@ -34,7 +34,7 @@ use std::{cell::RefCell, mem, sync::Arc};
 const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
 
 pub(super) fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
-    is_cast_of_string(term, schema) || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()))
+    is_fallible_cast(term, schema) || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()))
 }
 
 /// Whether a value of a `SELECT` list is taken apart, as one with `IN (SELECT ...)` is to make a join.
@@ -53,7 +53,7 @@ pub fn may_be_needed(plan: &LogicalPlan) -> Result<bool> {
         };
         for place in places {
             let schema = merge_schema(&node.inputs());
-            if place.exists(|term| Ok(may_fail(term, &schema) && varies(term)))? {
+            if place.exists(|term| Ok(may_fail(term, &schema) && has_varying_operand(term, &schema)?))? {
                 return Ok(TreeNodeRecursion::Stop);
             }
         }
@@ -225,9 +225,40 @@ fn guards_of_inner_joins(plan: &LogicalPlan) -> Vec<Expr> {
     [&join.left, &join.right].into_iter().flat_map(|side| guards_of_inner_joins(side)).chain(own).collect()
 }
 
-/// Whether it reads more of a row than its time. A condition on time alone must stay one, to bound the scan's intervals.
-fn varies(expr: &Expr) -> bool {
-    expr.contains_outer() || expr.column_refs().iter().any(|column| column.name != TIME)
+/// Whether it depends on the row, and is more than the row's time, cut or moved. A condition on such a time must stay as it is,
+/// to bound the scan's intervals.
+fn varies(operand: &Expr, schema: &DFSchema) -> Result<bool> {
+    let is_time = |term: &Expr| matches!(term.get_type(schema), Ok(DataType::Timestamp(..)));
+    Ok(operand.contains_outer()
+        || operand.column_refs().iter().any(|column| column.name != TIME)
+        || operand.exists(|term| Ok(term.any_column_refs() && !is_time(term)))?)
+}
+
+fn has_varying_operand(term: &Expr, schema: &DFSchema) -> Result<bool> {
+    let find =
+        |operand| Ok(if varies(operand, schema)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+    Ok(term.apply_children(find)? == TreeNodeRecursion::Stop)
+}
+
+/// Has an aggregate compute the arguments that may fail only in the rows that its `FILTER` keeps, as a scan does. Returns
+/// whether there were any.
+pub(super) fn keep_behind_filter(call: &mut Expr, schema: &DFSchema) -> Result<bool> {
+    let (filter, values): (_, Vec<_>) = match call {
+        Expr::AggregateFunction(it) => {
+            let order = it.params.order_by.iter_mut().map(|key| &mut key.expr);
+            (&it.params.filter, it.params.args.iter_mut().chain(order).collect())
+        }
+        Expr::WindowFunction(it) => (&it.params.filter, it.params.args.iter_mut().collect()),
+        _ => return Ok(false),
+    };
+    let (Some(filter), mut has_changed) = (filter, false) else { return Ok(false) };
+    for value in values {
+        if value.any_column_refs() && value.exists(|term| Ok(may_fail(term, schema)))? {
+            *value = Expr::Case(Case::new(None, vec![(filter.clone(), mem::take(value).into())], None));
+            has_changed = true;
+        }
+    }
+    Ok(has_changed)
 }
 
 type Rewrite<'a> = fn(&Inputs<'a>, Expr, &mut Vec<Expr>) -> Result<Expr>;
@@ -344,7 +375,7 @@ impl<'a> Inputs<'a> {
         let guard = |operand: Expr| {
             let operand = self.value(operand, &mut Vec::new())?;
             let operand = operand.transform_up(|term| self.with_guarded_subquery(term, guards))?.data;
-            if !varies(&operand) {
+            if !varies(&operand, &self.schema)? {
                 return Ok(Transformed::yes(operand));
             }
             let own = self.sides(&operand);

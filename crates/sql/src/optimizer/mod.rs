@@ -11,11 +11,16 @@ pub mod exact;
 pub mod first_rows;
 pub mod guards;
 pub mod joins;
+pub mod needed;
+pub mod order;
 mod per_row;
 pub mod physical;
 pub mod pitfalls;
 pub mod series_joins;
 pub mod subqueries;
+pub mod ties;
+
+pub use order::shows_order;
 
 use crate::functions::{self, NAMED};
 use datafusion::{
@@ -39,9 +44,6 @@ use datafusion::{
     },
 };
 use std::{mem, sync::Arc};
-
-/// The aggregates whose result shows the order in which they were given their rows.
-const ORDERED_AGGREGATES: [&str; 2] = ["array_agg", "string_agg"];
 
 /// The label of a cast that [`mark_casts`] has wrapped.
 const MAY_FAIL: &str = "may fail";
@@ -81,7 +83,7 @@ impl LogicalOptimizer {
         config: &dyn OptimizerConfig,
     ) -> Result<LogicalPlan> {
         // DataFusion's optimizer begins by refusing the subqueries that its own rules could not turn into joins.
-        let plan = drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
+        let plan = order::drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
         let plan =
             self.0.optimize(decorrelate::subqueries_as_joins(plan, per_outer_row, config)?, config, |_, _| {})?;
         // No condition moves any more, so `IS NOT DISTINCT FROM` can become the key of a join that has no other.
@@ -223,12 +225,12 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
     }
 }
 
-/// DataFusion moves the conditions that call no function to the front, where a cast of a string would fail on the rows that
+/// DataFusion moves the conditions that call no function to the front, where a cast could fail on the rows that
 /// an earlier condition was to remove. So such casts in a chain of filters are wrapped in a call while it looks at them.
 fn mark_casts(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Filter(filter) = &plan else { return Ok(Transformed::no(plan)) };
     let schema = filter.input.schema().clone();
-    let mark = |term: Expr| match is_cast_of_string(&term, &schema) {
+    let mark = |term: Expr| match is_fallible_cast(&term, &schema) {
         true => Ok(Transformed::yes(functions::library_call(NAMED, vec![term, lit(MAY_FAIL)]))),
         false => Ok(Transformed::no(term)),
     };
@@ -245,11 +247,15 @@ fn unmark_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
     plan.transform_down(|node| node.map_expressions(|expr| expr.transform_up(unmark))).data()
 }
 
-fn is_cast_of_string(term: &Expr, schema: &DFSchema) -> bool {
-    matches!(term, Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|kind| kind == DataType::Utf8))
+/// Whether `term` casts a string, which may spell no value of the type, or a wider number to a long.
+fn is_fallible_cast(term: &Expr, schema: &DFSchema) -> bool {
+    let Expr::Cast(cast) = term else { return false };
+    cast.expr.get_type(schema).is_ok_and(|from| {
+        from == DataType::Utf8 || (from.is_floating() || from.is_decimal()) && cast.field.data_type().is_integer()
+    })
 }
 
-/// Makes the conditions of a finished plan cast a string only in the rows that the conditions before the cast leave open, as
+/// Makes the conditions of a finished plan make a cast that may fail only in the rows that those before it leave open, as
 /// a scan does. DataFusion computes both sides of `AND` and `OR` for whole batches.
 pub fn guard_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
     let guard = |mut node: LogicalPlan| {
@@ -271,7 +277,7 @@ fn condition_of(node: &mut LogicalPlan) -> Option<&mut Expr> {
 
 /// A condition that is true for the same rows.
 fn guarded(condition: Expr, schema: &DFSchema) -> Result<Expr> {
-    let casts = |part: &Expr| part.exists(|term| Ok(is_cast_of_string(term, schema)));
+    let casts = |part: &Expr| part.exists(|term| Ok(is_fallible_cast(term, schema)));
     let op = match &condition {
         Expr::BinaryExpr(it) if it.op.is_logic_operator() && casts(&condition)? => it.op,
         _ => return Ok(condition),
@@ -281,27 +287,4 @@ fn guarded(condition: Expr, schema: &DFSchema) -> Result<Expr> {
     let (last, is_and) = (parts.pop().unwrap_or_default(), op == Operator::And);
     let decides = |part: Expr| (Box::new(if is_and { part.is_not_true() } else { part }), Box::new(lit(!is_and)));
     Ok(Expr::Case(Case::new(None, parts.into_iter().map(decides).collect(), Some(last.into()))))
-}
-
-/// Whether an aggregate's result shows the order in which it was given its rows.
-pub fn shows_order(call: &Expr) -> bool {
-    let is_ordered =
-        |it: &Expr| matches!(it, Expr::AggregateFunction(it) if ORDERED_AGGREGATES.contains(&it.func.name()));
-    call.exists(|it| Ok(is_ordered(it))).unwrap_or(true)
-}
-
-/// Removes each `ORDER BY` of a subquery whose order nothing above it can show, since it would hinder pushdown.
-/// `is_seen` says whether the order of the rows of `plan` can show.
-fn drop_unseen_sorts(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
-    let is_input_seen = match plan {
-        LogicalPlan::Sort(sort) if !is_seen && sort.fetch.is_none() => {
-            return drop_unseen_sorts(Arc::unwrap_or_clone(sort.input), false).map(|it| Transformed::yes(it.data));
-        }
-        LogicalPlan::Limit(_) | LogicalPlan::Window(_) => true,
-        LogicalPlan::Aggregate(ref it) => it.aggr_expr.iter().any(shows_order),
-        LogicalPlan::Sort(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
-        _ => is_seen,
-    };
-    plan.map_subqueries(|subquery| drop_unseen_sorts(subquery, false))?
-        .transform_data(|plan| plan.map_children(|input| drop_unseen_sorts(input, is_input_seen)))
 }

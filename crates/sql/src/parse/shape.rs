@@ -14,7 +14,10 @@ use crate::{
         strings::STAND_INS,
     },
 };
-use baton_types::{ColumnType, TIME, Value, Zone, time_text::day_with_foreign_offset};
+use baton_types::{
+    ColumnType, TIME, Value, Zone,
+    time_text::{day_with_foreign_offset, without_offset},
+};
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
@@ -116,7 +119,7 @@ pub fn with_cut_lists(
         return None;
     }
     let (text, inspected, further) = (String::with_capacity(sql.len()), BTreeSet::new(), Further::default());
-    let mut lexer = Lexer { sql, zone, lift, slots, text, copied: 0, inspected, further };
+    let mut lexer = Lexer { sql, zone, lift, slots, text, copied: 0, inspected, has_template: false, further };
     lexer.run()?;
     let kept_bytes = || text_bytes(&lexer.text, parameters) + lexer.slots.iter().map(Value::text_bytes).sum::<usize>();
     if is_long && (lexer.further.cut_off.is_empty() || kept_bytes() > MAX_TEXT_BYTES) {
@@ -133,6 +136,11 @@ pub fn with_cut_lists(
             Argument::Known(parameter.clone())
         }
         _ if matches!(parameter, Parameter::Value(Value::String(it)) if may_be_array(it) || may_be_another_day(it, zone)) => {
+            Argument::Known(parameter.clone())
+        }
+        _ if lexer.has_template
+            && matches!(parameter, Parameter::Value(Value::String(it)) if without_offset(it).is_some()) =>
+        {
             Argument::Known(parameter.clone())
         }
         Some(kind) if lift != Lift::Times => Argument::Slot(Some(kind)),
@@ -189,6 +197,8 @@ struct Lexer<'a> {
     copied: usize,
     /// The places of the parameters that stand where planning may look at a literal's value. They must be known to it.
     inspected: BTreeSet<usize>,
+    /// Whether a time is read by a template, for which the planner must know if its text has an offset.
+    has_template: bool,
     further: Further,
 }
 
@@ -215,6 +225,7 @@ impl Lexer<'_> {
                     }
                     let word = &sql[start..at];
                     let next = keyword(word, start, after, &mut here.in_where);
+                    self.has_template |= next == PreviousToken::TemplateTimeParser;
                     about_time = word == TIME || (about_time && next != PreviousToken::Other);
                     next
                 }
@@ -349,7 +360,7 @@ impl Lexer<'_> {
             }
             (PreviousToken::Open, PreviousToken::TimeParser) | (PreviousToken::Comma, PreviousToken::InInterval) => {}
             (PreviousToken::Open, PreviousToken::TemplateTimeParser)
-                if quoted.is_some() && self.sql[end..].starts_with(',') => {}
+                if quoted.is_some_and(|it| without_offset(it).is_none()) && self.sql[end..].starts_with(',') => {}
             (PreviousToken::Comparison, _) | (PreviousToken::Open | PreviousToken::Comma, PreviousToken::In)
                 if about_time || self.lift != Lift::Times => {}
             _ => return,

@@ -145,6 +145,8 @@ impl PlanCache {
             dialect,
             join_rewrites: statement.options.join_rewrites,
         };
+        let is_skipped = attempt == Attempt::Shortcuts && statement.options.starts_guarded;
+        let attempt = if is_skipped { Attempt::Guarded } else { attempt };
         let before = work_budget::left();
         let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[], &[])?;
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
@@ -154,7 +156,7 @@ impl PlanCache {
     /// which gives a better error message.
     fn bind_shape(&self, statement: &Statement, lookup: Lookup, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         let Statement { sql, parameters, options } = statement;
-        if !options.plan_cache {
+        if !options.plan_cache || options.starts_guarded {
             return None;
         }
         let is_current = |table: &Arc<TableSpec>| {

@@ -17,7 +17,7 @@ use crate::{
     optimizer::{
         LogicalOptimizer, exact, first_rows, guards,
         joins::{self, KeyFilter, Lookups, Sizes},
-        physical, pitfalls, series_joins, subqueries,
+        needed, physical, pitfalls, series_joins, subqueries, ties,
     },
     parse::{
         self, Mode, bounds,
@@ -31,6 +31,7 @@ use crate::{
         from_clause::{self, Relations},
         input_names,
         pg_catalog::{parameter_type, postgres_type},
+        scopes,
         views::{ViewPlans, listing},
     },
     rewrite::{self, Now, aggregate_names, relations::DruidRelations},
@@ -385,13 +386,15 @@ impl Planner {
     fn resolve_text(&self, mut parsed: parse::Parsed, parameters: &[Argument], scope: &Scope) -> Result<ResolvedText> {
         let &Scope { snapshot, calendar, now, ref slots, ref views } = scope;
         let plan_view = |view| {
-            views.plan(view, |text| {
-                parse_and(text, false, |parsed| self.resolve_text(parsed, &[], scope)).map(|it| (it.logical, it.tables))
+            views.plan(view, |view| {
+                parse_and(&view.sql, false, |parsed| self.resolve_text(parsed, &[], scope))
+                    .map(|it| (it.logical, it.tables))
             })
         };
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
+        scopes::apply(&mut parsed.query);
         let has_labels = from_clause::bracket(&mut parsed.query);
         let mut names = NameResolver {
             shows_draws: parsed.names_draws,
@@ -429,7 +432,7 @@ impl Planner {
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
-        let plan = typing::pass::convert(plan, dialect.is_summary)?;
+        let plan = typing::pass::convert(plan, dialect)?;
         let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
         let schema = result_schema(plan.schema(), kinds);
         Ok((exact::expressions(plan, calendar)?, schema))
@@ -464,7 +467,7 @@ impl Planner {
         attempt: Attempt,
     ) -> Result<QueryPlan> {
         let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
-        let logical = with_types(logical, &schema)?;
+        let logical = ties::settle_in_copies(with_types(logical, &schema)?)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
             let marked = self.optimizer.optimize(logical.clone(), false, &self.context())?;
             // Conditions that exclude each other leave no table to read, and so nothing to estimate.
@@ -501,7 +504,7 @@ impl Planner {
                     if may_take_shortcuts && query.join_rewrites { series_joins::apply(logical)? } else { logical };
                 let (logical, regroups) =
                     pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
-                let logical = exact::operators(crate::optimizer::guard_casts(logical)?)?;
+                let logical = exact::operators(crate::optimizer::guard_casts(needed::blank_below_unnests(logical)?)?)?;
                 (logical, regroups || may_need_guards)
             }
         };

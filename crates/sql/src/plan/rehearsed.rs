@@ -49,7 +49,7 @@ impl Rehearsed {
         Self { quick: Cache::new(KEPT_VERDICTS), hasher: RandomState::new() }
     }
 
-    /// A text may name a view, whose own text is planned with it. So a verdict holds only until any view changes.
+    /// The work depends on the tables and views that a text names. So a verdict holds only until any definition changes.
     pub fn key(
         &self,
         purpose: Purpose,
@@ -58,7 +58,7 @@ impl Rehearsed {
         options: Options,
         snapshot: &dyn Snapshot,
     ) -> Key {
-        let purpose = (purpose, snapshot.views_changed_at());
+        let purpose = (purpose, snapshot.definitions_mark());
         let shape = shape::of(sql, parameters, options, Lift::Values, &mut Vec::new())?;
         let lower_case = shape.text.to_ascii_lowercase();
         if VALUE_DEPENDENT.iter().any(|word| lower_case.contains(word)) {

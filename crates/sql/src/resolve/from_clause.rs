@@ -1,6 +1,12 @@
 //! Corrects what DataFusion makes of the relations after `FROM`, before it plans the rest of a `SELECT` on them.
 
-use crate::{error::unsupported, optimizer::forget_dependencies, parse::walk, resolve::input_names};
+use crate::{
+    error::unsupported,
+    optimizer::forget_dependencies,
+    parse::walk,
+    resolve::{input_names, scopes},
+    rewrite::REPEATED,
+};
 use datafusion::{
     common::{
         Column,
@@ -8,7 +14,7 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Expr, JoinConstraint, JoinType, LogicalPlan,
+        Expr, JoinConstraint, JoinType, LogicalPlan, Projection,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
     sql::sqlparser::ast::{
@@ -203,8 +209,17 @@ impl RelationPlanner for Relations {
                 return Err(unsupported("a join with USING or NATURAL cannot have an alias; select from it instead"));
             }
         }
+        // DataFusion would also look up the table that the `WITH` query hides, which would then count as read.
+        if let TableFactor::Table { name, alias, args: None, .. } = &relation
+            && let Some(rows) = context.get_cte(&context.object_name_to_table_reference(name.clone())?)
+        {
+            let rows = forget_merged_columns(forget_dependencies(rows.clone())?)?;
+            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows, alias.clone()))));
+        }
+        let private_alias = scopes::take_private_alias(&mut relation);
         self.is_handing_back.store(true, Relaxed);
-        let plan = forget_dependencies(context.plan(relation)?)?;
+        let plan = context.plan(relation)?;
+        let plan = forget_dependencies(if private_alias.is_some() { hide_ambiguous_columns(plan)? } else { plan })?;
         // Its outer columns would be taken from the nearest query that has their names.
         if is_distant && !plan.all_out_ref_exprs().is_empty() {
             return Err(unsupported("a WITH query that reads the outer row cannot be used in a further subquery"));
@@ -219,8 +234,24 @@ impl RelationPlanner for Relations {
             self.seen.lock().unwrap().insert(label, columns);
         }
         let plan = if is_whole { forget_merged_columns(plan)? } else { plan };
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, private_alias))))
     }
+}
+
+/// Keeps the columns that share a name under a `*`, but lets no name find them. An alias would leave the name to the first, and
+/// show the others under new ones.
+fn hide_ambiguous_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut counts = HashMap::<&str, usize>::new();
+    plan.schema().fields().iter().for_each(|field| *counts.entry(field.name()).or_default() += 1);
+    if counts.len() == plan.schema().fields().len() {
+        return Ok(plan);
+    }
+    let hide = |(place, column): (usize, Column)| match counts[&*column.name] {
+        1 => Expr::Column(column),
+        _ => Expr::Column(column.clone()).alias(format!("{}{REPEATED}{REPEATED}{place}", column.name)),
+    };
+    let columns = plan.schema().columns().into_iter().enumerate().map(hide).collect();
+    Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
 }
 
 /// DataFusion would let a `USING` inside a subquery hide the columns of those outer tables that have the same names.

@@ -64,17 +64,16 @@ impl Qualifier<'_> {
         self.replace(&mut select.group_by, input_first)?;
         self.replace(&mut select.having, input_first)?;
         self.replace(&mut select.qualify, |name, is_input| output_first(items, inputs, name, is_input))?;
-        let all_tables: Vec<_> = select.from.iter_mut().flat_map(table_names).collect();
-        select.from.iter_mut().try_for_each(|from| self.qualify_joins(from, inputs, &all_tables))
+        select.from.iter_mut().try_for_each(|from| self.qualify_joins(from, inputs))
     }
 
     /// Qualifies the names in each `ON` of `from`, which sees only the two sides of its own join.
-    fn qualify_joins(&mut self, from: &mut TableWithJoins, inputs: &[Merged], all_tables: &[String]) -> Result<()> {
+    fn qualify_joins(&mut self, from: &mut TableWithJoins, inputs: &[Merged]) -> Result<()> {
         let mut joined = Vec::new();
         let further = from.joins.iter_mut().map(|join| (&mut join.relation, Some(&mut join.join_operator)));
         for (relation, operator) in iter::once((&mut from.relation, None)).chain(further) {
             if let Some(inner) = from_clause::in_brackets(relation) {
-                self.qualify_joins(inner, inputs, all_tables)?;
+                self.qualify_joins(inner, inputs)?;
             }
             joined.extend(names_in(relation));
             use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
@@ -82,9 +81,7 @@ impl Qualifier<'_> {
                 operator
                 && let JoinConstraint::On(on) = on
             {
-                let has_unnamed = joined.iter().any(String::is_empty);
-                let is_in = |tables: &[String], column: &Column| tables.iter().any(|table| is_of(column, table));
-                let is_seen = |column: &&Column| is_in(&joined, column) || has_unnamed && !is_in(all_tables, column);
+                let is_seen = |column: &&Column| joined.iter().any(|table| is_of(column, table));
                 let seen = inputs.iter().map(|merged| merged.iter().filter(is_seen).cloned().collect::<Merged>());
                 let seen: Vec<_> = seen.filter(|merged| !merged.is_empty()).collect();
                 self.replace(on, |name, _| shared(&seen, name))?;
@@ -99,7 +96,7 @@ fn table_names(from: &mut TableWithJoins) -> Vec<String> {
     iter::once(&mut from.relation).chain(further).flat_map(names_in).collect()
 }
 
-/// The names by which the tables of a relation are known outside it. That of a table without one is empty.
+/// The names by which the tables of a relation are known outside it.
 fn names_in(relation: &mut TableFactor) -> Vec<String> {
     if let Some(inner) = from_clause::in_brackets(relation) {
         return table_names(inner);
@@ -108,11 +105,14 @@ fn names_in(relation: &mut TableFactor) -> Vec<String> {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. }
         | TableFactor::UNNEST { alias: Some(alias), .. }
+        | TableFactor::TableFunction { alias: Some(alias), .. }
+        | TableFactor::Pivot { alias: Some(alias), .. }
+        | TableFactor::Unpivot { alias: Some(alias), .. }
         | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(&alias.name),
         TableFactor::Table { name, .. } => last_part(name),
         _ => None,
     };
-    vec![name.map(|it| it.value.clone()).unwrap_or_default()]
+    Vec::from_iter(name.map(|it| it.value.clone()))
 }
 
 fn last_part(name: &ObjectName) -> Option<&Ident> {
@@ -132,8 +132,7 @@ impl VisitorMut for Qualifier<'_> {
             && let TableFactor::NestedJoin { table_with_joins: from, .. } = relation
             && let Some(inputs) = self.relations.columns(slice::from_ref(from))
         {
-            let all_tables = table_names(from);
-            return flow(self.qualify_joins(from, &inputs, &all_tables)).map_break(Err);
+            return flow(self.qualify_joins(from, &inputs)).map_break(Err);
         }
         ControlFlow::Continue(())
     }

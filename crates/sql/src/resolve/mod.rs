@@ -6,4 +6,5 @@ mod implied_time;
 mod information;
 pub mod input_names;
 pub mod pg_catalog;
+pub mod scopes;
 pub mod views;

@@ -5,6 +5,7 @@
 
 use crate::{
     error::{invalid, unsupported},
+    optimizer::order,
     parse::grammar,
     resolve::catalog::{PlanSource, SourceKind},
 };
@@ -16,7 +17,6 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    functions_window::expr_fn::row_number,
     logical_expr::{
         Aggregate, ColumnarValue, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs,
         ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, expr_rewriter::NamePreserver, try_cast,
@@ -160,12 +160,9 @@ pub fn plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             return Ok(Transformed::no(node));
         }
         let [input] = node.inputs()[..] else { return Err(misplaced()) };
-        let (mut rows, mut values) = (input.clone(), Vec::<(Expr, Expr)>::new());
         // A join does not keep the order of its rows, which a function must.
-        let position = is_ordered(input).then(|| format!("(position {joins})"));
-        if let Some(position) = &position {
-            rows = LogicalPlanBuilder::from(rows).window([row_number().alias(position)])?.build()?;
-        }
+        let (mut rows, position) = order::remember(input.clone(), &format!("(position {})", joins_in(input)))?;
+        let mut values = Vec::<(Expr, Expr)>::new();
         let mut replace = |expr: Expr| {
             let Some((call, key)) = LookupCall::of(&expr) else { return Ok(Transformed::no(expr)) };
             if let Some((_, value)) = values.iter().find(|(known, _)| *known == expr) {
@@ -173,7 +170,7 @@ pub fn plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
             }
             joins += 1;
             crate::parse::bounds::check(joins < crate::parse::bounds::MAX_TABLES, "has too many joins and subqueries")?;
-            let (name, alias) = (&call.name[PREFIX.len()..], format!("(lookup {joins})"));
+            let (name, alias) = (&call.name[PREFIX.len()..], format!("(lookup {})", joins_in(&rows) + 1));
             let (joined, value) = call.pairs()?.join(rows.clone(), key.clone(), name, alias)?;
             rows = joined;
             values.push((expr, value.clone()));
@@ -188,8 +185,7 @@ pub fn plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         };
         let expressions = node.expressions().into_iter().map(each).collect::<Result<_>>()?;
         if let Some(position) = position {
-            let position = cast(Expr::Column(Column::from_name(position)), DataType::Int64);
-            rows = LogicalPlanBuilder::from(rows).sort([position.sort(true, true)])?.build()?;
+            rows = LogicalPlanBuilder::from(rows).sort([position])?.build()?;
         }
         let joined = node.with_new_exprs(expressions, vec![rows])?;
         let own_column = |(own, now): (Column, Column)| match is_aggregate && own != now {
@@ -202,9 +198,7 @@ pub fn plan(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     })
 }
 
-/// Whether a subquery's `ORDER BY` shows in these rows.
-fn is_ordered(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::*;
-    matches!(plan, Sort(_))
-        || matches!(plan, Projection(_) | Filter(_) | Limit(_) | SubqueryAlias(_)) && is_ordered(plan.inputs()[0])
+/// How many joins `plan` has. A look-up is numbered by the joins below it, so the copies of a `WITH` query stay equal.
+fn joins_in(plan: &LogicalPlan) -> usize {
+    usize::from(matches!(plan, LogicalPlan::Join(_))) + plan.inputs().into_iter().map(joins_in).sum::<usize>()
 }

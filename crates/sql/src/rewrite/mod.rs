@@ -40,7 +40,7 @@ use datafusion::{
     },
 };
 use operators::{balance, compared, is_operation, mark_pipes, operands, spell_out_like, tested};
-use output::{column, fetch_as_limit, name_columns, order_by_places};
+use output::{column, fetch_as_limit, name_columns, order_by_places, require_known_repeats};
 use std::{mem, ops::ControlFlow};
 
 const READ_TIME: &str = "CAST($1 AS TIMESTAMP)";
@@ -79,10 +79,16 @@ impl VisitorMut for Rewriter<'_> {
     type Break = DataFusionError;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        if let (Now::Slot(_), ast::SetExpr::Select(select)) = (self.now, &*query.body) {
+            flow(require_known_repeats(&select.projection, &query.order_by))?;
+        }
         flow(fetch_as_limit(query).map(|()| order_by_places(query)))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        if let Now::Slot(_) = self.now {
+            flow(require_known_repeats(&select.projection, &select.having))?;
+        }
         name_columns(&mut select.projection);
         for ast::NamedWindowDefinition(_, window) in &mut select.named_window {
             if let ast::NamedWindowExpr::WindowSpec(window) = window {

@@ -1,12 +1,12 @@
 //! Rewrites what a query says of its result: the columns' names, `ORDER BY` and `FETCH`.
 
 use super::{number, take};
-use crate::error::unsupported;
+use crate::{error::unsupported, parse::walk};
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{self, Expr, Ident, Query, SelectItem, SetExpr},
+    sql::sqlparser::ast::{self, Expr, Ident, Query, SelectItem, SetExpr, Visit},
 };
-use std::collections::HashSet;
+use std::{collections::HashSet, ops::ControlFlow};
 
 /// DataFusion needs distinct column names. A name that repeats an earlier one gets this character and the column's
 /// position appended, and the planner removes both from the result's schema.
@@ -33,12 +33,55 @@ pub(super) fn order_by_places(query: &mut Query) {
     else {
         return;
     };
-    for order in orders.iter_mut().filter(|it| !matches!(it.expr, Expr::Identifier(_) | Expr::Value(_))) {
-        let mut columns = select.projection.iter().map_while(column);
-        if let Some(place) = columns.position(|column| *column == order.expr) {
+    let is_computed = |expr: &Expr| !matches!(expr, Expr::Identifier(_) | Expr::Value(_));
+    if !orders.iter().any(|order| is_computed(&order.expr)) {
+        return;
+    }
+    let columns: Vec<_> = select.projection.iter().map_while(column).map(in_one_spelling).collect();
+    for order in orders {
+        let key = in_one_spelling(&order.expr);
+        if let Some(place) = columns.iter().position(|column| *column == key).filter(|_| is_computed(&key)) {
             order.expr = number((place + 1).to_string());
         }
     }
+}
+
+/// The expression without its brackets, the quotes of its columns, and the case of its functions.
+fn in_one_spelling(expr: &Expr) -> Expr {
+    let mut expr = expr.clone();
+    let _ = walk::visit_expressions_mut(&mut expr, |term| {
+        match term {
+            Expr::Nested(inner) => *term = take(inner),
+            Expr::Identifier(name) => name.quote_style = None,
+            Expr::CompoundIdentifier(names) => names.iter_mut().for_each(|name| name.quote_style = None),
+            Expr::Function(call) => call.name = Ident::new(call.name.to_string().to_ascii_lowercase()).into(),
+            _ => {}
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    expr
+}
+
+/// Refuses a shape in which the values of placeholders may decide whether `clause` repeats a selected expression, if a name in
+/// that means an alias when it is not repeated. The statement is then planned with its values.
+pub(super) fn require_known_repeats(items: &[SelectItem], clause: &impl Visit) -> Result<()> {
+    fn has(tree: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {
+        let find = |term: &Expr| if is_wanted(term) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        walk::visit_expressions(tree, find).is_break()
+    }
+    let is_open = |term: &Expr| matches!(term, Expr::Value(it) if matches!(it.value, ast::Value::Placeholder(_)));
+    if !has(clause, is_open) {
+        return Ok(());
+    }
+    let aliases = HashSet::<_>::from_iter(items.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
+        _ => None,
+    }));
+    let is_alias = |term: &Expr| matches!(term, Expr::Identifier(name) if aliases.contains(&name.value));
+    if items.iter().filter_map(column).any(|expr| has(expr, is_open) && has(expr, is_alias)) {
+        return Err(unsupported("this query cannot be planned without its values"));
+    }
+    Ok(())
 }
 
 /// The expression of a select item, or `None` for a `*`.

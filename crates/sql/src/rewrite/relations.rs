@@ -2,6 +2,7 @@
 
 use crate::{
     error::{invalid, unsupported},
+    optimizer::order,
     parse::bounds,
 };
 use datafusion::{
@@ -140,7 +141,12 @@ fn unpivot(
         .project([column("column1").alias(place_column), column("column2").alias(label_column)])?;
     let mut outputs = other_columns(&input, &sources);
     outputs.extend([column(label_column).alias(label_name.value), value.end()?.alias(&value_name.value)]);
-    let rows = LogicalPlanBuilder::from(input).cross_join(labels.build()?)?.project(outputs)?;
+    let (input, position) = order::remember(input, "#position")?;
+    let mut rows = LogicalPlanBuilder::from(input).cross_join(labels.build()?)?;
+    if let Some(position) = position {
+        rows = rows.sort([position, column(place_column).sort(true, true)])?;
+    }
+    let rows = rows.project(outputs)?;
     if keeps_nulls { rows.build() } else { rows.filter(column(&value_name.value).is_not_null())?.build() }
 }
 

@@ -1,7 +1,7 @@
 //! PostgreSQL's `TO_TIMESTAMP(text, template)` and `TO_DATE`, in which Superset writes the ends of every window.
 
 use super::{Rewriter, string};
-use crate::error::unsupported;
+use crate::{error::unsupported, functions::time::WITHOUT_OFFSET, parse::grammar};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{CastKind, DataType, Expr, TimezoneInfo},
@@ -23,6 +23,8 @@ impl Rewriter<'_> {
                 "the template {template} is not supported; use TIME_PARSE with a pattern"
             )));
         };
+        // No template has an offset, so one in the text is among the rest that is ignored.
+        let text = grammar::call(WITHOUT_OFFSET, [text]);
         let time = self.cast(CastKind::Cast, text, DataType::Timestamp(None, TimezoneInfo::None))?;
         match unit {
             Some(unit) => self.expand("date_trunc($1, $2)", [string((*unit).into()), time]),

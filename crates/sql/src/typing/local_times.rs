@@ -116,6 +116,17 @@ impl Calendar {
             {
                 self.clock_reading(&written.expr, schema)
             }
+            (Time, Expr::ScalarFunction(call)) => match (call.name(), &call.args[..]) {
+                (NAMED, [value, label]) if spelled(label) == Some("") => self.clock_reading(value, schema),
+                // Such a reading is also moved by an interval on the same clock.
+                (name @ ("add_interval" | "calendar_shift" | "time_shift"), [start, length @ ..])
+                    if Call::zone_place(name).is_none_or(|place| place >= call.args.len()) =>
+                {
+                    let start = retyped(self.clock_reading(start, schema)?, Time);
+                    Some(retyped(Self::UTC.call(name, [&[start], length].concat()), Local))
+                }
+                _ => None,
+            },
             _ => None,
         }
     }
@@ -132,14 +143,29 @@ impl Calendar {
         true
     }
 
+    /// Makes a local time of each `TIMESTAMP '...'` among `times`, if one of the others is a local time and none is an instant.
+    pub(super) fn read_timestamps_by_clock(self, mut times: Vec<&mut Expr>, schema: &DFSchema) {
+        if self.zone.is_some() {
+            times.retain(|time| matches!(Type::of_expr(time, schema), Time | Local));
+            self.compare_by_clock(times, schema);
+        }
+    }
+
     /// Plans a call whose times are local ones, or texts and dates beside those. `None` for any other.
-    pub(super) fn call_on_local_times(function: &Scalar, arguments: &mut Vec<Expr>, schema: &DFSchema) -> Option<Expr> {
+    pub(super) fn call_on_local_times(
+        self,
+        function: &Scalar,
+        arguments: &mut Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Option<Expr> {
         // A call that names a zone takes an instant.
         if Call::zone_place(function.name()).is_some_and(|place| place < arguments.len()) {
             return None;
         }
         let times = arguments.iter_mut().enumerate().filter(|(place, _)| function.takes_time_at(*place));
-        let (kinds, times): (Vec<_>, Vec<_>) = times.map(|(_, it)| (Type::of_expr(it, schema), it)).unzip();
+        let mut times: Vec<_> = times.map(|(_, time)| time).collect();
+        self.read_timestamps_by_clock(times.iter_mut().map(|time| &mut **time).collect(), schema);
+        let kinds: Vec<_> = times.iter().map(|time| Type::of_expr(time, schema)).collect();
         if !kinds.contains(&Local) || kinds.contains(&Time) {
             return None;
         }

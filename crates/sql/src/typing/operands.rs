@@ -15,11 +15,11 @@ use crate::{
         self, NAMED, Scalar, TYPED_CASE,
         conversion::TEXT_TO_LONG,
         series,
-        time::{INTERVAL_PART, LOCAL_TIME, ROUND_DOWN, TO_CHAR, WITHOUT_ZONE},
+        time::{INTERVAL_PART, LOCAL_TIME, ROUND_DOWN, TO_CHAR, WITHOUT_OFFSET, WITHOUT_ZONE},
     },
     typing::nested::calls::MAKE_ARRAY,
 };
-use baton_types::{ColumnType, json};
+use baton_types::{ColumnType, json, time_text::without_offset};
 use datafusion::{
     common::DFSchema,
     error::Result,
@@ -36,7 +36,7 @@ const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degree
     power radians round signum sin sqrt tan trunc";
 
 impl ExprPlanner for Calendar {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         let op = match raw.op {
             BinaryOperator::Eq => Operator::Eq,
             BinaryOperator::NotEq => Operator::NotEq,
@@ -65,6 +65,9 @@ impl ExprPlanner for Calendar {
             }
             _ => return Ok(PlannerResult::Original(raw)),
         };
+        if op == Operator::Minus {
+            self.read_timestamps_by_clock(vec![&mut raw.left, &mut raw.right], schema);
+        }
         let (mut left, mut right) = (Operand::new(raw.left, schema), Operand::new(raw.right, schema));
         if op.is_numerical_operators() && !self.is_druids && [left.kind, right.kind].contains(&Long) {
             (left, right) = (keep_fraction(left), keep_fraction(right));
@@ -134,6 +137,14 @@ impl ExprPlanner for Calendar {
                     .map(PlannerResult::Planned);
             }
             (WITHOUT_ZONE, [time]) => return Ok(PlannerResult::Planned(Self::without_zone(mem::take(time), schema))),
+            // A literal stays one, so that a comparison keeps its fraction of a millisecond.
+            (WITHOUT_OFFSET, [text]) if let Some(text) = spelled(text) => {
+                return Ok(PlannerResult::Planned(lit(without_offset(text).unwrap_or(text))));
+            }
+            // The plan cache makes no placeholder of such a text if it has an offset.
+            (WITHOUT_OFFSET, [value]) if is_spelled_out(value) || !is_text(value) => {
+                return Ok(PlannerResult::Planned(mem::take(value)));
+            }
             // A cast to `TIMESTAMP` leaves a local time as it is.
             (NAMED, [Expr::Cast(Cast { expr: time, .. }), label])
                 if is_spelled(label, "CAST TIMESTAMP(3)") && kind(time) == Local =>
@@ -203,7 +214,7 @@ impl ExprPlanner for Calendar {
             if let Some(planned) = self.call_on_days(own, &mut raw.args, schema) {
                 return Ok(PlannerResult::Planned(planned));
             }
-            if let Some(planned) = Self::call_on_local_times(own, &mut raw.args, schema) {
+            if let Some(planned) = self.call_on_local_times(own, &mut raw.args, schema) {
                 return Ok(PlannerResult::Planned(planned));
             }
             for (_, time) in raw.args.iter_mut().enumerate().filter(|(place, _)| own.takes_time_at(*place)) {

@@ -1,11 +1,12 @@
 //! The typing pass. It goes through a plan once, from the leaves up, and tells each node what is known of the columns that it reads.
 
 use super::{
-    Type, map_keeping_names,
+    Type, json_scalars, map_keeping_names,
     subtypes::{self, Facts, Subtype},
     whole_numbers,
 };
 use crate::{
+    Dialect,
     functions::{self, NAMED},
     parse::bounds,
     typing::nested::typed::read_scalar,
@@ -131,7 +132,7 @@ fn walk_within(node: LogicalPlan, outer: &[Columns], visit: &mut Visit) -> Resul
 
 /// Makes the conversions that go by a [`Subtype`], in a plan whose types are resolved. The totals that a summary keeps are not shown,
 /// and so are not checked.
-pub fn convert(plan: LogicalPlan, is_summary: bool) -> Result<LogicalPlan> {
+pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
     let mut reads_text = false;
     bounds::for_each_term(&plan, |term| {
         reads_text |= subtypes::follows_json_path(term)
@@ -141,11 +142,16 @@ pub fn convert(plan: LogicalPlan, is_summary: bool) -> Result<LogicalPlan> {
         return Ok(plan);
     }
     walk(plan, &mut |node, scope| {
-        let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !is_summary;
+        let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
         let guard = |term| Ok(Transformed::yes(whole_numbers::guard_term(term, scope, shows_totals)));
         let read = |term| Ok(Transformed::yes(read_json_scalar(term, scope)));
         let node = whole_numbers::guard_union(node, scope);
-        map_keeping_names(node, &mut |expr| expr.transform_up(guard)?.data.transform_down(read)).data()
+        let compare = |term| match dialect.is_druids {
+            true => Ok(Transformed::no(term)),
+            false => json_scalars::compare(term, scope).map(Transformed::yes),
+        };
+        let mut convert = |expr: Expr| expr.transform_up(guard)?.data.transform_up(compare)?.data.transform_down(read);
+        map_keeping_names(node, &mut convert).data()
     })
 }
 

@@ -13,8 +13,9 @@ use datafusion::{
 
 impl Calendar {
     /// An array of the series' values.
-    pub(super) fn series(self, arguments: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
+    pub(super) fn series(self, mut arguments: Vec<Expr>, schema: &DFSchema) -> Result<Expr> {
         let misuse = || invalid("GENERATE_SERIES takes two or three whole numbers, or two times and an interval");
+        self.read_timestamps_by_clock(arguments.iter_mut().collect(), schema);
         let mut arguments: Vec<_> = arguments.into_iter().map(|it| Operand::new(it, schema)).collect();
         if arguments.len() == 2 {
             arguments.push(Operand::new(lit(1_i64), schema));

@@ -20,6 +20,7 @@ use std::{
 
 const ALLOWED: Options = Options {
     may_stream: false,
+    starts_guarded: false,
     time_zone: None,
     plan_cache: true,
     estimate: true,

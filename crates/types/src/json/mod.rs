@@ -9,6 +9,7 @@
 
 mod canonical;
 mod equality;
+mod long_numbers;
 mod order;
 mod path;
 pub mod path_column;
@@ -16,6 +17,7 @@ mod read;
 
 pub use canonical::{Mismatch, canonical, canonical_of, of_scalar};
 pub use equality::{equality_key, spellings};
+pub use long_numbers::{is_long_number, loses_digits_as_double, quote_long_numbers};
 pub use order::{KEY_SEPARATOR, sort_key};
 pub use path::{Path, Step};
 pub use read::{NULL, elements, members, scalar_text, to_boolean, to_double, to_long, to_value};

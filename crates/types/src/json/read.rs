@@ -6,7 +6,7 @@ use std::borrow::Cow;
 pub const NULL: &str = "null";
 
 /// The length of the string at the start of `text`, with its quotes.
-fn string_length(text: &[u8]) -> usize {
+pub(super) fn string_length(text: &[u8]) -> usize {
     let mut at = 1;
     while at < text.len() {
         match text[at] {

@@ -50,14 +50,26 @@ pub struct OffsetDay {
 
 /// The day that is written, if the text's offset moves it in `zone`: to another day, or away from midnight.
 pub fn day_with_foreign_offset(text: &str, zone: Option<Zone>) -> Option<OffsetDay> {
-    let mut rest = Cursor(text.trim());
+    let (written @ OffsetDay { day, is_midnight, .. }, _) = before_offset(text)?;
+    let (time, start) = (parse_time(text, zone)?, instant(day.and_time(NaiveTime::MIN), zone)?);
+    let end = if is_midnight { start + 1 } else { instant(day.succ_opt()?.and_time(NaiveTime::MIN), zone)? };
+    (!(start..end).contains(&time)).then_some(written)
+}
+
+/// The text of a time without its offset, if it has one.
+pub fn without_offset(text: &str) -> Option<&str> {
+    before_offset(text).map(|(_, start)| start)
+}
+
+/// What is written before a text's offset, and that part of the text.
+fn before_offset(text: &str) -> Option<(OffsetDay, &str)> {
+    let text = text.trim();
+    let mut rest = Cursor(text);
     let day = read_date(&mut rest)?;
     let has_clock = (rest.word("T") || rest.word(" ")) && rest.0.starts_with(|it: char| it.is_ascii_digit());
     let is_midnight = !has_clock || read_time_of_day(&mut rest)? == (0, false);
     read_offset(rest.0.trim_start())?;
-    let (time, start) = (parse_time(text, zone)?, instant(day.and_time(NaiveTime::MIN), zone)?);
-    let end = if is_midnight { start + 1 } else { instant(day.succ_opt()?.and_time(NaiveTime::MIN), zone)? };
-    (!(start..end).contains(&time)).then_some(OffsetDay { day, has_clock, is_midnight })
+    Some((OffsetDay { day, has_clock, is_midnight }, text[..text.len() - rest.0.len()].trim_end()))
 }
 
 /// Whether a text that ISO 8601 reads is more likely a clock's time with other separators: `08-15` would have an offset of 15

@@ -109,6 +109,7 @@ impl Target for Queries {
         let time_zone = baton_sql::parse_zone(if input.len().is_multiple_of(4) { "America/New_York" } else { "UTC" });
         let options = Options {
             may_stream: false,
+            starts_guarded: false,
             time_zone: time_zone.expect("it exists"),
             plan_cache: input.len().is_multiple_of(3),
             estimate: input.len().is_multiple_of(5),

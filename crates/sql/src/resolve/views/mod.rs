@@ -5,7 +5,8 @@ pub mod listing;
 
 use crate::{
     error::{carry, classify},
-    parse::bounds,
+    parse::{Baton, bounds},
+    resolve::catalog::SYSTEM,
 };
 use baton_types::{QueryError, TableSpec, ViewSpec};
 use datafusion::{
@@ -13,6 +14,7 @@ use datafusion::{
     common::Column,
     error::Result,
     logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource},
+    sql::sqlparser::tokenizer::{Token, Tokenizer},
 };
 use std::{
     borrow::Cow,
@@ -46,11 +48,11 @@ pub struct ViewPlans {
 }
 
 impl ViewPlans {
-    /// `resolve` gives the plan of a text, and the tables below it.
+    /// `resolve` gives the plan of the view's text, and the tables below it.
     pub fn plan(
         &self,
         view: Arc<ViewSpec>,
-        resolve: impl FnOnce(&str) -> Result<(LogicalPlan, Vec<Arc<TableSpec>>)>,
+        resolve: impl FnOnce(&ViewSpec) -> Result<(LogicalPlan, Vec<Arc<TableSpec>>)>,
     ) -> Result<Arc<ViewPlan>> {
         if let Some(known) = self.planned.borrow().iter().find(|it| it.view.name == view.name) {
             return Ok(known.clone());
@@ -58,7 +60,7 @@ impl ViewPlans {
         let depth = self.depth.get();
         bounds::check(depth < ViewSpec::MAX_DEPTH, "has too many views above one another")?;
         self.depth.set(depth + 1);
-        let resolved = resolve(&view.sql).and_then(|(logical, tables)| {
+        let resolved = resolve(&view).and_then(|(logical, tables)| {
             // Views that each read the next twice would double the plan at every level.
             bounds::check(tables.len() <= bounds::MAX_TABLES, "has too many joins and subqueries")?;
             bounds::check_plan(&logical)?;
@@ -80,11 +82,29 @@ impl ViewPlans {
     }
 }
 
-/// A view keeps its columns, even if a `*` in it now stands for others.
+/// A view keeps its columns even where it does not know those below it, as with a system table.
 fn with_columns_of(view: &ViewSpec, plan: LogicalPlan) -> Result<LogicalPlan> {
     let names = || view.columns.iter().map(|column| &column.name);
     if plan.schema().fields().iter().map(|field| field.name()).eq(names()) {
         return Ok(plan);
     }
     LogicalPlanBuilder::from(plan).project(names().map(|name| Expr::Column(Column::from_name(name))))?.build()
+}
+
+/// The names that follow `sys.` in a view's text, which is the only way to read a system table.
+pub fn system_tables_in(text: &str) -> Vec<String> {
+    // Each query of a view asks this, so most texts are not taken apart.
+    let is_word = |(at, _): (usize, &str)| !text[at + SYSTEM.len()..].starts_with(char::is_alphanumeric);
+    if !text.match_indices(SYSTEM).any(is_word) {
+        return Vec::new();
+    }
+    let mut tokens = Tokenizer::new(&Baton, text).tokenize().unwrap_or_default();
+    tokens.retain(|token| !matches!(token, Token::Whitespace(_)));
+    let name = |token: &Token| match token {
+        Token::Word(word) => Some(word.value.clone()),
+        Token::SingleQuotedString(name) => Some(name.clone()),
+        _ => None,
+    };
+    let is_system = |parts: &&[Token]| parts[1] == Token::Period && name(&parts[0]).as_deref() == Some(SYSTEM);
+    tokens.windows(3).filter(is_system).filter_map(|parts| name(&parts[2])).collect()
 }

@@ -85,6 +85,16 @@ impl Engine {
                 (whole, _) => return send(whole?, to).await,
             },
         };
+        if plan.may_lack_guards {
+            let guarded =
+                Statement::new(sql, parameters, Options { starts_guarded: true, ..options }, snapshot.format());
+            match self.stream_plan(&guarded, &snapshot).await {
+                Ok(Some(plan)) => return self.stream_shares(&guarded, plan, snapshot, to).await,
+                // As for any query, an attempt that is refused leaves the first to stand.
+                Ok(None) | Err(QueryError::TooLarge(_) | QueryError::Unsupported(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
         self.stream_shares(&statement, plan, snapshot, to).await
     }
 

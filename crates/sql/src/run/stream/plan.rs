@@ -16,6 +16,8 @@ use std::sync::Arc;
 #[derive(Serialize, Deserialize)]
 pub struct StreamPlan {
     pub scan: TableScan,
+    /// Whether a condition stays above the scan, where it comes too late to guard one that may fail.
+    pub may_lack_guards: bool,
 }
 
 impl StreamPlan {
@@ -41,7 +43,9 @@ impl BoundPlan {
     pub fn stream_plan(&self) -> Option<StreamPlan> {
         use LogicalPlan::{Filter, Projection, SubqueryAlias, Unnest};
         let ([Some(scan)], mut node) = (&self.scans[..], &self.plan.logical) else { return None };
+        let mut may_lack_guards = false;
         while let Projection(_) | Filter(_) | SubqueryAlias(_) | Unnest(_) = node {
+            may_lack_guards |= matches!(node, Filter(_)) && self.plan.next_attempt.is_some();
             node = node.inputs()[0];
         }
         let mut has_subquery = false;
@@ -51,7 +55,7 @@ impl BoundPlan {
         bounds::for_each_term(&self.plan.logical, |term| has_subquery |= is_subquery(term)).ok()?;
         let reads_all = matches!(node, LogicalPlan::TableScan(scan) if scan.fetch.is_none());
         let is_row_wise = reads_all && !has_subquery && self.plan.mode == Mode::Run && self.plan.estimable.is_none();
-        let plan = StreamPlan { scan: scan.clone() };
+        let plan = StreamPlan { scan: scan.clone(), may_lack_guards };
         let (shares, _) = plan.shares();
         (is_row_wise && (shares.is_plain_rows() || shares.is_divisible())).then_some(plan)
     }

@@ -1,7 +1,7 @@
 //! The snapshot on which a query is run for one share.
 
 use async_trait::async_trait;
-use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, Version, ViewSpec};
+use baton_types::{Format, Millis, QueryError, Snapshot, TableScan, TableSpec, ViewSpec};
 use datafusion::arrow::{array::RecordBatch, datatypes::SchemaRef};
 use std::sync::Arc;
 
@@ -43,8 +43,8 @@ impl Snapshot for OneShare {
         self.whole.view(name)
     }
 
-    fn views_changed_at(&self) -> Version {
-        self.whole.views_changed_at()
+    fn definitions_mark(&self) -> u64 {
+        self.whole.definitions_mark()
     }
 
     fn rough_rows(&self, table: &str) -> Option<u64> {

@@ -1,0 +1,87 @@
+//! Finds the columns of an operator's input that the operators above depend on.
+
+use crate::parse::bounds;
+use datafusion::{
+    common::{
+        Column, ScalarValue,
+        tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    },
+    error::Result,
+    logical_expr::{Expr, LogicalPlan, lit},
+};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// Positions in a plan's schema.
+pub type Places = BTreeSet<usize>;
+
+pub fn all_places(plan: &LogicalPlan) -> Places {
+    (0..plan.schema().fields().len()).collect()
+}
+
+/// The columns of `input` on which the `needed` ones of its `reader` depend.
+pub fn needed_of(input: &LogicalPlan, reader: &LogicalPlan, needed: &Places) -> Result<Places> {
+    let mut read: Vec<Expr> = match reader {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Subquery(_) | LogicalPlan::Union(_) | LogicalPlan::Limit(_) => {
+            return Ok(needed.clone());
+        }
+        LogicalPlan::Projection(it) => needed.iter().map(|place| it.expr[*place].clone()).collect(),
+        LogicalPlan::Aggregate(_) => reader.expressions(),
+        LogicalPlan::Filter(_)
+        | LogicalPlan::Sort(_)
+        | LogicalPlan::Window(_)
+        | LogicalPlan::Join(_)
+        | LogicalPlan::Unnest(_) => {
+            needed.iter().map(|place| column_at(reader, *place)).chain(reader.expressions()).collect()
+        }
+        _ => return Ok(all_places(input)),
+    };
+    // A subquery, or the right side of a `LATERAL` join, reads these rows through outer references.
+    let mut add_outer = |inner: &LogicalPlan| {
+        bounds::for_each_term(inner, |term| {
+            if let Expr::OuterReferenceColumn(_, column) = term {
+                read.push(Expr::Column(column.clone()));
+            }
+        })
+    };
+    reader.apply_subqueries(|subquery| add_outer(subquery).map(|()| TreeNodeRecursion::Continue))?;
+    if let LogicalPlan::Join(join) = reader {
+        add_outer(&join.right)?;
+    }
+    Ok(read.iter().flat_map(Expr::column_refs).filter_map(|it| input.schema().maybe_index_of_column(it)).collect())
+}
+
+pub fn column_at(plan: &LogicalPlan, place: usize) -> Expr {
+    Expr::Column(Column::from(plan.schema().qualified_field(place)))
+}
+
+/// Makes null of the columns below each `UNNEST` that nothing above it reads, since it copies them for each element. After
+/// pushdown, the array's own text is one of them.
+pub fn blank_below_unnests(plan: LogicalPlan) -> Result<LogicalPlan> {
+    fn blank(mut plan: LogicalPlan, needed: &Places) -> Result<Transformed<LogicalPlan>> {
+        let reader = plan.clone();
+        if let LogicalPlan::Unnest(unnest) = &mut plan
+            && let read = needed_of(&unnest.input, &reader, needed)?
+            && let LogicalPlan::Projection(below) = Arc::make_mut(&mut unnest.input)
+        {
+            for (place, (table, field)) in below.schema.iter().enumerate() {
+                if !read.contains(&place) && field.is_nullable() {
+                    let null = lit(ScalarValue::try_from(field.data_type())?);
+                    below.expr[place] = null.alias_qualified(table.cloned(), field.name());
+                }
+            }
+        }
+        let plan = plan.map_subqueries(|subquery| blank_below_unnests(subquery).map(Transformed::yes))?.data;
+        let reader = plan.clone();
+        let inputs = plan.map_children(|input| needed_of(&input, &reader, needed).and_then(|read| blank(input, &read)));
+        Ok(Transformed::yes(inputs?.data))
+    }
+    let find = |node: &LogicalPlan| match node {
+        LogicalPlan::Unnest(_) => Ok(TreeNodeRecursion::Stop),
+        _ => Ok(TreeNodeRecursion::Continue),
+    };
+    if plan.apply_with_subqueries(find)? != TreeNodeRecursion::Stop {
+        return Ok(plan);
+    }
+    let needed = all_places(&plan);
+    blank(plan, &needed).data()
+}
