@@ -29,6 +29,7 @@ mod up;
 mod upgrade;
 mod user;
 
+use baton_types::threads;
 use clap::{ArgMatches, CommandFactory, FromArgMatches};
 use client::{Connection, Failure};
 use std::process::ExitCode;
@@ -103,7 +104,13 @@ fn command_line() -> clap::Command {
     Command::command().mut_subcommands(|it| if takes_settings(&it) { settings::add_variables(it) } else { it })
 }
 
+/// The process's first thread only waits, since its stack is whatever the shell's limit gave it.
 pub fn main() -> ExitCode {
+    let ended = threads::run("baton", run_process).expect("a thread can be started");
+    ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+fn run_process() -> ExitCode {
     if sql_worker::is_this_process() {
         return sql_worker::run();
     }
@@ -125,11 +132,7 @@ fn run(matches: ArgMatches) -> anyhow::Result<()> {
     };
     machine::allow_many_files();
     baton_sql::install_functions();
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(workers)
-        .thread_keep_alive(IDLE_THREAD_LIFE)
-        .enable_all()
-        .build()?;
+    let runtime = threads::runtime(workers).thread_keep_alive(IDLE_THREAD_LIFE).enable_all().build()?;
     let outcome = runtime.block_on(async {
         match command {
             Command::Demo(args) => demo::run(args, settings::given(&matches)).await,

@@ -101,7 +101,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
         abandoned: false.into(),
         filtered: 0.into(),
     };
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let runtime = baton_types::threads::runtime(1).enable_all().build()?;
     let mut gatherer = Gatherer::new(&context)?;
     gatherer.begin_run(part as usize);
     work.run(buckets, runtime.handle(), &mut gatherer, |bytes| report(&WorkerReport::Read(bytes)))?;

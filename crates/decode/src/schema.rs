@@ -11,14 +11,13 @@ use crate::{
     value::{Allowance, write_json},
     writer::Writer,
 };
-use baton_types::{RecordFormat, Source, SpecError, TableSpec, panics, shaping::Decoding};
+use baton_types::{RecordFormat, Source, SpecError, TableSpec, panics, shaping::Decoding, threads};
 use hashbrown::HashMap;
 use std::{
     collections::{BTreeMap, btree_map::Entry},
     fs,
     path::Path,
     sync::Arc,
-    thread,
 };
 
 /// A record that names its schema starts with a zero byte, and then with the id in four bytes, the highest first.
@@ -28,9 +27,6 @@ pub const MAX_IMPORTS: usize = 200;
 /// The length limit of a full name in a schema. The compilers keep a copy of a package's name for each thing that is
 /// declared in it.
 pub const MAX_NAME_BYTES: usize = 512;
-/// The stack size of the thread that compiles a schema. The compilers recurse into each import and each nested option,
-/// of which a schema can have some hundreds.
-const COMPILER_STACK_BYTES: usize = 256 << 20;
 
 const LACKS_COMMON_TYPES: &str = "it imports a file of google/type that does not come with it";
 
@@ -68,10 +64,8 @@ impl Schema {
         };
         // The compilers are third-party code and a registry's schemas are untrusted, so a panic must not end the node.
         let contained = || panics::contain(parse).unwrap_or_else(|_| Err("it is malformed".into()));
-        thread::scope(|scope| {
-            let compiler = thread::Builder::new().stack_size(COMPILER_STACK_BYTES).spawn_scoped(scope, contained);
-            compiler.expect("a thread can be started").join().expect("its panics are contained")
-        })
+        // They recurse into each import and each nested option, of which a schema can have some hundreds.
+        threads::run("schema", contained).expect("a thread can be started").expect("its panics are contained")
     }
 }
 

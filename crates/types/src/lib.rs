@@ -27,6 +27,7 @@ mod snapshot;
 mod source;
 mod summary;
 mod table;
+pub mod threads;
 pub mod time;
 pub mod time_text;
 mod tuning;

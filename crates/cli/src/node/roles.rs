@@ -169,7 +169,7 @@ struct NodeEnv {
 /// Blocking threads of a bounded number, for the life of the process. One tick gives an ingester hundreds of tiny tasks, for
 /// which Tokio's own pool would start over a hundred threads. That pool cannot be made smaller: calls to storage hang in it.
 fn compute_pool(threads: usize) -> std::io::Result<&'static Runtime> {
-    let mut pool = tokio::runtime::Builder::new_current_thread();
+    let mut pool = baton_types::threads::local_runtime();
     pool.max_blocking_threads(threads).thread_keep_alive(crate::IDLE_THREAD_LIFE).thread_name("compute");
     Ok(Box::leak(Box::new(pool.build()?)))
 }

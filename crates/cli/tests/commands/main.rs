@@ -2,6 +2,7 @@
 
 mod changes;
 mod console;
+mod deep_expressions;
 mod documents;
 mod files;
 mod freshness;

@@ -12,7 +12,6 @@ use std::{
         atomic::{AtomicUsize, Ordering::Relaxed},
         mpsc::{Receiver, Sender, channel},
     },
-    thread,
 };
 use tokio::sync::oneshot;
 
@@ -32,7 +31,7 @@ impl Describer {
         let (questions, asked) = channel();
         let brokers = Arc::<AtomicUsize>::default();
         let count = brokers.clone();
-        thread::spawn(move || answer_all(&connector, &asked, &count));
+        baton_types::threads::spawn("describer", move || answer_all(&connector, &asked, &count));
         Self { questions, brokers }
     }
 

@@ -160,7 +160,7 @@ impl Queue {
                     activity.add_this_thread();
                     tiers.serve(tier, nth);
                 };
-                std::thread::Builder::new().name(name.into()).spawn(serve).expect("cannot start the scan threads");
+                baton_types::threads::spawn(name, serve);
             }
         }
         Self(tiers)

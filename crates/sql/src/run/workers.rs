@@ -1,15 +1,11 @@
 //! Threads for planning and for heavy operators, so that neither holds up the threads that serve dashboards.
 
 use crate::error;
-use baton_types::{QueryError, cpu_usage};
+use baton_types::{QueryError, cpu_usage, threads};
 use futures::FutureExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Runtime;
 use tokio_util::task::AbortOnDropHandle;
-
-/// The stack of a planning thread. Planning recurses as deeply as [`crate::parse::bounds`] allows, and only the pages that it
-/// touches take memory.
-pub const STACK_BYTES: usize = 256 << 20;
 
 /// The engine's thread pool. With no threads, all work runs on the caller's thread. Either way a panic becomes an
 /// error.
@@ -18,11 +14,9 @@ pub struct Workers(Option<Runtime>);
 impl Workers {
     pub fn new(threads: usize) -> Self {
         Self((threads > 0).then(|| {
-            Builder::new_multi_thread()
-                .worker_threads(threads)
+            threads::runtime(threads)
                 .max_blocking_threads(2 * threads)
                 .thread_name("sql")
-                .thread_stack_size(STACK_BYTES)
                 .build()
                 .expect("a runtime without I/O needs only threads")
         }))
@@ -61,12 +55,9 @@ impl Drop for Workers {
     }
 }
 
-/// Runs `work` on a new thread with a stack of [`STACK_BYTES`], and blocks until it ends. This is for callers that are
-/// not asynchronous.
+/// Runs `work` on a new thread, and blocks until it ends. This is for callers that are not asynchronous.
 pub fn with_deep_stack<T: Send>(work: impl FnOnce() -> datafusion::error::Result<T> + Send) -> Result<T, QueryError> {
-    std::thread::scope(|scope| {
-        let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, work);
-        let thread = thread.map_err(|error| QueryError::Overloaded(format!("no thread to plan on: {error}")))?;
-        thread.join().map_err(error::panicked)?.map_err(error::classify)
-    })
+    let ended = threads::run("sql", work);
+    let ended = ended.map_err(|error| QueryError::Overloaded(format!("no thread to plan on: {error}")))?;
+    ended.map_err(error::panicked)?.map_err(error::classify)
 }

@@ -203,7 +203,7 @@ impl Server for Mutex<Link> {
 /// As [`super::serve`], for a server's worker.
 pub fn serve_fragments(limit_memory: fn(usize)) -> io::Result<()> {
     worker::until_parent_goes(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+        let runtime = baton_types::threads::local_runtime().build()?;
         let link = Arc::new(Mutex::new(Link::new()?));
         let engine = Engine::with_plan_cache(Limits { threads: 0, ..Limits::default() }, 0);
         let mut runner = TaskRunner::new(&engine);

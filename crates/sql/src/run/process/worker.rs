@@ -9,12 +9,9 @@ use crate::{
     estimate::Decision,
     parse::Mode,
     plan::explain,
-    run::{
-        partitioned::{
-            PlanOrigin,
-            outline::{Numbered, Outline},
-        },
-        workers::STACK_BYTES,
+    run::partitioned::{
+        PlanOrigin,
+        outline::{Numbered, Outline},
     },
 };
 use async_trait::async_trait;
@@ -64,7 +61,7 @@ pub(super) fn until_parent_goes(work: impl FnOnce() -> io::Result<()> + Send + U
             report(panic);
         }
     }));
-    std::thread::Builder::new().name("sql-worker".into()).stack_size(STACK_BYTES).spawn(move || {
+    baton_types::threads::builder("sql-worker").spawn(move || {
         let served = std::panic::catch_unwind(work);
         std::process::exit(i32::from(!matches!(served, Ok(Ok(())))));
     })?;
@@ -76,7 +73,7 @@ pub(super) fn until_parent_goes(work: impl FnOnce() -> io::Result<()> + Send + U
 }
 
 fn serve_jobs(limit_memory: fn(usize), handler: Handler) -> io::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().build()?;
+    let runtime = baton_types::threads::local_runtime().build()?;
     let link = Arc::new(Mutex::new(Link::new()?));
     #[cfg(target_os = "linux")]
     super::swap::enable(std::env::var_os(protocol::SWAP_FOLDER).unwrap_or_default().as_ref());

@@ -6,6 +6,7 @@
 
 use super::proto::{Call, Header};
 use crate::StoreError;
+use baton_types::threads;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -19,7 +20,7 @@ use std::{
 };
 use tokio::{
     net::TcpStream,
-    runtime::{Builder, Handle},
+    runtime::Handle,
     time::{Instant, sleep_until},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream, rustls::ClientConfig};
@@ -73,10 +74,10 @@ impl From<EtcdError> for StoreError {
 /// behind the queries that the previous read of the head has just released, and all further queries would wait with it.
 pub fn etcd_runtime() -> &'static Handle {
     static HANDLE: LazyLock<Handle> = LazyLock::new(|| {
-        let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime can be built");
+        let runtime = threads::local_runtime().enable_all().build().expect("a runtime can be built");
         let handle = runtime.handle().clone();
         let run = move || runtime.block_on(std::future::pending::<()>());
-        std::thread::Builder::new().name("etcd".into()).spawn(run).expect("a thread can be started");
+        threads::spawn("etcd", run);
         handle
     });
     &HANDLE

@@ -1,0 +1,41 @@
+//! Starts every thread of a node, with a stack that follows from the limit on an expression's depth.
+//!
+//! Any thread may decode, compare, compute or drop an expression, and each of those recurses. An overflow cannot be caught,
+//! and ends the process. `crates/cli/tests/commands/deep_expressions.rs` checks that no other code starts a thread.
+
+use crate::scan::MAX_DEPTH;
+use std::thread::{Builder, JoinHandle};
+use tokio::runtime;
+
+/// What one level of an expression may take. The dearest, a memoized call in a scan, takes about 23 KiB.
+const LEVEL_BYTES: usize = 256 << 10;
+
+/// Only the pages that a thread touches take memory.
+const STACK_BYTES: usize = MAX_DEPTH * LEVEL_BYTES;
+
+pub fn builder(name: &str) -> Builder {
+    Builder::new().name(name.into()).stack_size(STACK_BYTES)
+}
+
+pub fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    builder(name).spawn(work).expect("a thread can be started")
+}
+
+/// Runs `work` on a new thread, and waits for it. The inner error is its panic.
+pub fn run<T: Send>(name: &str, work: impl FnOnce() -> T + Send) -> std::io::Result<std::thread::Result<T>> {
+    std::thread::scope(|scope| Ok(builder(name).spawn_scoped(scope, work)?.join()))
+}
+
+/// A runtime whose tasks run on so many threads of its own.
+pub fn runtime(workers: usize) -> runtime::Builder {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(workers).thread_stack_size(STACK_BYTES);
+    builder
+}
+
+/// A runtime whose tasks run on the thread that blocks on it. It starts threads only for blocking work.
+pub fn local_runtime() -> runtime::Builder {
+    let mut builder = runtime::Builder::new_current_thread();
+    builder.thread_stack_size(STACK_BYTES);
+    builder
+}
