@@ -14,9 +14,11 @@ SIMULATED = "simulated::"
 QUERIES = "scripts/python scripts/check-queries target/release/baton"
 AUDIT = "testing/audit/run"
 BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
+# The oldest release whose nodes run beside this build.
+V0_3_1 = "scripts/released-binary 0cc2578"
 BUILT = ["build", "python"]
 # The reproductions run without a network, so all that they need is fetched first.
-FETCHED = [*BUILT, "kafka", "last-release"]
+FETCHED = [*BUILT, "kafka", "last-release", "release-0.3.1"]
 
 STEPS = [
     # What ships is tested, because the optimiser has been wrong before (journal/bugs.md). `cargo run` is how the README starts it.
@@ -24,6 +26,7 @@ STEPS = [
     Step("python", Cores.ALL, [], "scripts/python --version"),
     Step("kafka", Cores.ALL, ["build"], 'coproc target/release/baton-testkit kafka; read -r <&"$COPROC"; kill $!; wait $!'),
     Step("last-release", 8, [], "scripts/released-binary"),
+    Step("release-0.3.1", 8, [], V0_3_1),
     # These need no release build, and use the time that it leaves idle.
     Step("debug-build", 16, [], f"nice {DEBUG_TESTS} --no-run"),
     Step("docs", 4, [], "scripts/build-docs"),
@@ -45,6 +48,7 @@ STEPS = [
     Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
     Step("miscompiled", 4, ["clippy"], "scripts/find-miscompiled"),  # The two would only wait for each other's lock.
     Step("audit-upgrade", 4, [*BUILT, "last-release"], f'{AUDIT} --short --upgrade-from "$(scripts/released-binary)"'),
+    Step("audit-upgrade-0.3.1", 4, [*BUILT, "release-0.3.1"], f'{AUDIT} --short --upgrade-from "$({V0_3_1})"'),
     Step("audit-disks", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --disk-faults 7 --rot 2"),
     Step("audit-episodes", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --relational 1 --prepared 1 --files 1 --replays 2 --users 1"),
     Step("console", 4, ["kafka", "console-lints"], "npm --prefix console test"),

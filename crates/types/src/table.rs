@@ -156,7 +156,9 @@ impl Serialize for TableSpec {
             deleted_filter: self.deleted_filter.clone(),
         };
         if Format::is_being_checked() {
-            return (Fields(self), hidden).serialize(to);
+            // Each node works out what a plain summary means from its text, so that meaning is checked too.
+            let meanings: Vec<_> = self.summaries.iter().filter_map(|it| it.definition(self).ok()?).collect();
+            return (Fields(self), hidden, meanings).serialize(to);
         }
         (serde_json::to_string(self).map_err(serde::ser::Error::custom)?, hidden).serialize(to)
     }

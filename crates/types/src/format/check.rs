@@ -1,4 +1,4 @@
-//! Finds out whether a value uses anything that the previous format lacks, by comparing it with that format's schema.
+//! Finds out whether a value uses anything that a cluster's format lacks, by comparing it with that format's schema.
 //!
 //! So nobody has to remember to hold back a new variant, option or function during an upgrade. The schema is the text file
 //! beside this one, which `crates/cli/tests/formats` keeps true.
@@ -12,8 +12,9 @@ use std::{
     sync::LazyLock,
 };
 
-/// The schema of [`Format::PREVIOUS`].
-const SCHEMA: &str = include_str!("schema-0.3.1.txt");
+/// The schema of each format that a running cluster can have, from [`Format::PREVIOUS`] on, but for the newest.
+const SCHEMAS: [&str; (Format::NEWEST.0 - Format::PREVIOUS.0) as usize] =
+    [include_str!("schema-0.3.1.txt"), include_str!("schema-0.4.txt")];
 
 /// The error for a value that uses a field, variant or function which some nodes may not know yet.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -90,11 +91,12 @@ thread_local!(static CHECKING: Cell<Option<&'static Schema>> = const { Cell::new
 impl Format {
     /// Whether every node that reads this format understands all of `value`. It costs nothing unless an upgrade is under way.
     pub fn check(self, value: &impl Serialize) -> Result<(), NeedsUpgrade> {
-        static PARSED: LazyLock<Schema> = LazyLock::new(|| Schema::parse(SCHEMA));
+        static PARSED: LazyLock<[Schema; SCHEMAS.len()]> = LazyLock::new(|| SCHEMAS.map(Schema::parse));
         if self >= Self::NEWEST {
             return Ok(());
         }
-        within(Self::PREVIOUS, || PARSED.check(value))
+        let format = self.max(Self::PREVIOUS);
+        within(format, || PARSED[usize::from(format.0 - Self::PREVIOUS.0)].check(value))
     }
 
     /// Whether this thread's serialiser is that of [`Self::check`]. It must see the fields of a value that is otherwise text.
@@ -281,7 +283,7 @@ mod tests {
 
     /// Checks against the previous release's schema, less some of its lines.
     fn check_without(lines: &[&str], value: &impl Serialize) -> Result<(), String> {
-        let kept: Vec<_> = SCHEMA.lines().filter(|line| !lines.contains(&line.trim())).collect();
+        let kept: Vec<_> = SCHEMAS[0].lines().filter(|line| !lines.contains(&line.trim())).collect();
         let schema = Box::leak(Box::new(Schema::parse(kept.join("\n").leak())));
         within(Format::PREVIOUS, || schema.check(value)).map_err(|NeedsUpgrade(what)| what)
     }
@@ -294,6 +296,19 @@ mod tests {
         assert_eq!(check_without(&["double", "keep: Keep"], &spec), Ok(()));
         assert_eq!(check_without(&["long"], &spec), Err("`long` of ColumnType".into()));
         assert_eq!(check_without(&["indexes: Vec<String>"], &spec), Err("`indexes` of TableSpec".into()));
+    }
+
+    #[test]
+    fn a_summary_is_checked_by_what_its_text_means() {
+        let columns = r#"[{"name": "__time", "type": "timestamp"}, {"name": "n", "type": "long"}]"#;
+        let with = |aggregate: &str| {
+            let summaries = format!(r#"[{{"aggregates": ["{aggregate}"]}}]"#);
+            TableSpec::from_json(&format!(r#"{{"name": "t", "columns": {columns}, "summaries": {summaries}}}"#))
+                .unwrap()
+        };
+        assert_eq!(Format::V0_3_1.check(&with("SUM(n)")), Ok(()));
+        assert_eq!(Format::V0_3_1.check(&with("STDDEV(n)")), Err(NeedsUpgrade("`Moments` of Function".into())));
+        assert_eq!(Format::V0_4.check(&with("STDDEV(n)")), Ok(()));
     }
 
     #[test]

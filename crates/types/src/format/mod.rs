@@ -31,7 +31,7 @@ impl Format {
 
     /// The oldest format that a running cluster can have, and whose nodes work together with this build. An older catalog
     /// is raised to it before any role uses it (`coordinator/src/upgrade.rs`).
-    pub const PREVIOUS: Self = Self(Self::NEWEST.0 - 1);
+    pub const PREVIOUS: Self = Self::V0_3_1;
 
     pub fn readable(self) -> Result<Self, FormatError> {
         match self {
