@@ -85,7 +85,8 @@ impl Engine {
     pub fn keep_earlier_formulas(spec: &mut TableSpec, current: &TableSpec) {
         let kept = spec.formulas.iter().map(|new| {
             let stored = unchanged(new.column.as_ref(), spec, current);
-            stored.filter(|_| has_same_inputs(new, spec, current)).unwrap_or(new).clone()
+            let value = stored.filter(|_| has_same_inputs(new, spec, current)).unwrap_or(new).value.clone();
+            Formula { column: new.column.clone(), value }
         });
         spec.formulas = kept.collect();
     }
@@ -118,14 +119,19 @@ fn has_same_inputs(formula: &Formula, spec: &TableSpec, current: &TableSpec) -> 
     columns_in(&formula.value).iter().all(|name| kind(spec, name) == kind(current, name))
 }
 
-/// The formula that `current` has for a column, or else for its filter, if `spec` has the same text over the same types.
+/// The formula that `current` has for a column, under whatever name, or else for its filter, if `spec` has the same text over
+/// the same types.
 fn unchanged<'a>(column: Option<&String>, spec: &TableSpec, current: &'a TableSpec) -> Option<&'a Formula> {
-    let text = |table: &TableSpec| match column {
-        Some(name) => table.columns.declared().iter().find(|it| it.name == *name)?.sql.clone(),
-        None => table.source.condition.clone(),
+    let (former_name, has_same_text) = match column {
+        Some(name) => {
+            let column = spec.columns.declared().iter().find(|it| it.name == *name)?;
+            let former = spec.predecessor(column, current)?;
+            (Some(&former.name), former.sql == column.sql)
+        }
+        None => (None, spec.source.condition == current.source.condition),
     };
-    let stored = current.formulas.iter().find(|stored| stored.column.as_ref() == column);
-    stored.filter(|stored| text(spec) == text(current) && has_same_inputs(stored, spec, current))
+    let stored = current.formulas.iter().find(|stored| stored.column.as_ref() == former_name);
+    stored.filter(|stored| has_same_text && has_same_inputs(stored, spec, current))
 }
 
 /// Says where in the table file the SQL is, if the error is that SQL's fault.

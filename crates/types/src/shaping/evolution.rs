@@ -11,7 +11,7 @@
 
 use super::{Columns, DeclaredColumn, Decoding};
 use crate::{
-    Column, ColumnType, SpecError, Summary, SummaryShape, TIME, TableSpec, Value,
+    Column, ColumnType, DeclaredSummary, SpecError, Summary, SummaryShape, TIME, TableSpec, Value,
     scan::{Aggregate, Call, Expr, Filter},
     table::require,
 };
@@ -115,6 +115,7 @@ impl TableSpec {
                 Some(_) => predecessor(&column, before, &self.columns).map_err(placed)?,
                 None => None,
             };
+            predecessor.map_or(Ok(()), |it| require_clear_field(&column, it)).map_err(placed)?;
             if let Some(former) = &column.was
                 && column.from.is_none()
             {
@@ -145,7 +146,31 @@ impl TableSpec {
                 *name = column.only_stored_column().map_err(|error| SpecError(format!("{place}: {error}")))?.name;
             }
         }
+        if let Some(current) = current {
+            self.keep_summaries_of(current);
+        }
         Ok(self)
+    }
+
+    /// The column of `current` that one of this definition's continues, perhaps under another name.
+    pub fn predecessor<'a>(&self, column: &DeclaredColumn, current: &'a Self) -> Option<&'a DeclaredColumn> {
+        predecessor(column, &current.columns, &self.columns).ok()?
+    }
+
+    /// Gives each summary what `current` has stored for the same text over the same columns. An earlier release may have
+    /// compiled that text otherwise, and rolled-up days may have only that summary.
+    fn keep_summaries_of(&mut self, current: &Self) {
+        for declared in &mut self.summaries {
+            let has_same_text =
+                |it: &&DeclaredSummary| DeclaredSummary { compiled: None, ..(*it).clone() } == *declared;
+            let Some(stored) = current.summaries.iter().find(has_same_text).and_then(|it| it.compiled.as_ref()) else {
+                continue;
+            };
+            let named = self.columns.declared_summary(stored);
+            if named.is_some() && named == current.columns.declared_summary(stored) {
+                declared.compiled = Some(stored.clone());
+            }
+        }
     }
 
     /// This definition, in which the columns that an earlier release widened twice are cast in steps, if they `may_change`.
@@ -259,6 +284,19 @@ fn predecessor<'a>(
         ))),
         (same_name, renamed) => Ok(same_name.or(renamed)),
     }
+}
+
+/// A renamed column reads its former field. If a file then has neither its `was` nor a `from`, its owner may have tidied the
+/// file, or may mean the field of the new name. A wrong guess would store nulls.
+fn require_clear_field(column: &DeclaredColumn, predecessor: &DeclaredColumn) -> Result<(), SpecError> {
+    let (Some(_), Some(former)) = (&predecessor.was, &predecessor.from) else { return Ok(()) };
+    let own = field_path(&column.name);
+    let reads_a_field = column.sql.as_ref().is_none_or(|it| it.to_lowercase().contains(&column.name.to_lowercase()));
+    require!(
+        column.was.is_some() || column.from.is_some() || *former == own || !reads_a_field,
+        "it was renamed, and reads the field {former}; give it \"from\": {former:?} to go on so, or \"from\": {own:?}"
+    );
+    Ok(())
 }
 
 /// The [`DeclaredColumn::stored_as`] of a column that has `inherited` these stored columns. It adds a new one to `taken`.

@@ -245,7 +245,8 @@ impl TableSpec {
                 places.extend(formula.places());
             }
         }
-        (read.into_iter().filter_map(|name| self.origin_of(self.columns.find(name)?).ok()).collect(), places)
+        let declared = |name| self.columns.declared().iter().find(|it| it.name == name);
+        (read.into_iter().filter_map(|name| self.origin_of(declared(name)?).ok()).collect(), places)
     }
 
     /// The members that lead to the elements which become rows. Each array on the way is exploded.
