@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 /// A table keeps the newest of its rejected records, up to this many bytes.
 const MAX_BYTES: u64 = 1 << 30;
-/// It also keeps at most this many files. Merging holds them far below that unless thousands of partitions are rejecting.
-const MAX_FILES: usize = 10_000;
+/// Before format 10, it also kept at most this many files.
+const MAX_FILES_BEFORE_0_4_1: usize = 10_000;
 /// Files under this size are merged, which keeps the catalog small while a table rejects a few records each second.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
 /// A merge waits for this many small files of one day, since it writes the earlier merge's output again.
@@ -118,11 +118,18 @@ impl Table {
         batch(self.record_files.iter().filter(|file| file.tried_at <= up_to))
     }
 
-    /// Small files of one day, if there are enough of them to merge.
-    pub fn record_files_to_merge(&self) -> Option<Vec<&RecordFile>> {
+    /// Batches of small files of one day, wherever there are enough of them to merge. No file is in two batches.
+    pub fn record_files_to_merge(&self) -> Vec<Vec<&RecordFile>> {
         let small: Vec<_> = self.record_files.iter().filter(|it| it.records.file.bytes < SMALL_FILE_BYTES).collect();
-        let mut days = small.chunk_by(|one, next| one.is_of_same_day(next));
-        Some(batch(days.find(|day| day.len() >= LEAST_FILES_MERGED)?.iter().copied()))
+        let mut batches = Vec::new();
+        for mut day in small.chunk_by(|one, next| one.is_of_same_day(next)) {
+            while day.len() >= LEAST_FILES_MERGED {
+                let next = batch(day.iter().copied());
+                day = &day[next.len()..];
+                batches.push(next);
+            }
+        }
+        batches
     }
 
     /// The time for records that are rejected in this step. It is later than that of all earlier rejections even if the
@@ -141,7 +148,8 @@ impl Table {
         let (rejected_at, age) = (step.version_since_0_3_1(), Age::default());
         self.record_files.push_back(RecordFile { records, at, tried_at: step.version, rejected_at, age });
         let mut bytes = 0u64;
-        let kept = self.record_files.iter().rev().take(MAX_FILES).take_while(|it| {
+        let most_files = if step.format < Format::V0_4_1 { MAX_FILES_BEFORE_0_4_1 } else { usize::MAX };
+        let kept = self.record_files.iter().rev().take(most_files).take_while(|it| {
             bytes = bytes.saturating_add(it.records.file.bytes);
             bytes <= MAX_BYTES
         });

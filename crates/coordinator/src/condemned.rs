@@ -83,6 +83,13 @@ impl Garbage {
         free
     }
 
+    /// Whether a file that `version` may need is half way through its grace period. The newest snapshot is the last resort if
+    /// the commits are lost, so another is then stored. Deletions do not wait for it, since they may have to make room for it.
+    pub fn soon_deletes_files_of(&self, version: Version, now: Instant) -> bool {
+        let half_way = self.condemned.partition_point(|(since, ..)| now - *since >= self.grace / 2);
+        self.condemned.range(..half_way).next_back().is_some_and(|(.., unused_since)| *unused_since > version)
+    }
+
     pub fn note_head(&mut self, version: Version, now: Instant) {
         self.heads.push_back((now, version));
         let old = self.heads.partition_point(|(at, _)| now - *at >= self.grace);

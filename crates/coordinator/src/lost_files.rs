@@ -1,26 +1,29 @@
-//! Finds cold files that deep storage has lost. No server holds or scrubs them, so the sweep's listing is checked for them.
+//! Finds the files that deep storage has lost, in the sweep's listing. Servers can put back only those that they still have.
 
 use baton_catalog::{Catalog, SegmentEntry, Table};
 use baton_types::TableId;
 use std::sync::Arc;
 
-/// For each table, what operators are told if deep storage lacks files of which it has the only copy.
+/// For each table, what operators are told if deep storage lacks some of its files.
 ///
 /// `paths` is a sorted listing that was made between two versions, so it must have every file that is in both.
 pub(crate) fn find(before: &Catalog, after: &Catalog, paths: &[String]) -> Vec<(TableId, Option<String>)> {
     let problem = |table: &Table| {
         let earlier = &before.tables.get(&table.id)?.timeline;
         let is_lost = |segment: &&Arc<SegmentEntry>| {
-            segment.holders.is_empty()
-                && earlier.get(segment.id()).is_some()
-                && paths.binary_search(&segment.id().path()).is_err()
+            earlier.get(segment.id()).is_some() && paths.binary_search(&segment.id().path()).is_err()
         };
-        let mut lost = table.timeline.iter().filter(is_lost);
-        let first = lost.next()?;
+        let (cold, held): (Vec<_>, Vec<_>) =
+            table.timeline.iter().filter(is_lost).partition(|it| it.holders.is_empty());
+        let (lost, kind, unless) = match cold.is_empty() {
+            true => (held, "", "unless a server still has them and puts them back, "),
+            false => (cold, "cold ", ""),
+        };
+        let first = lost.first()?;
         Some(format!(
-            "deep storage has lost {} cold files, such as {} with rows of {}; queries that need them fail. Restore them \
-             from a backup, or replace their time with `baton load`",
-            1 + lost.count(),
+            "deep storage has lost {} {kind}files, such as {} with rows of {}; {unless}queries that need them fail. Restore \
+             them from a backup, or replace their time with `baton load`",
+            lost.len(),
             first.id().path(),
             first.file.spans.hull(),
         ))

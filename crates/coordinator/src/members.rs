@@ -255,12 +255,26 @@ impl Members {
         }
     }
 
-    /// A time that has passed on this node's `own` clock and on most of the others'. Tables' clocks follow it, so one wrong
-    /// clock cannot expire rows early.
+    /// A time that has passed on this node's `own` clock and on most of the others'. Tables' clocks start from it, since a
+    /// start that is too late deletes rows.
     pub fn agreed_time(&self, own: Millis, now: Instant) -> Option<Millis> {
-        let others = self.fresh(now).filter(|it| it.beat.node.name != self.own_name);
-        let mut clocks: Vec<_> = others.map(|it| it.beat.clock).collect();
-        clocks.sort_unstable();
-        Some(own.min(clocks[clocks.len().checked_sub(1)? / 2]))
+        Some(own.min(lower_median(self.other_clocks(now))?))
     }
+
+    /// A time that has passed on most clocks, of which this node's `own` is just one. Running clocks of tables follow it, so a
+    /// minority can neither hide rows early nor bring expired ones back.
+    pub fn majority_time(&self, own: Millis, now: Instant) -> Option<Millis> {
+        self.other_clocks(now).next()?;
+        lower_median(self.other_clocks(now).chain([own]))
+    }
+
+    fn other_clocks(&self, now: Instant) -> impl Iterator<Item = Millis> {
+        self.fresh(now).filter(|it| it.beat.node.name != self.own_name).map(|it| it.beat.clock)
+    }
+}
+
+fn lower_median(clocks: impl Iterator<Item = Millis>) -> Option<Millis> {
+    let mut clocks: Vec<_> = clocks.collect();
+    clocks.sort_unstable();
+    Some(clocks[clocks.len().checked_sub(1)? / 2])
 }

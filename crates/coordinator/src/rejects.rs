@@ -5,7 +5,7 @@ use baton_catalog::{RecordFile, RejectFile, RejectedRecord, Table, TableOp};
 use baton_storage::{Store, StoreError};
 use baton_types::EnvExt;
 use baton_wire::CallError;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use metrics::counter;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -14,6 +14,8 @@ use tokio::time::{sleep, timeout};
 const PAUSE: Duration = Duration::from_secs(2);
 /// One table's merge is given up after this long, so that a request that hangs does not hold up the others.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(30);
+/// So many merges of a thousand files keep up with a table all of whose 4,096 partitions reject events each second.
+const MERGES_AT_ONCE: usize = 16;
 /// How many of the small files are fetched at a time, to hide the latency of deep storage.
 const READS_AT_ONCE: usize = 32;
 
@@ -22,9 +24,12 @@ pub(crate) async fn merge_small_files(term: Arc<Term>) {
     loop {
         sleep(PAUSE).await;
         for table in term.catalog().tables.values() {
-            let Some(inputs) = table.record_files_to_merge() else { continue };
-            if let Ok(Err(error)) = timeout(MERGE_TIMEOUT, merge(&term, table, inputs)).await {
-                tracing::debug!(table = %table.id, %error, "cannot merge files of rejected events");
+            let batches = table.record_files_to_merge().into_iter().take(MERGES_AT_ONCE);
+            let merges: Vec<_> = batches.map(|inputs| timeout(MERGE_TIMEOUT, merge(&term, table, inputs))).collect();
+            for outcome in join_all(merges).await {
+                if let Ok(Err(error)) = outcome {
+                    tracing::debug!(table = %table.id, %error, "cannot merge files of rejected events");
+                }
             }
         }
     }

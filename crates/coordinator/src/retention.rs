@@ -295,9 +295,8 @@ pub(crate) async fn expire(term: Arc<Term>) {
                 changes.push((table.id, ops));
             }
             timers.measured = term.measured_time.lock().read(table, now, term.env.now());
-            let tick = term
-                .agreed_time()
-                .and_then(|wall| timers.tick(table, catalog.version, now, wall, term.config.expiry_undo));
+            let wall = term.members.lock().majority_time(term.env.now(), now);
+            let tick = wall.and_then(|wall| timers.tick(table, catalog.version, now, wall, term.config.expiry_undo));
             if let Some(tick) = tick {
                 ticks.push((table, tick));
             }
@@ -351,7 +350,8 @@ pub(crate) async fn snapshot(term: Arc<Term>, unsnapshotted: Arc<AtomicU64>) {
         let is_due = last == Version(0)
             || version.0.saturating_sub(last.0) >= commits
             || replay >= REPLAY_SEGMENTS + segments / 20
-            || stored_at.elapsed() >= MAX_SNAPSHOT_INTERVAL;
+            || stored_at.elapsed() >= MAX_SNAPSHOT_INTERVAL
+            || term.garbage.lock().soon_deletes_files_of(last, Instant::now());
         if !is_due {
             continue;
         }

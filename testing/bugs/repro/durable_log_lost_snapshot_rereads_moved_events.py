@@ -52,8 +52,10 @@ def main():
         tables = ["control", table_beside_other(c, log)]
         need(until(lambda: all(count(c, name) == EVENTS for name in tables)), "the events were not saved")
 
-        # Any release does this, such as that of a busy table after its handoff. A drop is quicker.
+        # Any release does this, such as that of a busy table after its handoff. A drop is quicker, if its events are freed at once.
         c.cli("table", "drop", "other", "--yes")
+        c.role("coordinator")[0]["argv"].append("--release-after=0s")
+        c.restart(c.role("coordinator")[0])
         need(until(lambda: not files_with(c, b'"other"'), 90, 0.5), "the log did not compact its files")
         pid = log["pid"]
         c.signal(log, signal.SIGKILL)

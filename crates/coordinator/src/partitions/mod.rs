@@ -24,7 +24,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use rerouting::Reroutings;
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
@@ -120,18 +120,20 @@ async fn find_topic<'a>(term: &Term, table: &Table, name: &'a str) -> Result<Fou
 }
 
 /// Tells the built-in log to delete the events of dropped tables, since no ingester is left to do so. The log forgets
-/// releases when it starts again, so they are repeated.
+/// releases when it starts again, so they are repeated. A mistaken drop is undone by a restore, which needs those events, so
+/// they stay for `release_after`. [`reconcile_log`] has the log itself keep that time, in case leaders change more often.
 pub(crate) async fn release_dropped(term: Arc<Term>) {
-    let mut released = BTreeMap::<TableId, Instant>::new();
+    let mut due = BTreeMap::<TableId, Instant>::new();
     loop {
         let dropped = term.catalog().dropped_logs.clone();
-        released.retain(|table, at| dropped.contains_key(table) && at.elapsed() < RELEASE_EVERY);
+        due.retain(|table, _| dropped.contains_key(table));
         for (table, partitions) in dropped {
-            if let Entry::Vacant(entry) = released.entry(table) {
+            let due = due.entry(table).or_insert_with(|| Instant::now() + term.config.release_after);
+            if *due <= Instant::now() {
                 let stream = Stream::Builtin(table);
                 let all = (0..partitions).map(|it| term.log.release(&stream, Partition(it), Offset(u64::MAX), None));
                 _ = timeout(DISCOVER_TIMEOUT, join_all(all)).await;
-                entry.insert(Instant::now());
+                *due = Instant::now() + RELEASE_EVERY;
             }
         }
         sleep(DISCOVER_EVERY).await;
