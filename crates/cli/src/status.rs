@@ -28,8 +28,8 @@ fn describe(status: &Value) -> String {
     let (version, leader, epoch) = (&status["version"], terminal::cell(&status["leader"]), &status["epoch"]);
     let mut text = format!("Catalog version {version}; {leader} leads in epoch {epoch}; {work}.\n");
     text += &format!("Time zones go by the rules of {}.\n", terminal::cell(&status["time_zone_rules"]));
-    for problem in items(&status["problems"]) {
-        text += &format!("Problem: {}\n", terminal::cell(problem));
+    for problem in problems(status) {
+        text += &format!("Problem: {problem}\n");
     }
     for table in items(&status["tables"]).filter(|table| table["rejecting"] == true) {
         let [name, last] = ["name", "last_rejected"].map(|field| terminal::cell(&table[field]));
@@ -79,6 +79,26 @@ fn describe(status: &Value) -> String {
     }
     let notable = items(&status["jobs"]).filter(|job| job["ended"].is_null() || !job["error"].is_null());
     text + &section("Running and failed jobs", notable, "table kind interval node rows started error")
+}
+
+/// The problems of the cluster, of its tables and their partitions, and of its nodes.
+fn problems(status: &Value) -> Vec<String> {
+    let mut problems: Vec<_> = items(&status["problems"]).map(terminal::cell).collect();
+    for (kind, list) in [("table", "tables"), ("node", "nodes")] {
+        for it in items(&status[list]) {
+            let name = terminal::cell(&it["name"]);
+            problems.extend(
+                it["problem"].is_string().then(|| format!("{kind} {name}: {}", terminal::cell(&it["problem"]))),
+            );
+            let mut stopped = items(&it["partitions"]).filter(|partition| partition["state"] == "stopped");
+            if let Some(first) = stopped.next() {
+                let (all, reason) =
+                    (terminal::count(1 + stopped.count() as u64, "partition"), terminal::cell(&first["reason"]));
+                problems.push(format!("{kind} {name}: {all} stopped, such as {}: {reason}", first["partition"]));
+            }
+        }
+    }
+    problems
 }
 
 /// Formats `records` as a table of the space-separated `fields`, omitting the columns that are empty throughout.

@@ -2,7 +2,7 @@
 //! Prometheus gauges.
 
 use super::{
-    guard::Admin,
+    guard::{Admin, Operator},
     message::{Name, Reply},
     tables,
 };
@@ -10,7 +10,7 @@ use crate::{ApiError, Code, Service};
 use axum::http::Method;
 use baton_catalog::{Catalog, LogPartition, Op, Table, Tail, Tombstone};
 use baton_types::{Env, Format, Interval, Millis, NodeId, SystemEnv, time};
-use baton_wire::{Ingestion, JobStatus, NodeStatus, Status, TableStatus};
+use baton_wire::{Ingestion, JobStatus, NodeState, NodeStatus, Status, TableStatus};
 use serde_json::{Value, json};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
@@ -33,7 +33,7 @@ pub async fn leader_status(service: &Service) -> Result<Status, ApiError> {
     Err(Code::Unavailable.because(format!("{error}: {}", problems.join("; "))))
 }
 
-pub async fn status(Admin(by): Admin) -> Reply {
+pub async fn status(Operator(by): Operator) -> Reply {
     describe(&by.service).await
 }
 
@@ -41,7 +41,9 @@ async fn describe(service: &Service) -> Reply {
     let status = leader_status(service).await?;
     let catalog = service.broker.head().await?;
     let reported = |table: &Table| status.tables.iter().find(|reported| reported.id == table.id);
-    let leader = catalog.nodes.values().find(|node| Some(&node.address) == catalog.leader.as_ref());
+    // A coordinator that has stopped may have had the same address.
+    let at_address = status.nodes.iter().filter(|it| Some(&it.node.address) == catalog.leader.as_ref());
+    let leader = at_address.min_by_key(|it| matches!(it.state, NodeState::Away | NodeState::Lost)).map(|it| &it.node);
     Ok(json!({
         "version": catalog.version,
         "settled": status.settled && catalog.tables.values().all(|table| reported(table).is_some()),
@@ -163,7 +165,7 @@ pub async fn drain(Admin(by): Admin, method: Method, name: Name) -> Reply {
         .await
 }
 
-pub async fn forget(Admin(by): Admin, name: Name) -> Reply {
+pub async fn forget(Operator(by): Operator, name: Name) -> Reply {
     let id = find(&by.service, &name).await?.id;
     by.commit(&format!("forgetting {}", name.0), Op::Forget(id)).await
 }
@@ -173,6 +175,7 @@ pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
     let nodes = leader_status(&by.service).await?.nodes;
     let newest = nodes.iter().flat_map(|node| &node.build).map(|build| build.format).fold(Format::NEWEST, Ord::max);
     by.confirm_rights().await?;
+    super::table_file::check_restatements(&by).await?;
     by.service.broker.propose(Op::FinishUpgrade(newest)).await?;
     super::table_file::restate_summaries(&by).await?;
     // Only this commit has the request's receipt, which would otherwise take the place of an error above.
@@ -220,13 +223,16 @@ pub async fn gauges(service: Arc<Service>) -> String {
     }
     let catalog = service.broker.newest();
     let unsaved = |table: &Value| {
-        let tails = &catalog.table(table["name"].as_str()?)?.tails;
+        let stored = catalog.table(table["name"].as_str()?)?;
         let waited = |(tail, partition): (&Arc<Tail>, Value)| {
             // Events may be waiting unless the lag is known to be zero.
-            let last = tail.entries.last().filter(|_| partition["lag"] != 0)?;
-            Some((SystemEnv.now() - last.at).max(0) as u64 / 1_000)
+            (partition["lag"] != 0).then(|| match tail.entries.last() {
+                Some(last) => (SystemEnv.now() - last.at).max(0) as u64 / 1_000,
+                // A tail that has been handed off no longer says when it was saved.
+                None => service.broker.time_behind(&catalog, stored).as_secs(),
+            })
         };
-        tails.iter().zip(list(table, "partitions")).filter_map(waited).max()
+        stored.tails.iter().zip(list(table, "partitions")).filter_map(waited).max()
     };
     gauge("table_unsaved_seconds", per_table(&|table| unsaved(table).unwrap_or(0)));
     let labels = |node: &Value| format!("node={},role={},state={}", node["name"], node["role"], node["state"]);

@@ -91,10 +91,21 @@ impl FromRequestParts<Arc<Service>> for Known {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
-        let credential = credential(&parts.headers, service).await?;
-        let keyed = parts.extensions.get().cloned();
-        let caller = service.identify(&credential).await?;
-        Ok(Self { caller, service: service.clone(), credential, keyed, table_name: None })
+        let known = Self::on_any_broker(parts, service).await?;
+        service.broker.until_known(&known.caller.catalog).await?;
+        Ok(known)
+    }
+}
+
+/// An admin who looks at the nodes or forgets one. A new broker serves that too, since it may be what lets that broker join.
+pub struct Operator(pub Known);
+
+impl FromRequestParts<Arc<Service>> for Operator {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let known = Known::on_any_broker(parts, service).await?;
+        known.caller.require_admin().map(|()| Self(known))
     }
 }
 
@@ -157,6 +168,14 @@ impl<N: Need> FromRequestParts<Arc<Service>> for TableAccess<N> {
 }
 
 impl Known {
+    /// Authenticates a request, also on a broker that may not show its version yet.
+    pub(super) async fn on_any_broker(parts: &Parts, service: &Arc<Service>) -> Result<Self, ApiError> {
+        let credential = credential(&parts.headers, service).await?;
+        let keyed = parts.extensions.get().cloned();
+        let caller = service.identify(&credential).await?;
+        Ok(Self { caller, service: service.clone(), credential, keyed, table_name: None })
+    }
+
     pub fn table(&self, name: &str) -> Result<Arc<Table>, ApiError> {
         let unknown = || Code::NotFound.because(format!("there is no table {name:?}; see `baton table list`"));
         self.caller.catalog.table(name).cloned().ok_or_else(unknown)

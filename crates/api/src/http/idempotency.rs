@@ -15,7 +15,7 @@ use aws_lc_rs::{
 };
 use axum::{
     body::Body,
-    extract::{FromRequestParts, Request, State},
+    extract::{Request, State},
     http::{HeaderMap, Method, request::Parts},
     middleware::Next,
     response::{IntoResponse, Response},
@@ -149,6 +149,9 @@ impl KeyedRequest {
     /// What [`Self::receipt`] has stored, with the version of its commit.
     pub async fn stored_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Value, ApiError>> {
         let (version, stored) = catalog.receipt(self.key)?;
+        if let Err(error) = service.broker.until_known(catalog).await {
+            return Some(Err(error.into()));
+        }
         let Some(mut reply) = self.decrypt(stored) else {
             let why = format!(
                 "this Idempotency-Key made a change at version {version}, for another request or with another token; \
@@ -197,7 +200,7 @@ pub async fn replay(State(service): State<Arc<Service>>, request: Request, next:
         return Ok(next.run(request).await);
     }
     let (mut parts, body) = request.into_parts();
-    let by = match Known::from_request_parts(&mut parts, &service).await {
+    let by = match Known::on_any_broker(&parts, &service).await {
         Err(refusal) if refusal.code == Code::Unauthenticated => {
             return reply_to_ended_token(&service, &parts, body).await.unwrap_or(Err(refusal));
         }

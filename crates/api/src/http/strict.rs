@@ -4,7 +4,7 @@
 //! [`Reads`] cannot become a route.
 
 use super::{
-    guard::{Admin, Known, QueryCaller, TableAccess},
+    guard::{Admin, Known, Operator, QueryCaller, TableAccess},
     message::{self, IfMatch, Json, Name, Options},
 };
 use crate::{ApiError, Code, Service, buffer::UNCOUNTED_BYTES};
@@ -54,6 +54,7 @@ impl<T: Reads> Reads for Result<T, ApiError> {
 }
 
 impl Reads for Admin {}
+impl Reads for Operator {}
 impl Reads for HeaderMap {}
 impl Reads for Known {}
 impl Reads for Method {}

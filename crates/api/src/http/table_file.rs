@@ -5,7 +5,7 @@ use super::{
     worker::{Done, Task, bad_input},
 };
 use crate::{ApiError, Code};
-use baton_catalog::{Op, Table, TableOp};
+use baton_catalog::{Catalog, Op, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{
     Credentials, Env, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
@@ -29,25 +29,46 @@ pub async fn compile(by: &Known, mut spec: TableSpec, current: Option<&TableSpec
     Ok(service.engine.compile_summaries_beside(spec, kept).await?)
 }
 
-/// Makes the text of each table's summaries mean what is stored for them, as the last step of an upgrade. It is safe to repeat.
-pub async fn restate_summaries(by: &Known) -> Result<(), ApiError> {
-    let (engine, broker, mut outcome) = (&by.service.engine, &by.service.broker, Ok(()));
-    let head = broker.head().await?;
-    let tables: Vec<_> = head.tables.values().cloned().collect();
-    for table in tables {
-        let restate = async {
-            let recast = head.with_one_text_for_each_number(&table);
-            let next = recast.as_ref().unwrap_or(&table.spec);
-            if let Some(spec) = engine.restate_summaries(&table.spec, next, table.kept_summaries()).await? {
-                let update = TableOp::UpdateIfUnchanged { declared_at: table.declared_at, spec: spec.into() };
-                let version = broker.propose(Op::Table(table.id, update)).await?;
-                tracing::info!(%version, "the summaries of table {} are restated in this release's SQL", table.spec.name);
-            }
-            recast.map(drop).map_err(|refusal| baton_wire::CallError::from(refusal).into())
-        };
-        outcome = outcome.and(restate.await.map_err(|ApiError { code, message, .. }| {
+/// The update that makes the text of a table's summaries mean what is stored for them, unless that holds already.
+async fn restatement(by: &Known, head: &Catalog, table: &Table) -> Result<Option<Op>, ApiError> {
+    let next = head.with_one_text_for_each_number(table).map_err(baton_wire::CallError::from)?;
+    let Some(spec) = by.service.engine.restate_summaries(&table.spec, &next, table.kept_summaries()).await? else {
+        return Ok(None);
+    };
+    spec.validate()?;
+    Ok(Some(Op::Table(table.id, TableOp::UpdateIfUnchanged { declared_at: table.declared_at, spec: spec.into() })))
+}
+
+/// Fails if [`restate_summaries`] would, while nodes can still go back to the earlier release.
+pub async fn check_restatements(by: &Known) -> Result<(), ApiError> {
+    let head = &by.caller.catalog;
+    for table in Vec::from_iter(head.tables.values()) {
+        restatement(by, head, table).await.map_err(|ApiError { code, message, .. }| {
             let name = &table.spec.name;
-            code.because(format!("the upgrade is finished but for table {name}, so repeat it: {message}"))
+            code.because(format!(
+                "table {name} cannot be restated in this release's SQL, so nothing was changed: {message}"
+            ))
+        })?;
+    }
+    Ok(())
+}
+
+/// Commits each table's [`restatement`], as the last step of an upgrade. It is safe to repeat.
+pub async fn restate_summaries(by: &Known) -> Result<(), ApiError> {
+    let (broker, mut outcome) = (&by.service.broker, Ok(()));
+    let head = broker.head().await?;
+    for table in Vec::from_iter(head.tables.values()) {
+        let name = &table.spec.name;
+        let restate = async {
+            if let Some(update) = restatement(by, &head, table).await? {
+                let version = broker.propose(update).await?;
+                tracing::info!(%version, "the summaries of table {name} are restated in this release's SQL");
+            }
+            Ok(())
+        };
+        outcome = outcome.and(restate.await.map_err(|ApiError { message, .. }| {
+            Code::OutcomeUnknown
+                .because(format!("the upgrade is finished but for table {name}, so repeat it: {message}"))
         }));
     }
     outcome

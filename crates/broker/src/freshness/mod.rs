@@ -125,6 +125,14 @@ impl Freshness {
     }
 }
 
+impl Broker {
+    /// For how long the table has not been known to have all the records of its logs. That is at most the broker's own age.
+    pub fn time_behind(&self, catalog: &Catalog, table: &Table) -> Duration {
+        let fresh_to = self.freshness.progress(table, |progress| progress.fresh_to(catalog.version)).flatten();
+        fresh_to.map_or(self.pins.started_at, |at| at.instant).elapsed()
+    }
+}
+
 /// Waits for as long as a new broker's queries would, so that a load balancer sends it none until they need not.
 pub(crate) async fn catch_up_at_start(broker: Arc<Broker>) {
     let freshness = &broker.freshness;

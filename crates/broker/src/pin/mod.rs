@@ -13,7 +13,7 @@ use crate::{Broker, HEAD_TIMEOUT};
 use baton_catalog::Catalog;
 use baton_types::QueryError;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 /// When one way to learn a version has taken this long, the other is tried too. Either usually takes under a millisecond.
 const HEDGE_AFTER: Duration = Duration::from_millis(20);
@@ -29,7 +29,7 @@ pub struct PinConfig {
     pub is_sequence_remote: bool,
     /// How long a busy broker's queries may then wait for others to share a round with.
     pub linger: Duration,
-    /// For how long after its last round the broker answers queries that allow a stale answer.
+    /// For how long after its version was last known to be current the broker answers queries that allow a stale answer.
     pub max_stale: Duration,
 }
 
@@ -48,7 +48,7 @@ pub struct PinnedVersion {
 }
 
 impl Broker {
-    /// A version that keeps rule 2, for a request that is no query. A new broker has one before it may answer queries.
+    /// A version that keeps rule 2, for a request that is no query. A new broker has one before it may show it: see [`Self::until_known`].
     pub async fn current(&self) -> Result<Arc<Catalog>, QueryError> {
         let catalog = self.current_where(|catalog| !catalog.needs_migration());
         timeout(HEAD_TIMEOUT, catalog).await.map_err(|_| self.cannot_pin())
@@ -67,6 +67,12 @@ impl Broker {
         }
     }
 
+    /// Waits until this broker may tell a client of `catalog`, or take an append. The others' polls do not reach a new broker
+    /// at once, so their answers could lack what it has shown.
+    pub async fn until_known(&self, catalog: &Catalog) -> Result<(), QueryError> {
+        if self.may_answer_from(catalog) { Ok(()) } else { Box::pin(self.pin(false)).await.map(drop) }
+    }
+
     pub(crate) fn may_answer_from(&self, catalog: &Catalog) -> bool {
         !catalog.needs_migration() && catalog.may_be_exposed_by(self.replica.owner(), &self.pins.node)
     }
@@ -74,9 +80,12 @@ impl Broker {
     /// Waits for a version that keeps rule 2 and is fit for use.
     async fn current_where(&self, is_fit: impl Fn(&Catalog) -> bool) -> Arc<Catalog> {
         // A read of files takes microseconds, which is less than the way through a round.
+        let began = Instant::now();
         let has_read = !self.pins.config.is_sequence_remote
-            && matches!(timeout(HEDGE_AFTER, self.replica.head()).await, Ok(Ok(_)));
-        if !has_read {
+            && matches!(timeout_at(began + HEDGE_AFTER, self.replica.head()).await, Ok(Ok(_)));
+        if has_read {
+            self.pins.note_current(began);
+        } else {
             self.pins.next().await;
         }
         let catalog = self.newest();
@@ -87,11 +96,11 @@ impl Broker {
         Box::pin(versions.wait_for(|catalog| is_fit(catalog))).await.expect("the replica has the sender").clone()
     }
 
-    /// Waits until rounds take too long, and returns the newest version unless the last round is too long ago.
+    /// Waits until rounds take too long, and returns the newest version unless it was last known to be current too long ago.
     async fn newest_once_overdue(&self) -> Option<Arc<Catalog>> {
         let overdue_at = self.pins.under_way_since().unwrap_or_else(Instant::now) + STALE_ANSWER_AFTER;
         sleep_until(overdue_at.max(self.pins.started_at + JOINING_TIME)).await;
-        let (age, catalog) = (self.pins.last_began()?.elapsed(), self.newest());
+        let (age, catalog) = (self.pins.last_current_at()?.elapsed(), self.newest());
         (age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
     }
 

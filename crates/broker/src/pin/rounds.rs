@@ -29,7 +29,7 @@ const BURST_ROUNDS: u32 = 64;
 pub(crate) struct PinRounds {
     pub(super) config: PinConfig,
     pub(super) node: Node,
-    pub(super) started_at: Instant,
+    pub started_at: Instant,
     state: Mutex<State>,
     /// Notified for a round's first query, and for the one that fills it.
     wanted: Notify,
@@ -43,8 +43,8 @@ struct State {
     /// How many callers wait for a round that has not begun.
     waiting: usize,
     under_way_since: Option<Instant>,
-    /// When the last round that has ended began.
-    last_began: Option<Instant>,
+    /// When the last round or direct read that has succeeded began.
+    current_at: Option<Instant>,
     /// Why the last poll of the round under way failed, if it did.
     poll_failure: Option<PollError>,
 }
@@ -78,8 +78,15 @@ impl PinRounds {
         self.state.lock().under_way_since
     }
 
-    pub(super) fn last_began(&self) -> Option<Instant> {
-        self.state.lock().last_began
+    /// The last moment as of which the broker's version is known to have been current.
+    pub(super) fn last_current_at(&self) -> Option<Instant> {
+        self.state.lock().current_at
+    }
+
+    /// Notes a read of the head outside the rounds, which `began` then.
+    pub(super) fn note_current(&self, began: Instant) {
+        let mut state = self.state.lock();
+        state.current_at = state.current_at.max(Some(began));
     }
 
     pub(super) fn poll_failure(&self) -> Option<PollError> {
@@ -103,7 +110,7 @@ impl PinRounds {
 
     fn end(&self) {
         let mut state = self.state.lock();
-        (state.last_began, state.poll_failure) = (state.under_way_since.take(), None);
+        (state.current_at, state.poll_failure) = (state.under_way_since.take().max(state.current_at), None);
         drop(state);
         self.ended.send_modify(|ended| *ended += 1);
     }

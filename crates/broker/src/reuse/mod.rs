@@ -328,8 +328,15 @@ impl WindowCache {
                 *reader.priority.lock() = if is_costly_again { Priority::Foreseen } else { Priority::Refresh };
             }
             let before = reader.trace.lock().effort();
+            let subtracts = updates.iter().any(Update::subtracts);
             let read = Update::read_all(updates, reader, &window.strategy);
-            let Some(steps) = reader.broker.door.pace(&reader.options, is_miss && !has_slid, read).await? else {
+            let read = reader.broker.door.pace(&reader.options, is_miss && !has_slid, read).await;
+            // Erased rows are read before they are subtracted, and the query must not fail on one of those.
+            if subtracts && matches!(read, Err(QueryError::Invalid(_) | QueryError::TooLarge(_))) {
+                window.clear();
+                continue;
+            }
+            let Some(steps) = read? else {
                 // The next query joins the family again.
                 window.membership = None;
                 continue;
