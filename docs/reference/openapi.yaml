@@ -643,6 +643,7 @@ components:
         key_value_lists: {type: array, items: *string}
         stray_schemas: {type: array, items: {type: integer}}
         key_format: {type: string, enum: [text, json, integer, avro_fields, like_values]}
+        tombstones: {type: string, enum: [checked, unchecked, ignored]}
         where: *string
     Table:
       type: object

@@ -100,7 +100,10 @@ impl Pinned {
     /// A reader for the scan, and the intervals to read. Those that a partial answer leaves out are not among them.
     pub fn reader<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         let (reader, intervals) = self.reader_of_all(scan)?;
-        let intervals = intervals.subtract(&self.without);
+        let left = intervals.subtract(&self.without);
+        // Rows without a time are in no interval. They are left out only if all time is.
+        let intervals =
+            if left == intervals || left.is_empty() || reader.table.spec.has_time() { left } else { intervals };
         reader.refuse_possibly_gone(&intervals)?;
         Ok((reader, intervals))
     }
@@ -208,6 +211,14 @@ impl Pinned {
             Err(QueryError::RowsGone(missing)) => {
                 let named = missing.iter().map(|missing| missing.interval).collect();
                 Err(rows_gone::error(reader.table, &scan.scan, &reader.plan(&intervals).gone.union(&named)))
+            }
+            // With a key, every part needs the same files.
+            Err(QueryError::Missing(missing))
+                if reader.table.keyed.is_some() && missing.iter().all(|it| it.table == scan.table) =>
+            {
+                let time = intervals.widen(&baton_types::Grain::every(reader.table.spec.chunk.0));
+                let named = |interval| Some(baton_types::Missing { interval, ..missing.first()?.clone() });
+                Err(QueryError::Missing(time.iter().filter_map(named).collect()))
             }
             failed => failed,
         };

@@ -290,7 +290,7 @@ impl Table {
     /// Whether [`crate::TableOp::Tidy`] would change anything.
     pub fn is_untidy(&self, format: Format) -> bool {
         if self.keyed.is_some() {
-            return self.is_untidy_with_key();
+            return self.is_untidy_with_key(format);
         }
         !self.dead_segments().is_empty() || self.finished_tombstones(format).next().is_some()
     }

@@ -97,9 +97,9 @@ pub struct Replay {
 }
 
 impl Table {
-    /// How many of its rejected records are kept.
+    /// How many of its rejected records can be replayed. A table with a key [replays none](Self::NO_REPLAY).
     pub fn replayable(&self) -> u64 {
-        self.record_files.iter().map(|file| u64::from(file.records.events)).sum()
+        self.record_files.iter().filter(|_| self.keyed.is_none()).map(|file| u64::from(file.records.events)).sum()
     }
 
     /// The earliest time among the files that have any record beyond the first `events`. The files are in the order of

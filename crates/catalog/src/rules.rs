@@ -133,7 +133,8 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
         TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),
         TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => catalog.check_update(table, spec),
         TableOp::Tune { choices, .. } => check_choices(&table.spec, choices),
-        TableOp::Delete { filter, .. } | TableOp::Forget { filter, .. } => {
+        TableOp::Delete { interval, filter, .. } | TableOp::Forget { interval, filter, .. } => {
+            table.require_time_for(*interval)?;
             table.require_current(filter)?;
             check_stored_filter(filter)
         }
@@ -160,6 +161,7 @@ impl Catalog {
     pub fn check_update(&self, table: &Table, next: &TableSpec) -> Result<(), Refusal> {
         require!(next.name == table.spec.name, Invalid, "name: a table cannot be renamed");
         table.spec.validate_change(next).map_err(invalid)?;
+        table.check_update_with_key(next)?;
         self.check_row_filters(next)?;
         table.check_widened_keys(next)?;
         table.check_widening(next)

@@ -234,7 +234,9 @@ impl Table {
         let saved = self.changes.remembered_after(version).filter(|change| change.appended.is_some());
         let segments = self.timeline.descendants(None, window);
         let loaded = segments.iter().filter(|segment| segment.origin == Origin::Load && segment.as_of > version);
-        let mut batches = saved.map(|change| &change.spans).chain(loaded.map(|segment| &segment.file.spans));
+        let of_keys = self.keyed.iter().flat_map(|keyed| keyed.arrivals_after(version));
+        let mut batches =
+            saved.map(|change| &change.spans).chain(of_keys).chain(loaded.map(|segment| &segment.file.spans));
         batches.any(|spans| spans.iter().any(|span| window.contains(span.to - 1)))
     }
 

@@ -37,11 +37,15 @@ impl Table {
 
     /// Loads these keys with one version, in the next commit.
     fn load(&mut self, keys: Range<i64>, version: i64) {
+        self.load_changes(keys.map(|key| (key, version)));
+    }
+
+    fn load_changes(&mut self, changes: impl Iterator<Item = (i64, i64)> + Clone) {
         let spec = r#"{"name": "t", "key": ["k"], "version": "v", "columns": [{"name": "k", "type": "long"}, {"name": "v", "type": "long"}]}"#;
         let mut rows = Rows::new(&TableSpec::from_json(spec).unwrap());
         let columns: [ArrayRef; 2] = [
-            Arc::new(Int64Array::from_iter_values(keys.clone())),
-            Arc::new(Int64Array::from_iter_values(keys.map(|_| version))),
+            Arc::new(Int64Array::from_iter_values(changes.clone().map(|it| it.0))),
+            Arc::new(Int64Array::from_iter_values(changes.map(|it| it.1))),
         ];
         rows.push_batch(&RecordBatch::try_from_iter(["k", "v"].into_iter().zip(columns)).unwrap()).unwrap();
         let (file, commits) = (self.write(&rows)[0], vec![(self.commit(), Offset(1))]);
@@ -94,4 +98,20 @@ fn winners_go_back_only_over_changes_that_they_remember() {
     let (_, winners) = table.replay(&Base::empty(ALL_BUCKETS));
     let counts: Vec<_> = histories.iter().map(|it| winners.cover(it).then(|| count(&winners, it))).collect();
     assert_eq!(counts, [None, Some(140_000), Some(141_000), Some(141_000)]);
+}
+
+#[test]
+fn the_highest_version_wins_among_more_changes_than_are_read_at_once() {
+    let changes = (0..300_000).map(|line| (line % 50 * (line % 2), line * 7_919 % 100_003));
+    let (mut table, mut expected) = (Table::new(), std::collections::BTreeMap::new());
+    table.load_changes(changes.clone());
+    changes.for_each(|(key, version)| _ = expected.insert(key, version.max(expected.get(&key).copied().unwrap_or(0))));
+    let [(file, rows)] = &table.replay(&Base::empty(ALL_BUCKETS)).1.after(&table.history)[..] else {
+        panic!("there is one file")
+    };
+    let [keys, versions] =
+        ["k", "v"].map(|name| table.open[file].sections()[0].read_numbers(name, &rows.list()).unwrap());
+    let mut found: Vec<_> = keys.into_iter().zip(versions).collect();
+    found.sort_unstable();
+    assert_eq!(found, Vec::from_iter(expected));
 }

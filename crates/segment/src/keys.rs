@@ -61,6 +61,10 @@ impl KeyBatch {
         key.iter().map(read).collect::<Result<_>>().map(Self)
     }
 
+    pub fn heap_bytes(&self) -> usize {
+        self.0.iter().map(|it| size_of_val(&it.numbers[..]) + it.texts.as_ref().map_or(0, Vec::len)).sum()
+    }
+
     #[inline]
     pub fn get(&self, position: usize) -> impl Iterator<Item = KeyPart<'_>> + Clone {
         self.0.iter().map(move |KeyColumn { numbers, texts }| match texts {

@@ -106,10 +106,14 @@ impl Server {
     /// Runs one job. It reports its files only if none of its inputs changed meanwhile.
     pub(crate) async fn run_job(&self, request: RunJob) -> Result<JobDone, CallError> {
         let _kept = self.segment_cache.keep_for_job(request.files().iter().map(|file| file.id).collect());
+        let mut parts = None;
         if let Job::Fold { base, history, .. } = &request.job {
-            self.fetch_deltas(base, history).await.map_err(failed)?;
+            parts = self.parts_of(base, history);
+            if parts.is_none() {
+                self.fetch_deltas(base, history).await.map_err(failed)?;
+            }
         }
-        let opened = self.open_for_job(request.files()).await?;
+        let opened = self.open_for_job(if parts.is_none() { request.files() } else { BTreeSet::new() }).await?;
         let rewrites =
             matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
         let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
@@ -128,9 +132,10 @@ impl Server {
             Job::RollUp { summaries, spans, stay_raw } => {
                 self.roll_up(&run, summaries, spans, stay_raw, &mut samples).await
             }
-            Job::Fold { base, history, kept, now } => {
-                self.fold(&run, (base.clone(), history.clone()), *kept, *now).await
-            }
+            Job::Fold { base, history, kept, now } => match &parts {
+                None => self.fold(&run, run.opened.segments(), (base.clone(), history.clone()), *kept, *now).await,
+                Some(parts) => self.fold_parts(&run, (parts, history), *kept, *now).await,
+            },
             Job::SplitLeaf { parts } => self.split_leaf(&run, parts).await,
             Job::Repack { sections, spans } => {
                 let bytes = run.opened.files.values().map(|source| source.segment().decoded_bytes()).sum();

@@ -171,7 +171,7 @@ impl Server {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             transport,
-            winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.threads),
+            winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.capacity_bytes, config.threads),
             leader,
             read_through_cache,
             scanned_metadata: Budget::new(config.open_file_bytes / 2),

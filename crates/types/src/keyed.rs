@@ -5,7 +5,10 @@
 
 use crate::{
     Column, ColumnType, FileRef, Interval, Intervals, Layout, Millis, NodeId, Offset, Partition, SpecError, TIME,
-    TableId, TableSpec, Tombstones, Version, dedupe::IdKey, scan::Filter, table::require,
+    TableId, TableSpec, Tombstones, Version,
+    dedupe::IdKey,
+    scan::{Expr, Filter},
+    table::require,
 };
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -90,6 +93,16 @@ impl Base {
         self.buckets.clone().step_by(width).filter_map(|start| self.within(&(start..start + width as u16))).collect()
     }
 
+    /// About how much of an `amount` in its files is of its own keys.
+    pub fn share_of_files(&self, amount: u64) -> u64 {
+        amount.saturating_mul(self.buckets.len() as u64).div_ceil(self.written_for.len().max(1) as u64)
+    }
+
+    /// The same for an `amount` in files of changes.
+    pub fn share_of_changes(&self, amount: u64) -> u64 {
+        amount.saturating_mul(self.buckets.len() as u64).div_ceil(ALL_BUCKETS.len() as u64)
+    }
+
     /// Whether its files also have keys of other buckets.
     pub fn shares_files(&self) -> bool {
         self.buckets != self.written_for
@@ -156,8 +169,7 @@ impl History {
 
     /// About how many changes of its own keys `base` lacks.
     pub fn changes_after(&self, base: &Base) -> u64 {
-        let all: u64 = self.deltas_after(base).map(|delta| delta.rows).sum();
-        all.saturating_mul(base.buckets.len() as u64).div_ceil(ALL_BUCKETS.len() as u64)
+        base.share_of_changes(self.deltas_after(base).map(|delta| delta.rows).sum())
     }
 }
 
@@ -179,6 +191,11 @@ impl KeyPiece {
 impl TableSpec {
     pub fn has_key(&self) -> bool {
         !self.key.is_empty()
+    }
+
+    /// Only a table with a key can lack `__time`. Its files have a hidden one, which no interval may select by.
+    pub fn has_time(&self) -> bool {
+        !self.has_key() || self.column(TIME).is_some()
     }
 
     /// The layout of the files of changes.
@@ -274,6 +291,38 @@ impl TableSpec {
         Ok(())
     }
 
+    /// Refuses a definition by which the same record would have another key or version, and so would miss its saved row.
+    pub fn check_same_ranking(&self, next: &Self) -> Result<(), SpecError> {
+        for stored in self.key.iter().chain(&self.version) {
+            let Some((now, then)) = self.columns.owner_of(stored).zip(next.columns.owner_of(stored)) else { continue };
+            require!(
+                self.computes_like(&now.name, next, &then.name),
+                "columns: {:?} is of the key or the version, so how it is computed cannot change once the table has rows; make a new table",
+                then.name
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether a column gets the same values as `theirs` in `other`, whatever the columns and the fields are called.
+    fn computes_like(&self, ours: &str, other: &Self, theirs: &str) -> bool {
+        let Some((a, b)) = self.columns.find(ours).zip(other.columns.find(theirs)) else { return false };
+        // The format of a time only says how it is written.
+        if a.format != b.format && a.kind.stored() != ColumnType::Timestamp {
+            return false;
+        }
+        let [ours_by, theirs_by] = [(self, ours), (other, theirs)]
+            .map(|(spec, name)| spec.formulas.iter().find(|it| it.column.as_deref() == Some(name)));
+        let Some((f, g)) = ours_by.zip(theirs_by) else { return ours_by == theirs_by };
+        let is_alike =
+            |(x, y)| if x == ours || y == theirs { (x, y) == (ours, theirs) } else { self.computes_like(x, other, y) };
+        // A later release may compile the same text otherwise.
+        match a.sql == b.sql && ours == theirs {
+            true => f.operands().into_iter().all(|name| is_alike((name, name))),
+            false => unnamed(&f.value) == unnamed(&g.value) && f.operands().into_iter().zip(g.operands()).all(is_alike),
+        }
+    }
+
     /// Refuses a change by which saved changes would give other winners.
     pub(crate) fn validate_key_change(&self, next: &Self) -> Result<(), SpecError> {
         for (option, is_same) in [
@@ -288,5 +337,16 @@ impl TableSpec {
             "columns: __time can be neither added nor dropped; make a new table"
         );
         Ok(())
+    }
+}
+
+/// The expression without the names of its columns.
+fn unnamed(value: &Expr) -> Option<Expr> {
+    fn in_filter(filter: &Filter) -> Option<Filter> {
+        filter.map_children(&mut unnamed, &mut in_filter)
+    }
+    match value {
+        Expr::Column(column) => Some(Expr::Column(Column { name: String::new(), kind: column.kind })),
+        _ => value.map_children(&mut unnamed, &mut in_filter),
     }
 }

@@ -117,6 +117,7 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
     // The commit makes the final checks. Checking here too lets a dry run report the refusal, and saves probing for a
     // deletion that would be refused.
     check_stored_filter(&filter).map_err(CallError::from)?;
+    access.table.require_time_for(interval).map_err(CallError::from)?;
     if let Some(names) = what.forget {
         let mut columns = Vec::new();
         for name in names {

@@ -361,6 +361,11 @@ impl Broker {
     ) -> Result<TableSpec, QueryError> {
         let catalog = self.head().await?;
         let table = catalog.table(name).ok_or_else(|| QueryError::Invalid(format!("there is no table {name:?}")))?;
+        if table.spec.has_key() {
+            return Err(QueryError::Invalid(format!(
+                "{name} has a key, so it is sorted by that, and has no summaries or samples"
+            )));
+        }
         let mut log = self.query_log.read(self).await.map_err(unavailable)?;
         log.retain(|entry| entry.table == table.id && can_recur(entry, table));
         if log.is_empty() {

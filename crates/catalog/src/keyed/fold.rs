@@ -6,7 +6,7 @@ use crate::{
     tombstone::fence_of,
 };
 use baton_types::{
-    FileId, Millis, SegmentMeta, Version,
+    FileId, Format, Millis, SegmentMeta, Version,
     keyed::{ALL_BUCKETS, Base, Buckets},
     time::DAY,
 };
@@ -68,10 +68,10 @@ impl Table {
         self.tidy_with_key(step)
     }
 
-    pub(crate) fn is_untidy_with_key(&self) -> bool {
+    pub(crate) fn is_untidy_with_key(&self, format: Format) -> bool {
         self.has_replaced_base()
-            || !self.unneeded_segments().is_empty()
-            || self.tombstones.iter().any(|tombstone| self.is_purged(tombstone))
+            || !self.unneeded_segments(format).is_empty()
+            || self.tombstones.iter().any(|tombstone| self.is_purged(tombstone, format))
     }
 
     pub(crate) fn tidy_with_key(&mut self, step: &mut Step) -> Result<(), Refusal> {
@@ -82,7 +82,7 @@ impl Table {
                 *base = Base::empty(base.buckets.clone());
             }
         }
-        let unneeded = self.unneeded_segments();
+        let unneeded = self.unneeded_segments(step.format);
         for segment in &unneeded {
             if let Origin::Stream { partition, offsets } = segment.origin.clone() {
                 let keyed = self.keyed_mut();
@@ -93,8 +93,16 @@ impl Table {
             self.retire(segment.id(), step)?;
         }
         self.tidy_loaded_objects();
-        self.tombstones = self.tombstones.iter().filter(|tombstone| !self.is_purged(tombstone)).cloned().collect();
+        self.tombstones =
+            self.tombstones.iter().filter(|tombstone| !self.is_purged(tombstone, step.format)).cloned().collect();
         Ok(())
+    }
+
+    /// The measured time since a base was committed. It lags by as much as the table's last tick does.
+    pub fn age_of_base(&self, base: &Base) -> Millis {
+        self.keyed
+            .as_ref()
+            .map_or(0, |keyed| keyed.age.saturating_sub(base.forgets_before.saturating_add(DELETIONS_KEPT)))
     }
 
     /// The bases as they were committed, whether or not they have been replaced.
@@ -118,13 +126,20 @@ impl Table {
     }
 
     /// The segments that no later version can read.
-    fn unneeded_segments(&self) -> Vec<Arc<SegmentEntry>> {
+    fn unneeded_segments(&self, format: Format) -> Vec<Arc<SegmentEntry>> {
         let in_bases: BTreeSet<FileId> = self.stored_bases().flat_map(Base::files).map(|file| file.id).collect();
         let (folded_to, replacement) = (self.folded_to(), self.final_replacement());
         // After a replacement, the changes from its fence on are applied again, to empty bases.
         let open = self.loads.values().filter(|load| load.replace.is_some()).map(|load| &load.fence);
-        let fences: Vec<_> =
-            self.replacements().filter(|it| it.version > folded_to).map(|it| &it.fence).chain(open).collect();
+        // No rollback returns to a replacement from before the final one.
+        let is_superseded =
+            |it: &Tombstone| format >= Format::V0_4_1 && replacement.is_some_and(|last| it.version < last.version);
+        let fences: Vec<_> = self
+            .replacements()
+            .filter(|it| it.version > folded_to && !is_superseded(it))
+            .map(|it| &it.fence)
+            .chain(open)
+            .collect();
         let is_needed = |segment: &SegmentEntry| {
             let is_spared = |fence: &&Vec<_>| match &segment.origin {
                 Origin::Stream { partition, offsets } => offsets.end > fence_of(fence, *partition),
@@ -138,9 +153,12 @@ impl Table {
     }
 
     /// Whether no file has a row from before the tombstone, other than the bases that it has been applied to.
-    fn is_purged(&self, tombstone: &Tombstone) -> bool {
+    fn is_purged(&self, tombstone: &Tombstone, format: Format) -> bool {
+        // A table that is replaced often is never folded, but its bases are empty.
+        let is_clear =
+            |base: &Base| tombstone.version <= base.as_of || format >= Format::V0_4_1 && base.files().next().is_none();
         !tombstone.is_restorable()
-            && tombstone.version <= self.folded_to()
+            && self.stored_bases().all(is_clear)
             && !self.has_tail_before(tombstone)
             && !self.timeline.iter().any(|segment| tombstone.is_newer_than(segment))
     }

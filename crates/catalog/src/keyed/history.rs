@@ -104,8 +104,12 @@ impl Table {
 
     /// About how many rows a base has.
     pub fn rows_of_base(&self, base: &Base) -> u64 {
-        let in_files: u64 = self.segments_of(base).map(|segment| segment.rows()).sum();
-        (in_files * base.buckets.len() as u64).div_ceil(base.written_for.len().max(1) as u64)
+        base.share_of_files(self.segments_of(base).map(|segment| segment.rows()).sum())
+    }
+
+    /// About how many deleted keys a base remembers.
+    pub fn deletions_of_base(&self, base: &Base) -> u64 {
+        base.share_of_files(base.deletions.iter().filter_map(|file| Some(self.timeline.get(file.id)?.rows())).sum())
     }
 }
 

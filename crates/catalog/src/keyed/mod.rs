@@ -11,15 +11,20 @@ pub use fold::Fold;
 use crate::{
     Refusal, Table, TableOp,
     commit::{Step, require},
+    rules::invalid,
 };
 use baton_types::{
-    Interval, Millis, Offset, Partition, Version,
+    Format, Interval, Intervals, Millis, Offset, Partition, TableSpec, Version,
     dedupe::IdKey,
+    format::Since0_4_1,
     keyed::{ALL_BUCKETS, Base},
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
+
+/// The coordinator looks at new rows about each second, and needs only some of them.
+const ARRIVALS_KEPT: usize = 64;
 
 /// The state that only a table with a key has.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -36,12 +41,28 @@ pub struct Keyed {
     /// See [`baton_types::keyed::History`].
     changed_at: Version,
     revised_at: Version,
+    /// The times of the rows of its last checkpoints, oldest first, by which its clock is judged. Its `changes` cannot tell, since
+    /// each of them voids all time.
+    #[serde(with = "Since0_4_1")]
+    arrivals: Arc<VecDeque<(Version, Intervals)>>,
 }
 
 impl Keyed {
     pub(crate) fn new(secret: IdKey) -> Self {
-        let (commits, age, changed_at, revised_at) = Default::default();
-        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, age, changed_at, revised_at }
+        let (commits, age, changed_at, revised_at, arrivals) = Default::default();
+        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, age, changed_at, revised_at, arrivals }
+    }
+
+    pub(crate) fn arrivals_after(&self, version: Version) -> impl Iterator<Item = &Intervals> {
+        self.arrivals.iter().rev().take_while(move |(saved, _)| *saved > version).map(|(_, spans)| spans)
+    }
+
+    fn note_arrival(&mut self, spans: &Intervals, step: &Step) {
+        if step.format >= Format::V0_4_1 {
+            let arrivals = Arc::make_mut(&mut self.arrivals);
+            arrivals.push_back((step.version, spans.clone()));
+            arrivals.drain(..arrivals.len().saturating_sub(ARRIVALS_KEPT));
+        }
     }
 }
 
@@ -75,7 +96,8 @@ impl Table {
                 Delete { interval, filter, probe: None }
             }
             Checkpoint(ref checkpoint) => {
-                if checkpoint.file.is_some() {
+                if let Some(file) = &checkpoint.file {
+                    self.keyed_mut().note_arrival(&file.spans, step);
                     self.keyed_mut().commits.insert((checkpoint.partition, checkpoint.offsets.end), step.version);
                 }
                 op
@@ -122,6 +144,22 @@ impl Table {
         {
             keyed.changed_at = version;
         }
+    }
+
+    /// Refuses to select rows by an interval if they have no time.
+    pub fn require_time_for(&self, interval: Interval) -> Result<(), Refusal> {
+        require!(
+            self.spec.has_time() || interval.covers(Interval::ALL),
+            Invalid,
+            "the table has no __time, so an interval selects none of its rows; give only a condition"
+        );
+        Ok(())
+    }
+
+    /// Until a table has had a row, a mistake in how its key is computed can be mended.
+    pub(crate) fn check_update_with_key(&self, next: &TableSpec) -> Result<(), Refusal> {
+        let had_rows = self.keyed.as_ref().is_some_and(|it| !it.commits.is_empty() || self.timeline.rows() > 0);
+        if had_rows { self.spec.check_same_ranking(next).map_err(invalid) } else { Ok(()) }
     }
 
     /// Why a table with a key refuses replays.

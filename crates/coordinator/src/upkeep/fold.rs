@@ -3,8 +3,9 @@
 use super::{UpkeepContext, UpkeepTask, Work, erase};
 use baton_catalog::{Fold, Table, TableOp};
 use baton_types::{
-    Content, FileId, Interval, SegmentMeta, TableSpec, Version,
+    Content, FileId, Interval, Millis, SegmentMeta, TableSpec, Version,
     keyed::{ALL_BUCKETS, Base, History, deletions},
+    time::{DAY, HOUR},
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -13,6 +14,8 @@ use std::{collections::BTreeSet, sync::Arc};
 const ROWS_PER_CHANGE: u64 = 6;
 /// A file of changes costs queries about as much as this many rows do, however few it has.
 const ROWS_PER_FILE: u64 = 50_000;
+/// A table's age is recorded at least this often.
+const AGE_LAG: Millis = HOUR;
 
 /// What a fold locks in the place of a segment, for each of its buckets. No file has the stamp 0.
 fn lock_of(bucket: u16) -> FileId {
@@ -29,13 +32,13 @@ pub(super) fn due(context: &UpkeepContext, history: History, busy: &BTreeSet<Fil
     let now = table.keyed.as_ref().map_or(0, |keyed| keyed.age);
     let decoded_bytes = table.timeline.iter().map(|segment| segment.file.decoded_bytes).sum();
     let file_rows = policy.file.rows_like(table.timeline.rows(), decoded_bytes);
+    let rows_of = |base: &Base| table.rows_of_base(base) + table.deletions_of_base(base) + history.changes_after(base);
     let mut tasks = Vec::new();
     for base in table.bases() {
         let Some(is_deferred) = deferral(context, &history, &base) else { continue };
-        let rows = table.rows_of_base(&base) + history.changes_after(&base);
-        for base in base.divided(rows.div_ceil(file_rows.div_ceil(2))) {
+        for base in base.divided(rows_of(&base).div_ceil(file_rows.div_ceil(2))) {
             if busy.range(lock_of(base.buckets.start)..lock_of(base.buckets.end)).next().is_none() {
-                let rows = table.rows_of_base(&base) + history.changes_after(&base);
+                let rows = rows_of(&base);
                 let locks = base.buckets.clone().map(lock_of).collect();
                 let task = context.task("fold", &[], Work::Fold { base, history: history.clone(), now });
                 tasks.push(UpkeepTask { interval: Interval::ALL, rows, locks, is_deferred, ..task });
@@ -64,7 +67,13 @@ fn deferral(context: &UpkeepContext, history: &History, base: &Base) -> Option<b
         context.has_outlived_rows(segment)
             || matches!(&segment.file.content, Content::Rows { layout: its, .. } if its.id != layout)
     });
-    if burden * ROWS_PER_CHANGE > rows_if_all_were_like_it || is_outdated {
+    // Records without a value have the time 0, and nothing to purge. Changes of expired rows may keep coming, so they share a fold.
+    let has_outlived = |span: Interval| {
+        !(1..=DAY).contains(&span.to) && span.from.saturating_add(policy.expired_slack) < table.kept().from
+    };
+    let has_outlived_changes = handed_off.iter().any(|segment| segment.file.spans.iter().any(has_outlived))
+        && table.age_of_base(base) >= policy.expired_slack - AGE_LAG;
+    if burden * ROWS_PER_CHANGE > rows_if_all_were_like_it || is_outdated || has_outlived_changes {
         return Some(false);
     }
     let mut unpurged = table.tombstones.iter().filter(|tombstone| {

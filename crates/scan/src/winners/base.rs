@@ -1,6 +1,6 @@
 //! Looks keys up in a base's files, where they are. So a table's keys need not fit in memory.
 
-use super::{OpenFiles, Place, Winner, changes::Change, section_of};
+use super::{OpenFiles, Place, changes::Change, section_of};
 use crate::{RowMask, error::Result};
 use baton_segment::{KeyPart, Section, SortedKeys};
 use baton_types::{
@@ -38,18 +38,22 @@ impl<'a> BaseKeys<'a> {
         Ok(Self { base, rows: rows.collect::<Result<_, _>>()?, deletions: deletions.collect::<Result<_, _>>()? })
     }
 
-    /// What the base has for the key of a change. The files of its rows must be the first of the replay's.
-    pub fn find<'k>(&mut self, change: &Change, key: impl Iterator<Item = KeyPart<'k>> + Clone) -> Option<Winner> {
+    /// The version and the place that the base has for the key of a change. The files of its rows must be the first of the replay's.
+    pub fn find<'k>(
+        &mut self,
+        change: &Change,
+        key: impl Iterator<Item = KeyPart<'k>> + Clone,
+    ) -> Option<(i64, Place)> {
         let id = change.id;
         for (file, keys) in (0..).zip(&mut self.rows) {
             if let Some((row, [version])) = keys.find(key.clone()) {
-                return Some(Winner { id, version, place: Place { file, row } });
+                return Some((version, Place { file, row }));
             }
         }
         let parts = [id.high, id.low].map(|half| KeyPart::Number(half as i64));
         let (_, [version, time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
         let is_forgotten = time < self.base.forgets_before && change.saved > self.base.committed_at;
-        (!is_forgotten).then_some(Winner { id, version, place: Place::NONE })
+        (!is_forgotten).then_some((version, Place::NONE))
     }
 
     /// Fails if any bytes that have been read have rotted.

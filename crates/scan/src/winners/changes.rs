@@ -2,17 +2,18 @@
 
 use super::Place;
 use crate::{Input, RowMask, error::Result, select::matching_rows};
-use baton_segment::{KeyBatch, KeyHash, KeyPart, Segment};
+use baton_segment::{BLOCK, KeyBatch, KeyHash, KeyPart, Section, Segment};
 use baton_types::{
     Column, ColumnType, OFFSET, Value, Version,
     dedupe::{EventId, IdKey},
     keyed::{BUCKET, Base, Buckets, Delta, KeyRules, POSITION, WITHOUT_VALUE},
     scan::{Expr, Filter},
 };
+use hashbrown::{HashTable, hash_table::Entry};
 use siphasher::sip128::{Hash128, Hasher128, SipHasher13};
 use std::{
     hash::Hasher,
-    ops::{Bound, Range},
+    ops::{Bound, Range, RangeInclusive},
     sync::Arc,
 };
 
@@ -35,59 +36,89 @@ pub(super) struct Change {
     pub id: EventId,
     pub version: i64,
     pub effect: Effect,
-    /// Where its key is, among those that were read from its file.
-    key: u32,
+    /// Its key's version and place in the base, if those were asked for and the base has the key.
+    pub in_base: Option<(i64, Place)>,
 }
 
-/// The changes of some files that have consecutive positions.
+impl Change {
+    /// Of the changes that agree in this, only that with the highest [rank](Self::rank) can decide what a version shows.
+    fn rivalry(&self) -> (EventId, Version, bool) {
+        (self.id, self.saved, self.effect == Effect::DeletesNewest)
+    }
+
+    fn rank(&self) -> (Option<i64>, u64, i64) {
+        ((self.effect != Effect::DeletesNewest).then_some(self.version), self.offset, self.position)
+    }
+}
+
+/// A file is read in steps whose keys have about this many bytes, going by the step before.
+const KEY_BYTES_AT_ONCE: usize = 16 << 20;
+const ROWS_AT_ONCE: RangeInclusive<usize> = 64..=64 << 10;
+
+/// The changes of some files. Their keys are not kept, and nor are those changes that a neighbour outranks.
 #[derive(Default)]
 pub(super) struct Changes {
     all: Vec<Change>,
     /// Where each bucket's changes are, once they are sorted.
     buckets: Vec<Range<usize>>,
-    first_file: u32,
-    /// By file.
-    keys: Vec<KeyBatch>,
 }
 
 impl Changes {
-    /// Adds those of a file's changes that are of the base's keys, and newer than the base.
-    pub fn read(&mut self, base: &Base, rules: &KeyRules, delta: &Delta, file: u32, segment: &Segment) -> Result<()> {
-        let (section, rows) = (&segment.sections()[0], rows_in_buckets(segment, &base.buckets)?);
-        let keys = KeyBatch::read(section, &rules.key, &rows)?;
-        let (offsets, positions) = (section.read_numbers(OFFSET, &rows)?, section.read_numbers(POSITION, &rows)?);
-        let versions = rules.version.as_ref().map(|name| section.read_numbers(name, &rows)).transpose()?;
+    /// Adds those of a file's changes that are of the base's keys, and newer than the base. `in_base` is given each with its key.
+    pub fn read(
+        &mut self,
+        (base, rules): (&Base, &KeyRules),
+        (delta, file): (&Delta, u32),
+        segment: &Segment,
+        mut in_base: impl FnMut(&Change, &KeyBatch, usize) -> Option<(i64, Place)>,
+    ) -> Result<()> {
+        let (section, all_rows) = (&segment.sections()[0], rows_in_buckets(segment, &base.buckets)?);
         let mut deleted = RowMask::default();
-        if let Some(filter) = rules.deleted.as_ref().filter(|_| !rows.is_empty()) {
-            let only = Some(Arc::new(rows.iter().copied().collect()));
+        if let Some(filter) = rules.deleted.as_ref().filter(|_| !all_rows.is_empty()) {
+            let only = Some(Arc::new(all_rows.iter().copied().collect()));
             deleted = matching_rows(&Input { only, ..Input::whole(segment.clone(), 0) }, filter)?.into_iter().collect();
         }
-        self.all.reserve(rows.len());
-        for (i, &row) in rows.iter().enumerate() {
-            let (offset, position) = (offsets[i] as u64, positions[i]);
-            let (saved, _) = delta.commits[delta.commits.partition_point(|(_, end)| end.0 <= offset)];
-            if offset < delta.from.0 || saved <= base.as_of {
-                continue;
+        in_steps(section, rules, &all_rows, |rows, keys| {
+            let (offsets, positions) = (section.read_numbers(OFFSET, rows)?, section.read_numbers(POSITION, rows)?);
+            let versions = rules.version.as_ref().map(|name| section.read_numbers(name, rows)).transpose()?;
+            let (all, mut rivals) = (&mut self.all, HashTable::<usize>::with_capacity(rows.len()));
+            for (i, &row) in rows.iter().enumerate() {
+                let (offset, position) = (offsets[i] as u64, positions[i]);
+                let (saved, _) = delta.commits[delta.commits.partition_point(|(_, end)| end.0 <= offset)];
+                if offset < delta.from.0 || saved <= base.as_of {
+                    continue;
+                }
+                let change = Change {
+                    saved,
+                    source: delta.partition.map_or(0, |partition| partition.0 + 1),
+                    offset,
+                    position,
+                    place: Place { file, row },
+                    id: id_of(rules.secret, keys.get(i)),
+                    version: versions.as_ref().map_or(0, |versions| versions[i]),
+                    effect: match position {
+                        WITHOUT_VALUE => Effect::DeletesNewest,
+                        _ if deleted.contains(row) => Effect::Deletes,
+                        _ => Effect::Sets,
+                    },
+                    in_base: None,
+                };
+                let hash = |it: &Change| it.id.low.wrapping_add(it.saved.0.wrapping_mul(it.id.high | 1));
+                match rivals.entry(hash(&change), |at| all[*at].rivalry() == change.rivalry(), |at| hash(&all[*at])) {
+                    Entry::Occupied(entry) => {
+                        let rival = &mut all[*entry.get()];
+                        if change.rank() >= rival.rank() {
+                            *rival = Change { in_base: rival.in_base, ..change };
+                        }
+                    }
+                    Entry::Vacant(entry) => {
+                        entry.insert(all.len());
+                        all.push(Change { in_base: in_base(&change, keys, i), ..change });
+                    }
+                }
             }
-            self.all.push(Change {
-                saved,
-                source: delta.partition.map_or(0, |partition| partition.0 + 1),
-                offset,
-                position,
-                place: Place { file, row },
-                id: id_of(rules.secret, keys.get(i)),
-                version: versions.as_ref().map_or(0, |versions| versions[i]),
-                effect: match position {
-                    WITHOUT_VALUE => Effect::DeletesNewest,
-                    _ if deleted.contains(row) => Effect::Deletes,
-                    _ => Effect::Sets,
-                },
-                key: i as u32,
-            });
-        }
-        self.first_file = file - self.keys.len() as u32;
-        self.keys.push(keys);
-        Ok(())
+            Ok(())
+        })
     }
 
     pub fn sort(&mut self) {
@@ -107,11 +138,22 @@ impl Changes {
             &bucket[first_from(versions.start)..first_from(versions.end)]
         })
     }
+}
 
-    #[inline]
-    pub fn key_of(&self, change: &Change) -> impl Iterator<Item = KeyPart<'_>> + Clone {
-        self.keys[(change.place.file - self.first_file) as usize].get(change.key as usize)
+/// Visits `rows`, which must ascend, some at a time, each time with their keys.
+pub(super) fn in_steps(
+    section: &Section,
+    rules: &KeyRules,
+    mut rows: &[u32],
+    mut visit: impl FnMut(&[u32], &KeyBatch) -> Result<()>,
+) -> Result<()> {
+    let mut count = BLOCK;
+    while let Some(step) = rows.split_off(..count.min(rows.len())).filter(|step| !step.is_empty()) {
+        let keys = KeyBatch::read(section, &rules.key, step)?;
+        visit(step, &keys)?;
+        count = (KEY_BYTES_AT_ONCE * step.len() / keys.heap_bytes()).clamp(*ROWS_AT_ONCE.start(), *ROWS_AT_ONCE.end());
     }
+    Ok(())
 }
 
 /// The rows of a file of changes, or of deletions, that are in these buckets.

@@ -3,11 +3,11 @@
 use super::{
     OpenFiles, Replay,
     base::own_rows,
-    changes::{bucket_of, id_of, rows_in_buckets},
+    changes::{bucket_of, id_of, in_steps, rows_in_buckets},
     section_of,
 };
 use crate::{Input, error::Result, select::matching_rows};
-use baton_segment::{Field, KeyBatch, Kind, RowBuffer, RowValue, Rows};
+use baton_segment::{Field, Kind, RowBuffer, RowValue, Rows};
 use baton_types::{
     Interval, Intervals, Millis, Offset, TIME,
     dedupe::EventId,
@@ -34,7 +34,6 @@ impl Replay {
                 all.append(&mut buffer, &[]);
             }
         };
-        let has_changed = |id: EventId| self.changed_keys[self.table_of(id)].find(id.low, |it| it.id == id).is_some();
 
         self.changed_keys
             .iter()
@@ -49,12 +48,15 @@ impl Replay {
             let gone =
                 if is_of_base { own_rows(&self.base, rules, section)?.without(winners).list() } else { Vec::new() };
             for (rows, still_win) in [(matching_rows(&expired, &Filter::TRUE)?, true), (gone, false)] {
-                let (keys, versions) =
-                    (KeyBatch::read(section, &rules.key, &rows)?, section.read_numbers(version, &rows)?);
-                let ids = (0..rows.len()).map(|position| id_of(rules.secret, keys.get(position)));
-                // A base's row that has gone although its key has not changed was erased.
-                let deleted = ids.zip(versions).filter(|(id, _)| still_win || !has_changed(*id));
-                deleted.for_each(|(id, version)| add(id, version, now));
+                in_steps(section, rules, &rows, |rows, keys| {
+                    let ids = (0..rows.len()).map(|position| id_of(rules.secret, keys.get(position)));
+                    // A base's row that has gone although its key has not changed was erased.
+                    let deleted = ids
+                        .zip(section.read_numbers(version, rows)?)
+                        .filter(|(id, _)| still_win || !self.has_changed(*id));
+                    deleted.for_each(|(id, version)| add(id, version, now));
+                    Ok(())
+                })?;
             }
         }
         for file in &self.base.deletions {
@@ -63,7 +65,7 @@ impl Replay {
             let (highs, lows, versions, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(VERSION)?, read(TIME)?);
             for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
                 let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
-                if !has_changed(id) {
+                if !self.has_changed(id) {
                     add(id, versions[i], times[i]);
                 }
             }

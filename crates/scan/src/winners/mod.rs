@@ -15,7 +15,7 @@ use baton_types::{
     dedupe::EventId,
     keyed::{Base, Erasure, History, KeyPiece, KeyRules},
 };
-use changes::{Change, Changes, Effect, bucket_of};
+use changes::{Change, Changes, Effect, bucket_of, rows_in_buckets};
 use hashbrown::{HashTable, hash_table::Entry};
 use std::{
     cmp::Reverse,
@@ -90,6 +90,14 @@ impl Winners {
     }
 }
 
+/// The rows of one of [`History::files_for`] that are of the base's keys.
+pub fn rows_of_base(base: &Base, rules: &KeyRules, file: FileRef, segment: &Segment) -> Result<Vec<u32>> {
+    match base.rows.contains(&file) {
+        true => Ok(own_rows(base, rules, &segment.sections()[0])?.list()),
+        false => rows_in_buckets(segment, &base.buckets),
+    }
+}
+
 /// Those of a file's winning `rows` that are in the piece's share.
 pub fn share_of(
     piece: &KeyPiece,
@@ -128,8 +136,8 @@ pub struct Replay {
 }
 
 impl Replay {
-    /// The most that applying a change takes, beside the bytes of its key.
-    pub const BYTES_PER_CHANGE: u64 = 192;
+    /// The most that applying a change takes.
+    pub const BYTES_PER_CHANGE: u64 = 224;
 
     pub fn new(base: &Base, rules: &KeyRules, open: &OpenFiles) -> Result<Self> {
         let ((files, current, flips), changed_keys) = (Default::default(), vec![HashTable::new(); base.buckets.len()]);
@@ -158,27 +166,30 @@ impl Replay {
     pub fn advance(mut self, history: &History, open: &OpenFiles) -> Result<(Self, Winners)> {
         assert!(self.can_reach(history), "a replay never goes back");
         let replaced = self.drop_replaced_files(history);
-        let mut changes = Changes::default();
+        let (base, began_at) = (self.base.clone(), self.applied);
+        let (mut changes, mut base_keys) = (Changes::default(), BaseKeys::open(&base, &history.rules, open)?);
         for delta in history.deltas_after(&self.base) {
             if !self.current.contains_key(&delta.file) {
                 let position = self.add_file(delta.file, RowMask::default());
-                changes.read(&self.base, &history.rules, delta, position, &open[&delta.file])?;
+                changes.read((&base, &history.rules), (delta, position), &open[&delta.file], |change, keys, key| {
+                    let is_needed = change.saved > began_at && !self.has_changed(change.id);
+                    is_needed.then(|| base_keys.find(change, keys.get(key)))?
+                })?;
             }
         }
+        base_keys.check_reads()?;
         changes.sort();
         self.move_winners(changes.saved_in(Version(0)..self.applied.next()), &replaced)?;
 
-        let (base, began_at) = (self.base.clone(), self.applied);
-        let (mut base_keys, mut from) = (BaseKeys::open(&base, &history.rules, open)?, began_at.next());
+        let mut from = began_at.next();
         let erasures = history.erasures.iter().filter(|erasure| erasure.version > began_at);
         for erasure in erasures.map(Some).chain([None]) {
             let until = erasure.map_or(Version(u64::MAX), |erasure| erasure.version);
             for change in changes.saved_in(std::mem::replace(&mut from, until)..until) {
-                self.apply(change, || base_keys.find(change, changes.key_of(change)));
+                self.apply(change);
             }
             erasure.map_or(Ok(()), |erasure| self.erase(erasure, open))?;
         }
-        base_keys.check_reads()?;
         self.applied = history.changed_at.max(began_at);
         let winners = self.take_winners(began_at.min(history.changed_at));
         Ok((self, winners))
@@ -227,12 +238,12 @@ impl Replay {
     }
 
     #[inline]
-    fn apply(&mut self, change: &Change, in_base: impl FnOnce() -> Option<Winner>) {
+    fn apply(&mut self, change: &Change) {
         let table = self.table_of(change.id);
         let entry = self.changed_keys[table].entry(change.id.low, |it| it.id == change.id, |it| it.id.low);
         let former = match &entry {
             Entry::Occupied(entry) => Some(*entry.get()),
-            Entry::Vacant(_) => in_base(),
+            Entry::Vacant(_) => change.in_base.map(|(version, place)| Winner { id: change.id, version, place }),
         };
         entry.insert(match (change.effect, former) {
             (Effect::DeletesNewest, Some(former)) => former,
@@ -263,6 +274,11 @@ impl Replay {
     #[inline]
     fn table_of(&self, id: EventId) -> usize {
         (bucket_of(id) - self.base.buckets.start).into()
+    }
+
+    #[inline]
+    fn has_changed(&self, id: EventId) -> bool {
+        self.changed_keys[self.table_of(id)].find(id.low, |it| it.id == id).is_some()
     }
 
     #[inline]

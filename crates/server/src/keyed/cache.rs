@@ -34,6 +34,10 @@ const ROWS_PER_FILE: usize = 32;
 const MAX_RECENT: usize = 16;
 /// Fetched files, partials and the replays under way each get the cache's memory divided by this. The bases get the rest.
 const SHARE: u64 = 6;
+/// Fetched files get the server's capacity divided by this. By default, that is the rest of its disk.
+const DISK_SHARE: u64 = 4;
+/// The most fetched files that are kept. Each may be a mapping, of which a process can have about 65,000.
+const MAX_FETCHED: usize = 16_384;
 
 /// Tells apart the bases whose replays differ: by table, first bucket, revision, `as_of` and last bucket.
 type BaseId = (TableId, u16, Version, Version, u16);
@@ -66,6 +70,8 @@ pub struct WinnerCache {
     bases: UsedMap<BaseId, tokio::sync::Mutex<Kept>>,
     fetched: UsedMap<FileRef, Fetched>,
     pub partials: RefreshCache,
+    /// The room on the disk for the files that one base needs of other servers.
+    pub disk: Budget,
     kept_bytes: u64,
     fetched_memory: Budget,
     replay_memory: Budget,
@@ -73,12 +79,14 @@ pub struct WinnerCache {
 }
 
 impl WinnerCache {
-    pub fn new(env: Arc<dyn Env>, bytes: u64, threads: usize) -> Self {
+    /// A `capacity_bytes` of zero is unlimited.
+    pub fn new(env: Arc<dyn Env>, bytes: u64, capacity_bytes: u64, threads: usize) -> Self {
         Self {
             env,
             bases: Mutex::default(),
             fetched: Mutex::default(),
             partials: RefreshCache::new(bytes / SHARE),
+            disk: Budget::new(if capacity_bytes == 0 { u64::MAX } else { capacity_bytes / DISK_SHARE }),
             kept_bytes: bytes - 3 * (bytes / SHARE),
             fetched_memory: Budget::new(bytes / SHARE),
             replay_memory: Budget::new(bytes / SHARE),
@@ -86,15 +94,16 @@ impl WinnerCache {
         }
     }
 
-    /// Winners of the base that cover the history.
+    /// Winners of the base that cover the history. Nothing is kept or reused unless the files `are_whole`.
     pub async fn find(
         &self,
         base: &Base,
         history: &Arc<History>,
         open: &Arc<OpenFiles>,
+        are_whole: bool,
     ) -> Result<Arc<Winners>, ScanError> {
         let id = (history.table, base.buckets.start, history.revised_at, base.as_of, base.buckets.end);
-        let mut kept = touch(&self.bases, id).lock_owned().await;
+        let mut kept = if are_whole { touch(&self.bases, id) } else { Arc::default() }.lock_owned().await;
         for (winners, named) in kept.recent.iter_mut().rev().filter(|(winners, _)| winners.cover(history)) {
             if winners.are_all_in(open) {
                 *named = Instant::now();
@@ -186,7 +195,17 @@ impl WinnerCache {
     where
         F: Future<Output = Result<(OpenSegment, Option<Reservation>), CopyError>>,
     {
+        self.trim_fetched();
         touch(&self.fetched, file).get_or_try_init(fetch).await.map(|(source, _)| source.clone())
+    }
+
+    /// If there are too many fetched files, drops the quarter that was used least recently.
+    fn trim_fetched(&self) {
+        let mut fetched = self.fetched.lock();
+        if fetched.len() >= MAX_FETCHED {
+            let mut by_use: Vec<_> = fetched.iter().map(|(file, (_, used))| (*used, *file)).collect();
+            by_use.select_nth_unstable(MAX_FETCHED / 4).0.iter().for_each(|(_, file)| drop(fetched.remove(file)));
+        }
     }
 
     /// The memory to keep a fetched file in, if there is any.

@@ -70,7 +70,7 @@ impl Server {
         self.winners.fetch_once(file, fetch).await
     }
 
-    async fn fetch(&self, history: &History, file: FileRef) -> Result<OpenSegment, CopyError> {
+    pub(super) async fn fetch(&self, history: &History, file: FileRef) -> Result<OpenSegment, CopyError> {
         let mut copying = pin!(self.copy_from_tail(history, file));
         match timeout(HEAD_START, &mut copying).await {
             Ok(Some(copy)) => Ok(copy),

@@ -5,6 +5,7 @@
 mod cache;
 mod files;
 mod fold;
+mod parts;
 mod refresh;
 
 pub(crate) use cache::WinnerCache;
@@ -26,8 +27,11 @@ use refresh::{Masks, Wanted, input_of};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Why pieces are not in an answer.
+#[derive(Debug, thiserror::Error)]
 enum Failure {
+    #[error(transparent)]
     Unreadable(CopyError),
+    #[error(transparent)]
     Scan(ScanError),
 }
 
@@ -42,15 +46,47 @@ impl Server {
         history: &Arc<History>,
         asked: &[(usize, &KeyPiece)],
     ) -> Result<(), CallError> {
-        let (mut sources, pieces) = (Sources::new(), Vec::from_iter(asked.iter().map(|(_, piece)| *piece)));
-        let scanned = self.scan_winners(answer, history, &pieces, &mut sources).await;
-        // A file that has changed or rotted can have caused any result, and so can have misled the cache.
-        let may_have_rotted = matches!(
-            scanned,
-            Err(Failure::Scan(ScanError::Corrupt { .. } | ScanError::Panicked(_) | ScanError::Internal(_)))
-        );
+        let (mut whole, mut parts) = (Vec::new(), Vec::new());
+        for (_, piece) in asked {
+            match self.parts_of(&piece.base, history) {
+                None => whole.push(*piece),
+                Some(bases) => {
+                    parts.extend(bases.into_iter().map(|base| KeyPiece { base, is_refresh: false, ..(*piece).clone() }))
+                }
+            }
+        }
+        let rounds = parts.iter().map(|part| (vec![part], false)).chain((!whole.is_empty()).then_some((whole, true)));
+        for (round, (pieces, are_whole)) in Vec::from_iter(rounds).into_iter().enumerate() {
+            let mut sources = Sources::new();
+            let scanned = self.scan_winners(answer, history, (&pieces, are_whole), &mut sources).await;
+            let may_have_rotted = matches!(
+                scanned,
+                Err(Failure::Scan(ScanError::Corrupt { .. } | ScanError::Panicked(_) | ScanError::Internal(_)))
+            );
+            let why = match (self.find_damage(history, &sources, may_have_rotted).await, scanned) {
+                (Some(why), _) => why,
+                (None, Ok(scanned)) => {
+                    drop(sources);
+                    answer.add(&*self.env, &self.pool, scanned).await?;
+                    continue;
+                }
+                (None, Err(Failure::Scan(error))) => return Err(refusal(error)),
+                (None, Err(Failure::Unreadable(error))) => error.to_string(),
+            };
+            // The answer has some of the pieces' rows by now, so they can no longer be declined.
+            if round > 0 {
+                return Err(CallError::Failed(why));
+            }
+            asked.iter().for_each(|(position, _)| answer.decline(*position, why.clone()));
+            break;
+        }
+        Ok(())
+    }
+
+    /// A file that has changed or rotted can have caused any result, and so can have misled the cache.
+    async fn find_damage(&self, history: &History, sources: &Sources, may_have_rotted: bool) -> Option<String> {
         let mut damaged = None;
-        for (file, source) in &sources {
+        for (file, source) in sources {
             let is_damaged = match self.is_intact(source) {
                 true => may_have_rotted && self.is_corrupt(source).await,
                 // A piece needs many files, so one may well be released meanwhile. Its mapping still has its bytes.
@@ -63,24 +99,27 @@ impl Server {
                 damaged = Some(format!("its copy of {} is damaged or gone", file.id));
             }
         }
-        let why = match (damaged, scanned) {
-            (Some(why), _) => why,
-            (None, Ok(scanned)) => return answer.add(&*self.env, &self.pool, scanned).await,
-            (None, Err(Failure::Scan(error))) => return Err(refusal(error)),
-            (None, Err(Failure::Unreadable(error))) => error.to_string(),
-        };
-        asked.iter().for_each(|(position, _)| answer.decline(*position, why.clone()));
-        Ok(())
+        damaged
     }
 
     async fn scan_winners(
         &self,
         answer: &ScanAnswer,
         history: &Arc<History>,
-        pieces: &[&KeyPiece],
+        (pieces, are_whole): (&[&KeyPiece], bool),
         sources: &mut Sources,
     ) -> Result<(Partial, Stats), Failure> {
-        let (masks, intervals) = (self.find_winners(history, pieces, sources).await?, &pieces[0].intervals);
+        let _until_scanned = if are_whole {
+            let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
+            let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
+            let needed = needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect();
+            self.open_all(history, needed, sources).await.map_err(Failure::Unreadable)?;
+            None
+        } else {
+            Some(self.open_part(&pieces[0].base, history, sources).await?)
+        };
+        let (masks, intervals) =
+            (self.find_winners(history, (pieces, are_whole), sources).await?, &pieces[0].intervals);
         if pieces[0].is_refresh {
             let bases = pieces.iter().flat_map(|piece| piece.base.files()).collect();
             let wanted = Wanted { table: history.table, intervals, masks: &masks, bases };
@@ -95,16 +134,12 @@ impl Server {
     async fn find_winners(
         &self,
         history: &Arc<History>,
-        pieces: &[&KeyPiece],
+        (pieces, are_whole): (&[&KeyPiece], bool),
         sources: &mut Sources,
     ) -> Result<Masks, Failure> {
-        let oldest = pieces.iter().map(|piece| &piece.base).min_by_key(|base| base.as_of);
-        let needed = oldest.into_iter().flat_map(|base| history.files_for(base));
-        self.open_all(history, needed.chain(pieces.iter().flat_map(|piece| piece.base.files())).collect(), sources)
-            .await
-            .map_err(Failure::Unreadable)?;
         let open = Arc::new(segments_of(sources));
-        let finding: Vec<_> = pieces.iter().map(|piece| self.winners.find(&piece.base, history, &open)).collect();
+        let finding: Vec<_> =
+            pieces.iter().map(|piece| self.winners.find(&piece.base, history, &open, are_whole)).collect();
         let winners = try_join_all(finding).await.map_err(Failure::Scan)?;
         let mut winners: Vec<_> = winners.iter().map(|winners| winners.after(history)).collect();
         let others = winners.iter().flatten().map(|(file, _)| *file).filter(|file| !open.contains_key(file));
