@@ -514,6 +514,7 @@ impl Catalog {
                 }
                 self.format = self.format.max(format);
                 self.upgrade_row_filters();
+                self.upgrade_views();
                 let mut step = self.step(retired);
                 for (id, mut table) in self.tables.clone() {
                     if table.spec.decoding < Decoding::of(self.format) {

@@ -6,7 +6,9 @@ use crate::{
     receipt::LoadEnd,
     rules::invalid,
 };
-use baton_types::{FileRef, LoadId, Offset, TableId, TableSpec, Version, ViewSpec, format::memory_bytes};
+use baton_types::{
+    Column, FileRef, Format, LoadId, Offset, TableId, TableSpec, Version, ViewSpec, format::memory_bytes,
+};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -116,6 +118,7 @@ impl Catalog {
         match op {
             RelationOp::CreateView { view, .. } => {
                 crate::encode_change(view)?;
+                let view = &self.with_known_columns(view.clone());
                 let others = self.relations.views.values().filter(|other| other.name != view.name);
                 let bytes: usize = others.chain([view]).map(memory_bytes).sum();
                 require!(
@@ -143,7 +146,7 @@ impl Catalog {
                 if may_replace {
                     self.remove_view(&view.name);
                 }
-                self.add_view(view)
+                self.add_view(self.with_known_columns(view))
             }
             RelationOp::BeginTable { spec, load } => {
                 self.require_free_name(&spec.name)?;
@@ -175,6 +178,30 @@ impl Catalog {
                     Relation::Table(id) => self.perform(Op::DropTable(id), nonce, retired),
                     Relation::View(_) => Ok(()),
                 }
+            }
+        }
+    }
+
+    /// Fills in [`ViewSpec::known_columns`] from the present definitions.
+    fn with_known_columns(&self, mut view: Arc<ViewSpec>) -> Arc<ViewSpec> {
+        let of_table = |table: &TableSpec| {
+            table.columns.queryable().map(|it| Column { name: it.name.clone(), kind: it.kind }).collect()
+        };
+        let columns = |name: &String| {
+            let of_view = || self.view(name).map(|view| view.columns.clone());
+            Some((name.clone(), self.table(name).map(|table| of_table(&table.spec)).or_else(of_view)?))
+        };
+        if self.format >= Format::V0_4_1 {
+            Arc::make_mut(&mut view).known_columns = view.reads.iter().filter_map(columns).collect();
+        }
+        view
+    }
+
+    /// Lets the views that were made under an earlier format keep the columns that their tables have now.
+    pub(crate) fn upgrade_views(&mut self) {
+        for (name, view) in self.relations.views.clone() {
+            if view.known_columns.is_empty() {
+                self.relations.views.insert(name, self.with_known_columns(view));
             }
         }
     }

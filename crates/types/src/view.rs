@@ -1,9 +1,9 @@
 //! A view: a query that has a name.
 
-use crate::Column;
+use crate::{Column, format::Since0_4_1};
 use arrow_schema::Schema;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The names in a view's text are looked up anew by each query that reads it, with the rights of that query's user.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +14,10 @@ pub struct ViewSpec {
     pub columns: Vec<Column>,
     /// The users' tables and views that `sql` itself names.
     pub reads: BTreeSet<String>,
+    /// The columns that each of `reads` had when the view was made, in their order. `sql` is shown no others. The catalog fills
+    /// this in, and one that is not listed is read as it is now.
+    #[serde(with = "Since0_4_1")]
+    pub known_columns: BTreeMap<String, Vec<Column>>,
 }
 
 impl ViewSpec {

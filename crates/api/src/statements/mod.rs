@@ -151,7 +151,13 @@ impl Statement<'_> {
             return Err(invalid("a view cannot have parameters; write their values"));
         }
         let columns = columns::of_result(&description.schema, &[])?;
-        let view = Arc::new(ViewSpec { name: name.clone(), sql, columns, reads: description.reads });
+        let view = Arc::new(ViewSpec {
+            name: name.clone(),
+            sql,
+            columns,
+            reads: description.reads,
+            known_columns: Default::default(),
+        });
         Ok(RelationOp::CreateView { view, may_replace }.into())
     }
 
