@@ -15,11 +15,21 @@ use crate::{
 };
 use baton_types::scan::ChunkForm;
 use bytes::Bytes;
-use std::{fmt, ops::Range, sync::Arc};
+use std::{fmt, io, ops::Range, sync::Arc};
+use zstd::bulk::Compressor;
+
+/// A run is judged by every so-manyth byte. That is a prime, so that it meets all bytes of a word.
+const SAMPLED_EVERY: usize = 1_009;
+/// A run is sparse if at most one of so many bytes is not zero. Small numbers in whole words do not make it so.
+const SPARSE_RATIO: usize = 12;
+/// The quickest ordinary level is enough for zeros.
+const COMPRESSION_LEVEL: i32 = 1;
 
 struct Run {
     /// Where each partition's chunk starts, and where the last ends.
     starts: Vec<u32>,
+    /// Set if each chunk is stored compressed: the same for those.
+    compressed_starts: Option<Vec<usize>>,
     stored: Stored,
 }
 
@@ -27,6 +37,32 @@ impl Run {
     fn range(&self, partitions: &Range<usize>) -> Range<usize> {
         self.starts[partitions.start] as usize..self.starts[partitions.end] as usize
     }
+
+    /// The chunks of `partitions`.
+    fn read(&self, partitions: &Range<usize>) -> Result<Bytes> {
+        let range = self.range(partitions);
+        let Some(starts) = &self.compressed_starts else { return self.stored.read(range) };
+        let compressed = self.stored.read(starts[partitions.start]..starts[partitions.end])?;
+        let chunks = zstd::bulk::decompress(&compressed, range.len()).ok().filter(|it| it.len() == range.len());
+        chunks.map(Bytes::from).ok_or_else(|| self.stored.damaged())
+    }
+}
+
+/// Whether a run is nearly all zeros. So is one of a wide pivot, in which a group has had a row for only a few of its totals.
+fn is_sparse(run: &[u8]) -> bool {
+    let sample = run.iter().step_by(SAMPLED_EVERY);
+    sample.clone().filter(|byte| **byte != 0).count() < sample.len() / SPARSE_RATIO
+}
+
+/// Compresses each chunk of a run by itself. Also gives where each then starts.
+fn compress(run: &[u8], starts: &[u32]) -> io::Result<(Bytes, Vec<usize>)> {
+    let (mut compressor, mut compressed, mut new_starts) = (Compressor::new(COMPRESSION_LEVEL)?, Vec::new(), vec![0]);
+    for chunk in starts.windows(2) {
+        compressed.extend(compressor.compress(&run[chunk[0] as usize..chunk[1] as usize])?);
+        new_starts.push(compressed.len());
+    }
+    compressed.shrink_to_fit();
+    Ok((compressed.into(), new_starts))
 }
 
 /// The groups of some rows, not yet merged: one group may be in many runs, but always in the same partition.
@@ -70,7 +106,7 @@ impl Runs {
 
     /// One run's chunk for a partition. It is empty if the run has no group there.
     pub(crate) fn chunk(&self, run: usize, partition: usize) -> Result<Bytes> {
-        self.0[run].stored.read(self.0[run].range(&(partition..partition + 1)))
+        self.0[run].read(&(partition..partition + 1))
     }
 
     /// The error for a chunk of one run that fails its checksum.
@@ -82,7 +118,7 @@ impl Runs {
     pub fn slice(&self, run: usize, partitions: &Range<usize>) -> Result<Slice> {
         let run = &self.0[run];
         let starts = &run.starts[partitions.start..=partitions.end];
-        let chunks = run.stored.read(run.range(partitions))?;
+        let chunks = run.read(partitions)?;
         let chunk = |pair: &[u32]| &chunks[(pair[0] - starts[0]) as usize..(pair[1] - starts[0]) as usize];
         let is_damaged = |chunk: &[u8]| !chunk.is_empty() && Reader::checked(chunk).is_err();
         if run.stored.is_on_disk() && starts.windows(2).map(chunk).any(is_damaged) {
@@ -140,8 +176,14 @@ impl RunWriter {
 
     fn push(&mut self, starts: Vec<u32>, bytes: Bytes) -> Result<()> {
         if !bytes.is_empty() {
+            let (bytes, compressed_starts) = if is_sparse(&bytes) {
+                let (bytes, starts) = compress(&bytes, &starts).map_err(|it| ScanError::Internal(it.to_string()))?;
+                (bytes, Some(starts))
+            } else {
+                (bytes, None)
+            };
             let stored = self.storage.store(bytes, &mut self.file)?;
-            self.runs.0.push(Arc::new(Run { starts, stored }));
+            self.runs.0.push(Arc::new(Run { starts, compressed_starts, stored }));
         }
         Ok(())
     }
