@@ -10,6 +10,7 @@ use crate::{
 use baton_types::{
     ColumnType, QueryError, TableSpec, Value, convert,
     scan::{Claim, Expr, Filter},
+    time_text::day_with_foreign_offset,
 };
 use datafusion::{
     error::Result,
@@ -105,11 +106,12 @@ impl Compiler<'_> {
     /// Compiles a value, and the claim that it is compared with, which takes its type.
     fn operands(&self, value: &ast::Expr, claim: &ast::Expr, is_list: bool) -> Result<(Expr, Expr)> {
         let name = claim_name(claim).filter(|_| !mentions_a_claim(value)).ok_or_else(|| unsupported(USAGE))?;
+        let is_date = self.planner.type_of_value(value.clone(), self.table)? == ColumnType::Date;
         let value = self.planner.parsed_value(value.clone(), self.table)?;
         if value.as_column().is_some_and(|column| column.kind.is_nested()) {
             return Err(unsupported("a claim cannot be compared with a whole array or JSON value"));
         }
-        let claim = Claim { name, is_list }.to_expr(value.kind());
+        let claim = Claim { name, is_list }.to_expr(if is_date { ColumnType::Date } else { value.kind() });
         Ok((value, claim))
     }
 }
@@ -139,12 +141,15 @@ impl Claims<'_> {
             Filter::All(parts) => return Ok(all(each(parts)?)),
             Filter::Any(parts) => return Ok(any(each(parts)?)),
             Filter::Not(inner) => return Ok(not(self.bind(inner)?)),
-            Filter::Equal(value, right) if let Some(claim) = right.as_claim() => (value, claim, None),
-            Filter::Less(value, right) if let Some(claim) = right.as_claim() => (value, claim, Some(Comparison::Less)),
-            Filter::Less(left, value) if let Some(claim) = left.as_claim() => (value, claim, Some(Comparison::Greater)),
+            Filter::Equal(value, right) => (value, right, None),
+            Filter::Less(left, value) if left.as_claim().is_some() => (value, left, Some(Comparison::Greater)),
+            Filter::Less(value, right) => (value, right, Some(Comparison::Less)),
             other => return Ok(other.clone()),
         };
-        let mut claimed = self.values(claim, value.kind())?;
+        // In a grant that 0.4.0 stored, only the column says that it is a date.
+        let kind = value.as_column().map_or(claim.kind(), |column| column.kind);
+        let Some(claim) = claim.as_claim() else { return Ok(filter.clone()) };
+        let mut claimed = self.values(claim, kind)?;
         Ok(match (value, comparison) {
             (Expr::Literal(Value::Null, _), _) => template::constant(false),
             (Expr::Literal(constant, _), None) => template::constant(claimed.contains(constant)),
@@ -175,6 +180,11 @@ fn without_loss(json: &str, kind: ColumnType) -> Option<Value> {
         ColumnType::String if !json.starts_with(['[', '{']) && json != "null" => Value::String(text),
         ColumnType::Long => Value::Long(convert::long(&text).ok()?),
         ColumnType::Boolean => Value::Boolean(convert::boolean(&text).ok()?),
+        // As in a query, a midnight that is compared with a date is the day that is written, whatever its offset.
+        ColumnType::Date => match day_with_foreign_offset(&text, None).filter(|it| it.is_midnight) {
+            Some(written) => Value::Long(convert::time_of_text(&written.day.to_string()).ok()?),
+            None => without_loss(json, ColumnType::Timestamp)?,
+        },
         // A number could count seconds, as a token's own times do, or milliseconds.
         ColumnType::Timestamp if convert::double(&text).is_err() => Value::Long(convert::time_of_text(&text).ok()?),
         ColumnType::Double => {

@@ -282,6 +282,13 @@ impl Planner {
         self.parsed_value(parse::expression(text)?, table)
     }
 
+    /// The type that an expression over one row of `table` has in SQL, which may differ from the one that it is stored as.
+    pub fn type_of_value(&self, value: ast::Expr, table: &TableSpec) -> Result<ColumnType> {
+        let (value, rows) = self.over_rows(value, table)?;
+        let (_, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
+        Ok(ColumnType::of_field(schema.field(0)))
+    }
+
     pub fn parsed_value(&self, value: ast::Expr, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(value, table)?;
         let (plan, schema) = self.analyze(rows.project([value.alias("value")])?.build()?, None, Dialect::BATON)?;
