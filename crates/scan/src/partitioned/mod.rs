@@ -21,8 +21,8 @@ pub(crate) use chunk::{KeyColumn, RunKey, Strings};
 pub use plan::{ExchangePlan, Step};
 pub(crate) use runs::RunWriter;
 pub use runs::{Runs, Slice};
-pub use storage::Spill;
 pub(crate) use storage::Storage;
+pub use storage::{Spill, free_bytes};
 
 /// How many partitions the groups are split into. A hundred million groups then make tables of some tens of megabytes.
 pub const PARTITIONS: usize = 1 << PARTITION_BITS;

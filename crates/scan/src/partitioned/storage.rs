@@ -93,7 +93,8 @@ fn disk_failed(error: io::Error) -> ScanError {
     ScanError::Disk(error.to_string())
 }
 
-fn free_bytes(file: &File) -> io::Result<u64> {
+/// The space that is left on the disk which has `file`.
+pub fn free_bytes(file: &File) -> io::Result<u64> {
     // SAFETY: all zeros is a valid `statvfs`, and both it and the file outlive the call.
     let (outcome, disk) = unsafe {
         let mut disk: libc::statvfs = std::mem::zeroed();
