@@ -76,6 +76,8 @@ export type Table = {
   tuning?: "auto" | "off";
 };
 
+export const hasTime = (table: Table) => table.columns.some((it) => it.name === "__time");
+
 /** What a column is for in its table, in words. */
 export function rolesOf({ key, version, tenant, dedupe }: Table, column: string) {
   const columns = { key, version: [version], tenant: [tenant], "event id": dedupe?.by };
@@ -212,22 +214,33 @@ const OUTCOME_UNKNOWN = ["unreachable", "outcome_unknown", "internal"];
 const CHANGE_RETRY_TIMEOUT_MS = 30_000;
 const CHANGE_RETRY_PAUSE_MS = 500;
 
+/** The errors of a repeat that say nothing of its first copy: those that may pass, and those that will not. */
+const PASSING = ["unavailable", "overloaded"];
+const INCONCLUSIVE = ["cancelled", "deadline", "forbidden", "unauthenticated", "missing_data", "stale"];
+
+/** `crypto.randomUUID` is missing on pages that are served over plain HTTP. */
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
 /** Sends a request that changes something. It gets a key, so that it can be repeated while its outcome is unknown. */
-export async function change<T>(method: string, path: string, body?: unknown, headers?: Headers): Promise<T> {
-  // `crypto.randomUUID` is missing on pages that are served over plain HTTP.
-  const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
-  const deadline = Date.now() + CHANGE_RETRY_TIMEOUT_MS;
-  let inDoubt = false;
+export async function change<T>(
+  method: string,
+  path: string,
+  body?: unknown,
+  headers?: Headers,
+  { key, isRepeat } = { key: newKey(), isRepeat: false },
+): Promise<T> {
+  let [inDoubt, deadline] = [isRepeat, Infinity];
   for (;;) {
     try {
       return await call<T>(method, path, body, undefined, { ...headers, "Idempotency-Key": key });
     } catch (error) {
       const { code } = error as ApiError;
-      if (!OUTCOME_UNKNOWN.includes(code) && !(inDoubt && code === "unavailable")) throw error;
-      if (Date.now() > deadline) {
+      inDoubt = OUTCOME_UNKNOWN.includes(code) || (inDoubt && [...PASSING, ...INCONCLUSIVE].includes(code));
+      if (!inDoubt) throw error;
+      deadline = Math.min(deadline, Date.now() + CHANGE_RETRY_TIMEOUT_MS);
+      if (Date.now() > deadline || INCONCLUSIVE.includes(code)) {
         throw new ApiError("outcome_unknown", "No clear reply came. The change may yet take effect, so look first.");
       }
-      inDoubt = true;
     }
     await new Promise((resume) => setTimeout(resume, CHANGE_RETRY_PAUSE_MS));
   }

@@ -3,6 +3,7 @@
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { createInterface } from "node:readline";
@@ -35,6 +36,30 @@ export async function startKafka(topics) {
     return { address: JSON.parse(line).kafka, stop: () => (kafka.kill(), ended) };
   }
   throw new Error("Kafka did not start");
+}
+
+/** Sends one record, which is given in hex, to a new topic. */
+export function produceRecord(kafka, topic, record) {
+  const program = `import sys, confluent_kafka.admin as admin, confluent_kafka as kafka
+_, address, topic, record = sys.argv
+client, producer = (it({"bootstrap.servers": address}) for it in (admin.AdminClient, kafka.Producer))
+client.create_topics([admin.NewTopic(topic, 1)])[topic].result()
+producer.produce(topic, bytes.fromhex(record))
+producer.flush()`;
+  execFileSync(fileURLToPath(new URL("../../scripts/python", import.meta.url)), [
+    "-c",
+    program,
+    kafka.address,
+    topic,
+    record,
+  ]);
+}
+
+/** A schema registry that gives this schema for every id. */
+export async function startRegistry(schemaType, schema) {
+  const server = createServer((_, reply) => reply.end(JSON.stringify({ schemaType, schema })));
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return { url: `http://127.0.0.1:${server.address().port}`, stop: () => server.close() };
 }
 
 /** A Python that has the packages of a requirements file. */

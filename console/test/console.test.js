@@ -7,7 +7,7 @@ import { after, afterEach, before, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
-import { PATIENCE, installPython, startCluster, startKafka, until } from "./cluster.js";
+import { PATIENCE, installPython, produceRecord, startCluster, startKafka, startRegistry, until } from "./cluster.js";
 
 const [ROWS, HUGE, MARKUP] = [3_000, "9007199254740993", "<img src=x onerror=alert(1)>"];
 const [LARGE_ROWS, ESTIMATE_ROWS] = [36_000, 10_000];
@@ -782,6 +782,184 @@ test("Query and Table show views, keys, tenants and duplicates", async () => {
   await open("cluster");
   cluster.run(["sql", "DROP VIEW reds"]);
   for (const name of ["wares", "visits"]) cluster.run(["table", "drop", name, "--yes"]);
+});
+
+/** Runs `work` on the Query page with a new table, and gives it the count of that table's rows. */
+async function withNotes(work) {
+  cluster.run(["sql", "CREATE TABLE notes AS SELECT NOW() AS __time, 'x' AS note WHERE FALSE"]);
+  await open("query");
+  await page.reload();
+  await work(async () => (await cluster.call("sql", { query: "SELECT COUNT(*) FROM notes" })).rows[0][0]);
+  await page.unrouteAll();
+  cluster.run(["sql", "DROP TABLE notes"]);
+}
+const INSERT = "/* a */ -- b\nINSERT INTO notes SELECT NOW(), 'x'";
+const inserted = () => see("INSERT", card("Answer"));
+const onInsert = (handle) =>
+  page.route("**/v1/sql", (route) =>
+    route.request().postData().includes("INSERT") ? handle(route) : route.continue(),
+  );
+
+test("a statement takes effect once after a double click, and after a lost reply", () =>
+  withNotes(async (count) => {
+    await page.getByLabel("Let it take hours").check();
+    await type(INSERT);
+    await button("Run").dblclick({ delay: 100 });
+    await inserted();
+    assert.equal(await count(), 1);
+    assert.equal(await button("Plan").count(), 0);
+
+    await page.reload();
+    let copies = 0;
+    await onInsert(async (route) => (copies++ ? route.continue() : (await route.fetch(), route.abort())));
+    await run(INSERT);
+    await inserted();
+    assert.deepEqual([copies, await count()], [2, 2]);
+  }));
+
+test("Cancel says that it has stopped a statement only if it has", () =>
+  withNotes(async (count) => {
+    await whilePaused(["server-0", "server-1"], async () => {
+      await run(INSERT);
+      await button("Cancel").click();
+      await see("cancelled", page.getByRole("alert"));
+    });
+    assert.equal(await count(), 0);
+
+    await page.reload();
+    await onInsert(async (route) => {
+      const response = await route.fetch();
+      await button("Cancel").click();
+      await route.fulfill({ response });
+    });
+    await run(INSERT);
+    await inserted();
+    assert.equal(await count(), 1);
+  }));
+
+test("a statement goes on behind another page, and after a reload it is in doubt until it is run again", () =>
+  withNotes(async (count) => {
+    await whilePaused(["server-0", "server-1"], async () => {
+      await run(INSERT);
+      await page.getByRole("link", { name: "New table" }).click();
+      await page.getByRole("main", { name: "New table" }).waitFor();
+    });
+    await page.getByRole("link", { name: "Query" }).click();
+    await inserted();
+
+    await page.reload();
+    await onInsert((route) => route.fetch().catch(() => {}));
+    await run(INSERT);
+    await until("the row", async () => (await count()) === 2);
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.reload();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await see("may or may not have taken effect");
+    await button("Run").click();
+    await inserted();
+    assert.equal(await count(), 2);
+  }));
+
+test("an export to NDJSON keeps two columns of one name apart", async () => {
+  await open("query");
+  await run("SELECT 1 AS twin, 2 AS twin, 3 AS twin_2");
+  await see("twin_2", card("Answer"));
+  assert.equal((await exported("Export NDJSON"))[1], '{"twin":1,"twin_3":2,"twin_2":3}\n');
+});
+
+test("Table confuses no columns, undoes edits whole, and names the views that a change breaks", async () => {
+  const longs = (...names) => [{ name: "__time", type: "timestamp" }, ...names.map((name) => ({ name, type: "long" }))];
+  const twice = { name: "twice", type: "long", as: "shop * 2" };
+  const [sort_by, indexes] = [["shop", "till"], ["price"]];
+  await cluster.call("tables", {
+    name: "prices",
+    columns: [...longs("shop", "till", "price"), twice],
+    sort_by,
+    indexes,
+  });
+  cluster.run(["sql", "CREATE VIEW dear AS SELECT price FROM prices"]);
+  await open("table?table=prices");
+  await page.reload();
+  for (const step of ["Drop shop", "Drop till", "Drop price", "Keep till", "Keep price", "Keep shop"]) {
+    await button(step, card("Columns")).click();
+  }
+  for (const type of ["double", "long"]) await page.getByLabel("Type of shop").selectOption(type);
+  await until("an unchanged draft", () => button("Discard changes").isDisabled());
+
+  await page.getByLabel("Name of shop").fill("store");
+  await saveButton().click();
+  await see("in the table file above");
+  await button("Discard changes").click();
+
+  await page.getByLabel("Name of price").fill("price_old");
+  await saveButton().click();
+  await see(/These views read the table.*: dear/);
+  await button("Save all the same").click();
+  await see("Saved.");
+  await page.getByLabel("Name of a new column").fill("price");
+  await button("Add").click();
+  await saveButton().click();
+  await page.getByRole("button", { name: "Drop price", exact: true }).waitFor();
+  await button("Drop price_old").click();
+  await page.getByLabel("Name of price", { exact: true }).fill("price_old");
+  await see("Save the dropping or renaming of price_old");
+  assert.ok(await saveButton().isDisabled());
+  await button("Discard changes").click();
+
+  await button("Drop prices…").click();
+  await see("will fail without it: dear");
+  await open("cluster");
+  cluster.run(["sql", "DROP TABLE prices CASCADE"]);
+});
+
+const AVRO = JSON.stringify({ type: "record", name: "Visit", fields: [{ name: "city", type: "string" }] });
+// Each record has the schema's id, and the city Ulm.
+for (const [format, schema, record] of [
+  ["avro", AVRO, "00 00000001 06 556c6d"],
+  ["protobuf", 'syntax = "proto3"; message Visit { string city = 1; }', "00 00000001 00 0a03 556c6d"],
+]) {
+  test(`New table makes a table of a topic in ${format}`, async () => {
+    const registry = await startRegistry(format.toUpperCase(), schema);
+    produceRecord(kafka, format, record);
+    await open("new-table");
+    await page.reload();
+    await page.getByLabel("Kafka brokers").fill(kafka.address);
+    await page.getByLabel("Topic").fill(format);
+    await page.locator("select", { hasText: "protobuf" }).selectOption(format);
+    await page.getByLabel("Schema registry").fill(registry.url);
+    await page.keyboard.press("Enter");
+    await see("None rejected");
+    await button("Create table").click();
+    await page.getByRole("link", { name: "Explore it" }).click();
+    await listed("city", "Ulm").waitFor();
+    await open("cluster");
+    cluster.run(["table", "drop", format, "--yes"]);
+    registry.stop();
+  });
+}
+
+test("a table with a key and no time is shown as it is", async () => {
+  const columns = ["id", "shop"].map((name) => ({ name, type: "long" }));
+  await cluster.call("tables", { name: "stock", columns, key: ["id"], indexes: ["shop"] });
+  cluster.run(["sql"], "INSERT INTO stock VALUES (1, 1), (2, 1); INSERT INTO stock VALUES (1, 2)");
+  const table = await cluster.call("tables/stock");
+  cluster.run(
+    ["table", "update", "-"],
+    JSON.stringify({ ...table, ...renaming("shop", "store")(table), indexes: ["store"] }),
+  );
+  await open("tuning?table=stock");
+  await page.reload();
+  await see("store", card("Choices"));
+  assert.doesNotMatch(await card("Choices").innerText(), /__bucket|shop|Estimates/);
+  await open("timeline?table=stock");
+  await see("counting the replaced and deleted versions");
+  await button("Check availability").click();
+  await see("2 rows could be read");
+  assert.doesNotMatch(await card("Files over time").innerText(), /1970/);
+  await open("explore?table=stock");
+  await see("The 2 rows of stock");
+  await open("cluster");
+  cluster.run(["table", "drop", "stock", "--yes"]);
 });
 
 test("Share's addresses stay as they are while Explore refreshes", () =>

@@ -188,7 +188,11 @@ function Rejected() {
     ORDER BY log_offset DESC LIMIT 200`;
   const { value, error, stale } = useLoad((signal) => sql(query, {}, signal), [], EVERY);
   return (
-    <Card title="Rejected events" aside={["up to 200, from ", <code>sys.rejected</code>]} stale={stale}>
+    <Card
+      title="Rejected events"
+      aside={["up to 200, with those that have been replayed since, from ", <code>sys.rejected</code>]}
+      stale={stale}
+    >
       <Problem error={error} />
       {value && (
         <Grid

@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { sql, type Table } from "../api";
+import { hasTime, quoted, sql, type Table } from "../api";
 import { ask, exactly, openingRange, windowOf, type Findings, type Question } from "../explore/ask";
 import {
   ComparisonPicker,
@@ -27,23 +27,33 @@ type Props = { table: Table; chooser: ComponentChildren };
 export const Explore = () => (
   <OnTable>
     {(table, chooser) =>
-      table.columns.some((it) => it.name === "__time") ? (
+      hasTime(table) ? (
         <Opening key={table.name} {...{ table, chooser }} />
       ) : (
-        <Timeless {...{ table, chooser }} />
+        <Timeless key={table.name} {...{ table, chooser }} />
       )
     }
   </OnTable>
 );
 
-const Timeless = ({ table, chooser }: Props) => (
-  <div class="stack">
-    <div class="toolbar">{chooser}</div>
-    <Empty>
-      The rows of {table.name} have no time to chart them by. <a href="#query">Query them.</a>
-    </Empty>
-  </div>
-);
+function Timeless({ table, chooser }: Props) {
+  const { value, error } = useLoad(
+    (signal) => sql(`SELECT COUNT(*) FROM ${quoted(table.name)}`, {}, signal),
+    [],
+    5_000,
+  );
+  return (
+    <div class="stack">
+      <div class="toolbar">{chooser}</div>
+      <Problem error={error} />
+      {value && <Staleness stale={value.stale} />}
+      <Empty>
+        The {value && !error ? format.count(Number(value.rows[0][0]), "row") : "rows"} of {table.name} have no time to
+        chart them by. <a href="#query">Query them.</a>
+      </Empty>
+    </div>
+  );
+}
 
 /** Finds a range for an address that names none. It shows no numbers while a part of the address cannot be applied. */
 function Opening({ table, chooser }: Props) {

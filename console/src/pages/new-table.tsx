@@ -212,7 +212,7 @@ function Draft({ sampled, inferred }: Found) {
           </Field>
           <Field label="Keep rows for">
             <input
-              placeholder="ever, or like 90d"
+              placeholder="Like 90d. Empty is for ever."
               disabled={!draft}
               value={draft?.retention ?? ""}
               onInput={(it) => edit({ retention: it.currentTarget.value || undefined })}

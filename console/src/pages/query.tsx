@@ -2,16 +2,16 @@
 
 import type { EditorView } from "@codemirror/view";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { get, isNumber, rolesOf, type Table, longSql, sql, type Answer, type ApiError, type ColumnType } from "../api";
+import { get, isNumber, rolesOf, type Table, longSql, sql, type Answer, type ColumnType } from "../api";
 import { AnswerChart } from "../answer-chart";
 import { Margin, Shown } from "../charts";
 import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
 import * as format from "../format";
 import { useExact, useLoad } from "../hooks";
+import { isStatement, useStatement, type Outcome, type Result } from "../statement";
 import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Staleness, Switch, type GridColumn } from "../ui";
 
-type Result = { text: string; answer: Answer; ms: number };
 const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
 
 /** A view has a `definition`, and a table its file. */
@@ -48,9 +48,12 @@ function example(relations: Described[]) {
 }
 
 export function Query() {
+  const statement = useStatement();
   const [definitions, setDefinitions] = useState(0);
+  useEffect(() => void (statement.result && setDefinitions((count) => count + 1)), [statement.result]);
   const schema = useLoad(loadRelations, [definitions]);
-  const [outcome, setOutcome] = useState<{ result?: Result; error?: ApiError }>({});
+  const [queried, setOutcome] = useState<Outcome>({});
+  const outcome: Outcome = statement.result || statement.error ? statement : queried;
   const [running, setRunning] = useState<AbortController>();
   const [partial, setPartial] = useState(false);
   const [estimate, setEstimate] = useState(true);
@@ -61,23 +64,28 @@ export function Query() {
   const editor = useRef<EditorView>(null!);
 
   async function run() {
+    if (statement.isRunning) return;
     running?.abort();
     const [text, stop, started] = [editor.current.state.doc.toString(), new AbortController(), performance.now()];
-    setRunning((latest.current.running = stop));
     markError(editor.current);
+    if (isStatement(text)) {
+      setRunning((latest.current.running = undefined));
+      setOutcome({});
+      return statement.run(text);
+    }
+    statement.dismiss();
+    setRunning((latest.current.running = stop));
     setProgress(long ? 0 : undefined);
     const asked = long
       ? longSql(text, {}, setProgress, stop.signal)
       : sql(text, { allow_partial: partial, cache, estimate }, stop.signal);
-    const next: typeof outcome = await asked.then(
+    const next: Outcome = await asked.then(
       (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
       (error) => ({ error }),
     );
     if (latest.current.running !== stop) return;
     setRunning(undefined);
     setOutcome(next);
-    // This is how a statement that creates or drops something answers.
-    if (next.result?.answer.columns[0]?.name === "statement") setDefinitions((count) => count + 1);
     if (text === editor.current.state.doc.toString()) markError(editor.current, next.error?.message);
   }
 
@@ -94,6 +102,7 @@ export function Query() {
     editor.current.focus();
     return () => (latest.current.running?.abort(), editor.current.destroy());
   }, []);
+  useEffect(() => statement.error && void markError(editor.current, statement.error.message), [statement.error]);
   const insert = (text: string) => editor.current.dispatch(editor.current.state.replaceSelection(text));
   useEffect(() => {
     if (schema.value && sessionStorage.getItem("query") === null) insert(example(schema.value));
@@ -105,7 +114,7 @@ export function Query() {
         <section class="card editor" aria-label="Editor">
           <div ref={host} />
           <footer class="toolbar">
-            <button class="primary" onClick={run}>
+            <button class="primary" disabled={statement.isRunning} onClick={run}>
               Run <kbd>{navigator.userAgent.includes("Mac") ? "⌘" : "Ctrl"} ↵</kbd>
             </button>
             <Check label="Allow an estimate" value={estimate} onChange={setEstimate} />
@@ -113,8 +122,8 @@ export function Query() {
             <Check label="Use caches" value={cache} onChange={setCache} />
             <Check label="Let it take hours" value={long} onChange={setLong} />
             {running && progress !== undefined && <progress aria-label="Progress" value={progress} />}
-            {running && (
-              <button class="end" onClick={() => running.abort()}>
+            {(running || statement.isRunning) && (
+              <button class="end" onClick={() => (running ? running.abort() : statement.cancel())}>
                 Cancel
               </button>
             )}
@@ -125,7 +134,11 @@ export function Query() {
           <Answered first={outcome.result} stale={!!running} />
         ) : (
           !outcome.error && (
-            <Empty>{running ? "Running…" : "Run a query to see its answer. Ctrl+Space completes a name."}</Empty>
+            <Empty>
+              {running || statement.isRunning
+                ? "Running…"
+                : "Run a query to see its answer. Ctrl+Space completes a name."}
+            </Empty>
           )
         )}
       </div>
@@ -193,7 +206,8 @@ function Answered({ first, stale }: { first: Result; stale: boolean }) {
       const started = performance.now();
       return { text, answer: await longSql(text, {}, onProgress, signal), ms: performance.now() - started };
     });
-  const [view, setView] = useState<(typeof VIEWS)[number]>("Table");
+  const [chosen, setView] = useState<(typeof VIEWS)[number]>("Table");
+  const view = isStatement(text) ? "Table" : chosen;
   const { columns, rows, stats, as_of } = answer;
   const cells = columns.map((column, i): GridColumn<number> => [
     column.name,
@@ -208,7 +222,7 @@ function Answered({ first, stale }: { first: Result; stale: boolean }) {
   return (
     <section class={stale ? "card stale" : "card"} aria-label="Answer">
       <header>
-        <Switch label="View" value={view} options={VIEWS} onChange={setView} />
+        {!isStatement(text) && <Switch label="View" value={view} options={VIEWS} onChange={setView} />}
         <div class="aside">
           <button onClick={() => download(answer, "csv")}>Export CSV</button>
           <button onClick={() => download(answer, "ndjson")}>Export NDJSON</button>

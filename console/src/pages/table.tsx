@@ -18,6 +18,8 @@ type Losses = {
   rolled_up_rows?: number | null;
   dropped_columns?: string[];
   widened_columns?: string[];
+  /** The views that read the table, if the update takes a column's name away. */
+  views?: string[];
 };
 
 /** The edits that have not been saved, by table, with what they began from. They are kept while other pages are shown. */
@@ -54,7 +56,7 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
 }
 
 /** What must be confirmed of an update. */
-function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened }: Losses) {
+function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened, views }: Losses) {
   const count = (rows: number | null | undefined, noun: string) =>
     rows === null
       ? `all older ${noun}s, which cannot be counted since some are missing or already hidden`
@@ -67,6 +69,7 @@ function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_colu
       "They can be brought back only until the cluster's --expiry-undo has passed, a day by default.",
     dropped?.length && `This drops ${dropped.join(", ")} for good.`,
     widened?.length && `This widens ${widened.join(", ")}, which cannot be undone.`,
+    views?.length && `These views read the table, and fail if they use a column whose name goes: ${views.join(", ")}.`,
   ].filter(Boolean);
 }
 
@@ -113,6 +116,12 @@ function Editor({ table, revision, wasSaved, onDone }: EditorProps) {
         {draft && <Settings draft={draft} edit={edit} />}
         <TableFile text={text} onInput={write} />
         <Problem error={error} />
+        {error?.code === "invalid_query" && (
+          <p class="hint">
+            If you have renamed or dropped a column, change the <code>as</code>, <code>deleted</code> or{" "}
+            <code>where</code> that reads it in the table file above.
+          </p>
+        )}
         {losses && (
           <div class="notice warn" role="alert">
             {warnings(losses).join(" ")}
@@ -147,7 +156,7 @@ function Settings({ draft, edit }: Editing) {
   const duration = (label: string, value: string | undefined, set: (value?: string) => void) => (
     <Field label={label}>
       <input
-        placeholder="ever, or like 90d"
+        placeholder="Like 90d. Empty is for ever."
         value={value ?? ""}
         onInput={(it) => set(it.currentTarget.value || undefined)}
       />
@@ -181,7 +190,7 @@ function Settings({ draft, edit }: Editing) {
 }
 
 function Drop({ name }: { name: string }) {
-  const [counted, setCounted] = useState<{ rows: number; revision: string }>();
+  const [counted, setCounted] = useState<{ rows: number; views?: string[]; revision: string }>();
   const [typed, setTyped] = useState("");
   const { busy, error, act } = useAction();
   const count = act(async () => {
@@ -196,6 +205,11 @@ function Drop({ name }: { name: string }) {
   });
   return (
     <Card title="Drop the table">
+      {!!counted?.views?.length && (
+        <div class="notice warn" role="alert">
+          These views read {name}, and will fail without it: {counted.views.join(", ")}.
+        </div>
+      )}
       {!counted ? (
         <div class="fields">
           <button disabled={busy} onClick={count}>

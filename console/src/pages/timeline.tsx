@@ -2,7 +2,7 @@
 
 import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
-import { get, quoted, sql, type Mask, type Missing, type Partition, type Status, type Table } from "../api";
+import { get, hasTime, quoted, sql, type Mask, type Missing, type Partition, type Status, type Table } from "../api";
 import * as format from "../format";
 import { useAddress, useLoad, type Loaded } from "../hooks";
 import {
@@ -99,6 +99,7 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
           <span class="end muted">
             {format.count(reported.rows, "row")} in {format.count(reported.segments, "segment")},{" "}
             {format.bytes(reported.bytes)}
+            {!!table.key?.length && ", counting the replaced and deleted versions of keys"}
             {isFinite(expiredBefore) && ", counting any expired rows that are still stored"}. Chunks of{" "}
             {format.duration(chunk)}.
           </span>
@@ -109,16 +110,20 @@ function TableTimeline({ table, chooser }: { table: Table; chooser: ComponentChi
         <Card
           title="Files over time"
           stale={picture.stale}
-          aside={window && `${format.interval(window)}. Pick a bar to zoom to it.`}
+          aside={window && hasTime(table) && `${format.interval(window)}. Pick a bar to zoom to it.`}
         >
           {window ? (
             <>
-              <Lanes
-                {...{ window, chunk, zoom, expiredBefore }}
-                bars={picture.value.bars}
-                masks={reported?.masks ?? []}
-                missing={checked?.missing ?? []}
-              />
+              {hasTime(table) ? (
+                <Lanes
+                  {...{ window, chunk, zoom, expiredBefore }}
+                  bars={picture.value.bars}
+                  masks={reported?.masks ?? []}
+                  missing={checked?.missing ?? []}
+                />
+              ) : (
+                <Empty>The rows of {table.name} have no time to draw them by.</Empty>
+              )}
               <Availability
                 key={`${range}${fields.get("interval")}`}
                 {...{ table, window, setChecked }}
@@ -272,7 +277,7 @@ function Availability(props: { table: Table; window: Interval; status?: Status; 
   const { value, error, stale } = useLoad(
     async (signal) => {
       setChecked(undefined);
-      const query = `SELECT COUNT(*) FROM ${quoted(table.name)} WHERE ${condition(window)}`;
+      const query = `SELECT COUNT(*) FROM ${quoted(table.name)} WHERE ${hasTime(table) ? condition(window) : "TRUE"}`;
       if (!round) return undefined;
       const { rows, missing, as_of } = await sql(
         query,

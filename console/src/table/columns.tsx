@@ -45,6 +45,10 @@ function objection(name: string, rows: Row[], own?: Row) {
   if (!own?.saved && rows.some((it) => !it.column && it.saved!.name === name)) {
     return `Save the dropping of ${name} before you add another column of that name.`;
   }
+  // The table file could not tell the two columns apart.
+  if (own?.saved && rows.some((it) => it.saved !== own.saved && it.saved?.name === name)) {
+    return `Save the dropping or renaming of ${name} before you give another column that name.`;
+  }
 }
 
 /** Why the draft is not what the page shows, and so must not be saved, if it is not. */
@@ -53,6 +57,21 @@ export function unfinished(draft: Table, table: Table, { unfit, added }: Typed) 
   const row = rows.find(({ column }) => column && unfit.has(column.name));
   if (row) return objection(unfit.get(row.column!.name)!, rows, row);
   if (added.name) return objection(added.name, rows) ?? `Add the column ${added.name}, or clear its name.`;
+}
+
+/** Puts `item` back into a list, behind the last of those that came `before` it. */
+const putBack = <T,>(list: T[], item: T, before: (T | undefined)[]) =>
+  list.toSpliced(list.findLastIndex((it) => before.includes(it)) + 1, 0, item);
+
+/** The draft's sort columns and indexes, with a column under this `name` wherever it was when it was `saved`. */
+function listedAgain(draft: Table, table: Table, saved: DeclaredColumn, name: string) {
+  const rows = pairUp(draft, table);
+  const nameNow = (former: string) => rows.find((it) => it.saved?.name === former)?.column?.name;
+  const restored = (now?: string[], former: string[] = []) =>
+    former.includes(saved.name) && !now?.includes(name)
+      ? putBack(now ?? [], name, former.slice(0, former.indexOf(saved.name)).map(nameNow))
+      : now;
+  return { sort_by: restored(draft.sort_by, table.sort_by), indexes: restored(draft.indexes, table.indexes) };
 }
 
 export function Columns(props: Editing & { table: Table; typed: Typed; setTyped: (typed: Typed) => void }) {
@@ -88,7 +107,11 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
   const type = (column: DeclaredColumn, saved?: DeclaredColumn) => {
     const options = saved ? [...new Set([saved.type, ...widerTypes(saved.type), column.type])] : COLUMN_TYPES;
     // A widened column can be neither sorted by nor indexed.
-    const change = (type: ColumnType) => replace(column, { ...column, type }, saved ? undefined : column.name);
+    const change = (type: ColumnType) => {
+      if (type !== saved?.type) return replace(column, { ...column, type }, saved ? undefined : column.name);
+      const columns = draft.columns.map((it) => (it === column ? { ...column, type } : it));
+      edit({ columns, ...listedAgain(draft, table, saved, column.name) });
+    };
     if (options.length === 1) return column.type;
     return <Select label={`Type of ${column.name}`} value={column.type} options={options} onChange={change} />;
   };
@@ -104,7 +127,11 @@ export function Columns(props: Editing & { table: Table; typed: Typed; setTyped:
     />
   );
   const dropOrKeep = ({ column, saved }: Row) => {
-    const keep = () => edit({ columns: draft.columns.toSpliced(table.columns.indexOf(saved!), 0, saved!) });
+    const keep = () => {
+      const earlier = table.columns.slice(0, table.columns.indexOf(saved!));
+      const before = rows.filter((it) => earlier.includes(it.saved!)).map((it) => it.column);
+      edit({ columns: putBack(draft.columns, saved!, before), ...listedAgain(draft, table, saved!, saved!.name) });
+    };
     const verb = !column ? "Keep" : saved ? "Drop" : "Remove";
     return (
       <button

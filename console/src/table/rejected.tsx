@@ -9,7 +9,7 @@ import { Card, Grid, Problem } from "../ui";
 const REFRESH_INTERVAL_MS = 5_000;
 /** A batch is refused if the coordinator has merged its files meanwhile, which a further try soon gets past. */
 const TRIES = 5;
-const REASONS = `SELECT reason, MIN(event) FROM sys.rejected WHERE table_name = ? GROUP BY 1 ORDER BY COUNT(*) DESC LIMIT 5`;
+const REASONS = `SELECT reason, MIN(event), SUM(COUNT(*)) OVER () FROM sys.rejected WHERE table_name = ? GROUP BY 1 ORDER BY COUNT(*) DESC LIMIT 5`;
 
 type Count = "accepted" | "rows" | "deleted" | "filtered" | "too_old" | "rejected" | "lost";
 type Batch = Record<Count, number> & { done: boolean; up_to: number; reason: string | null };
@@ -50,7 +50,12 @@ export function Rejected({ table }: { table: string }) {
   return (
     <Card title="Rejected events" aside={`${format.count(kept ?? 0, "event")} can be replayed`}>
       {batches && <Report batches={batches} isRunning={busy} />}
-      {!!kept && !!reasons && (
+      {!!kept && !!reasons && !batches && Number(reasons.rows[0]?.[2]) > kept && (
+        <p class="hint">
+          Some of these reasons are of events that have been replayed. A replay tells what is still wrong.
+        </p>
+      )}
+      {!!kept && !!reasons && !batches && (
         <Grid
           rows={reasons.rows}
           empty="The sample of rejected events has none of them."

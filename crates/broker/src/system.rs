@@ -181,8 +181,9 @@ impl<R> Columns<R> {
         self.with(name, |rows| Arc::new(BooleanArray::from_iter(rows.iter().map(|row| Some(value(row))))))
     }
 
+    /// An open end is shown as the last instant of the year 9999, since drivers can read no later one.
     pub fn interval(self, value: impl Fn(&R) -> Interval) -> Self {
-        self.time("start_time", |row| value(row).from).time("end_time", |row| value(row).to)
+        self.time("start_time", |row| value(row).from).time("end_time", |row| value(row).to.min(Interval::ALL.to - 1))
     }
 
     pub fn done(self) -> RecordBatch {

@@ -32,7 +32,7 @@ pub enum Failure {
     /// Nothing happened, and asking again will not help.
     #[error("{0}")]
     Refused(String),
-    /// The sender may not do this. It says nothing of an earlier copy of the request, when the sender may have been allowed to.
+    /// This copy of the request was not allowed, or was stopped. That says nothing of an earlier copy.
     #[error("{0}")]
     Denied(String),
     /// Nothing happened; ask again.
@@ -52,7 +52,7 @@ impl Failure {
             Some(Code::Overloaded | Code::Unavailable) => Self::Busy(message),
             Some(Code::OutcomeUnknown | Code::Internal) | None => Self::Unknown(message),
             Some(Code::Unauthenticated) => Self::Denied("give a valid token, by --token-file or BATON_TOKEN".into()),
-            Some(Code::Forbidden) => Self::Denied(message),
+            Some(Code::Forbidden | Code::Deadline | Code::Cancelled) => Self::Denied(message),
             Some(_) => Self::Refused(message),
         }
     }

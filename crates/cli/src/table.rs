@@ -138,7 +138,11 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             // With the revision, a table that takes this name while the user is asked is not dropped.
             let revision = format!("\"{}\"", read_table(client, &table).await?.1);
             let request = client.request(Method::DELETE, &["tables", &table]).header("If-Match", revision);
-            let says = |count: &Value| format!("This drops {table} and its {}, for good.", rows(count));
+            let says = |count: &Value| {
+                let views = items(&count["views"])
+                    .map(|it| format!("\nThe view {} reads it, and will fail.", terminal::cell(it)));
+                format!("This drops {table} and its {}, for good.{}", rows(count), views.collect::<String>())
+            };
             (format!("dropped {table}"), destroy(client, request, yes, says).await?)
         }
         Command::Delete { table, interval, condition, forget, drop_summaries } => {

@@ -2,12 +2,12 @@
 
 /// Parses an array's elements. Returns `None` if the text is not such an array, or has more than `most` elements.
 pub fn parse(text: &str, most: usize) -> Option<Vec<Option<String>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
+    let inside = text.trim_ascii().strip_prefix('{')?.strip_suffix('}')?.trim_ascii_start();
     let (mut elements, mut rest) = (Vec::new(), inside);
     while !inside.is_empty() {
-        let (element, after) = first_element(rest.trim_start()).filter(|_| elements.len() < most)?;
+        let (element, after) = first_element(rest.trim_ascii_start()).filter(|_| elements.len() < most)?;
         elements.push(element);
-        match after.trim_start() {
+        match after.trim_ascii_start() {
             "" => break,
             more => rest = more.strip_prefix(',')?,
         }
@@ -19,7 +19,7 @@ pub fn parse(text: &str, most: usize) -> Option<Vec<Option<String>>> {
 fn first_element(text: &str) -> Option<(Option<String>, &str)> {
     let Some(quoted) = text.strip_prefix('"') else {
         let (bare, rest) = text.split_at(text.find(',').unwrap_or(text.len()));
-        let bare = Some(bare.trim_end()).filter(|it| !it.is_empty() && !it.contains(['{', '}', '"', '\\']))?;
+        let bare = Some(bare.trim_ascii_end()).filter(|it| !it.is_empty() && !it.contains(['{', '}', '"', '\\']))?;
         return Some(((!bare.eq_ignore_ascii_case("NULL")).then(|| bare.to_owned()), rest));
     };
     let (mut element, mut characters) = (String::new(), quoted.chars());

@@ -50,6 +50,11 @@ impl Catalog {
         self.relations.get(&id).map(|it| [CATALOG, DATABASE].contains(&&*it.schema))
     }
 
+    /// Whether the user may add rows to the relation.
+    pub fn is_writable(&self, id: u32) -> bool {
+        self.relations.get(&id).is_some_and(|it| it.schema == DATABASE && self.session.writable.contains(&it.name))
+    }
+
     pub fn view_definition(&self, id: u32) -> Option<&str> {
         self.relations.get(&id)?.definition.as_deref()
     }

@@ -220,9 +220,17 @@ fn set_config(catalog: &Catalog, arguments: &[Value]) -> Result<Value> {
 
 /// Answers the privilege functions: every listed object can be read, and none can be written. The last argument names
 /// the privileges that are asked about.
-fn has_privilege(_: &Catalog, arguments: &[Value]) -> Result<Value> {
+fn has_privilege(catalog: &Catalog, arguments: &[Value]) -> Result<Value> {
     let asked = text(arguments, arguments.len().saturating_sub(1)).to_ascii_lowercase();
-    Ok(asked.split(',').any(|it| ["select", "usage", "connect"].contains(&it.trim())).into())
+    // The table is given by its name or its id, and may follow a user's name.
+    let is_writable = |place| {
+        let table = catalog.find(Type::REGCLASS, text(arguments, place)).or_else(|| id(arguments.get(place)?));
+        table.is_some_and(|it| catalog.is_writable(it))
+    };
+    let is_granted = |it: &str| {
+        ["select", "usage", "connect"].contains(&it) || it == "insert" && (0..arguments.len() - 1).any(is_writable)
+    };
+    Ok(asked.split(',').map(str::trim).any(is_granted).into())
 }
 
 fn parse_ident(_: &Catalog, arguments: &[Value]) -> Result<Value> {

@@ -70,6 +70,8 @@ pub struct Session {
     pub process_id: i32,
     /// The session's settings, as pairs of name and value.
     pub settings: Vec<(String, String)>,
+    /// The names of the tables that the user may add rows to.
+    pub writable: Vec<String>,
 }
 
 /// A call of `set_config`. It is the caller that checks and makes the change.

@@ -14,7 +14,12 @@ fn table(name: &str, columns: &[(&str, Type)]) -> Table {
 }
 
 fn rows(sql: &str, tables: Vec<Table>) -> Result<Option<Vec<Vec<Value>>>, Error> {
-    let session = Session { user: "ann".into(), process_id: 7, settings: vec![("TimeZone".into(), "UTC".into())] };
+    let session = Session {
+        user: "ann".into(),
+        process_id: 7,
+        settings: vec![("TimeZone".into(), "UTC".into())],
+        writable: Vec::new(),
+    };
     let run = |statement: Statement| Ok(statement.run(&[], session, move || tables)?.rows);
     Statement::prepare(sql)?.map(run).transpose()
 }

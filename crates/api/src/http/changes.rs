@@ -85,15 +85,29 @@ pub(super) fn unless_missing<T: Into<Value>>(counted: Result<T, ApiError>) -> Re
     }
 }
 
+/// Adds to a dry run's reply the views that read the table, if there are any. Those that do not exist for the caller get no name.
+pub(super) fn with_views(access: &TableAdmin, mut reply: Value) -> Value {
+    let (caller, catalog) = (&access.caller, &access.caller.catalog);
+    let may_read = |name: &&str| catalog.view(name).is_some() || caller.rows(name, baton_catalog::Right::Read).is_ok();
+    let views = catalog.relations.views.values().map(|view| (view.name.as_str(), catalog.names_below(view)));
+    let readers = views.filter(|(_, read)| read.contains(access.table.spec.name.as_str()));
+    let names: Vec<_> = readers.map(|(name, read)| if read.iter().all(may_read) { name } else { "(hidden)" }).collect();
+    if !names.is_empty() {
+        reply["views"] = names.into();
+    }
+    reply
+}
+
 pub async fn drop(access: TableAdmin, revision: IfMatch, Options(mode): Options<Mode>) -> Reply {
     revision.require(&access.table)?;
     if mode.dry_run {
-        if let Ok(Ok(rows)) = timeout(DROP_COUNT_TIMEOUT, count(&access, Interval::ALL, Filter::TRUE)).await {
-            return Ok(json!({"rows": rows}).into());
-        }
-        // A table whose files are lost must still be droppable, so this falls back on the catalog's count, which
-        // includes hidden rows.
-        return Ok(json!({"rows": access.table.stored_rows()}).into());
+        let rows = match timeout(DROP_COUNT_TIMEOUT, count(&access, Interval::ALL, Filter::TRUE)).await {
+            Ok(Ok(rows)) => json!(rows),
+            // A table whose files are lost must still be droppable, so this falls back on the catalog's count, which
+            // includes hidden rows.
+            _ => json!(access.table.stored_rows()),
+        };
+        return Ok(with_views(&access, json!({"rows": rows})).into());
     }
     let op = match revision.0 {
         Some(declared_at) => Op::DropTableIfUnchanged { table: access.table.id, declared_at },

@@ -106,6 +106,9 @@ pub async fn update(
         let now = SystemEnv.now();
         let expiring = Interval::new(Interval::ALL.from, access.table.retained_from(&spec, now));
         let mut reply = json!(lasting);
+        if access.table.spec.columns.queryable().any(|column| spec.columns.find(&column.name).is_none()) {
+            reply = changes::with_views(&access, reply);
+        }
         // Rows that the present retention has expired by the true time are no consequence of the update.
         let retained = Interval::new(access.table.retained_from(&access.table.spec, now), expiring.to);
         reply["rows"] = count_unless_hidden(&access, expiring, retained).await?;

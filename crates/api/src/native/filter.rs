@@ -135,17 +135,23 @@ pub enum Search {
     },
     Contains {
         value: String,
-        #[serde(default, alias = "case_sensitive")]
+        #[serde(default, alias = "case_sensitive", deserialize_with = "lenient_flag")]
         case_sensitive: bool,
     },
     Fragment {
         values: Vec<String>,
-        #[serde(default, alias = "case_sensitive")]
+        #[serde(default, alias = "case_sensitive", deserialize_with = "lenient_flag")]
         case_sensitive: bool,
     },
     Regex {
         pattern: String,
     },
+}
+
+/// pydruid writes this flag as a string.
+fn lenient_flag<'de, D: serde::Deserializer<'de>>(from: D) -> std::result::Result<bool, D::Error> {
+    let flag = crate::http::lenient(&serde_json::Value::deserialize(from)?);
+    flag.ok_or_else(|| serde::de::Error::custom("caseSensitive must be true or false"))
 }
 
 impl Search {

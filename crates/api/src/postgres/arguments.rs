@@ -13,7 +13,7 @@ use baton_sql::{
     Parameter,
     pg_catalog::{own_type, parameter_type},
 };
-use baton_types::{Value, Zone, time::DAY};
+use baton_types::{Value, Zone, time::DAY, time_text::parse_time};
 use bytes::Buf;
 use chrono::{DateTime, TimeDelta};
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +29,10 @@ pub enum Argument {
     One(Parameter),
     /// The midnight of a date. The engine has no parameters of that type, so a cast is written into the query.
     Date(Parameter),
+    /// The text of a JSON value, which gets a cast too.
+    Json(Parameter),
+    /// Stands for any one value while a query is described.
+    Unbound,
     /// An array's elements, and the array's type.
     Array(Vec<Parameter>, Type),
     /// A null of this type of array.
@@ -56,6 +60,8 @@ impl Argument {
         let Some(bytes) = bytes else {
             return Ok(if kind.is_array() {
                 Self::NullArray(kind)
+            } else if matches!(kind, Type::JSON | Type::JSONB) {
+                Self::Json(NULL)
             } else {
                 Self::One(Parameter::null(parameter_type(kind)))
             });
@@ -64,6 +70,7 @@ impl Argument {
         let argument = match kind {
             Type::INTERVAL => reader.interval(bytes).map(Self::Interval),
             Type::DATE => reader.value(bytes).map(Self::Date),
+            Type::JSON | Type::JSONB => reader.value(bytes).map(Self::Json),
             _ if kind.is_array() => reader.array(bytes).map(|elements| Self::Array(elements, kind)),
             _ => reader.value(bytes).map(Self::One),
         };
@@ -79,16 +86,17 @@ impl Argument {
         match kind {
             Some(Type::INTERVAL) => Self::Interval("1 day".into()),
             Some(kind) if kind.is_array() => Self::Array(vec![NULL], kind),
-            _ => Self::One(NULL),
+            Some(Type::JSON | Type::JSONB) => Self::Json(NULL),
+            _ => Self::Unbound,
         }
     }
 
     pub fn bytes(&self) -> usize {
         let of = |parameter: &Parameter| size_of::<Self>() + parameter.text_bytes();
         match self {
-            Self::One(parameter) | Self::Date(parameter) => of(parameter),
+            Self::One(parameter) | Self::Date(parameter) | Self::Json(parameter) => of(parameter),
             Self::Array(elements, _) => elements.iter().map(of).sum(),
-            Self::NullArray(_) => size_of::<Self>(),
+            Self::NullArray(_) | Self::Unbound => size_of::<Self>(),
             Self::Interval(text) => size_of::<Self>() + text.len(),
         }
     }
@@ -144,15 +152,28 @@ impl Reader {
 
     /// As in PostgreSQL, a date is the day that is written, whatever time or offset a driver adds to it.
     fn time(&self, text: &str) -> Option<Parameter> {
-        let (whole, (day, rest)) = (Parameter::time(text, self.zone)?, split_after_day(text));
+        let (whole, (day, rest)) = (self.instant(text)?, split_after_day(text));
         let is_day = self.kind == Type::DATE || self.kind == Type::TIMESTAMP && rest.trim().starts_with(['+', '-']);
         if is_day { Parameter::time(day, self.zone) } else { Some(whole) }
+    }
+
+    /// A `timestamp` keeps its text if its instant would not give that back, as in an hour that the session's zone skips.
+    fn instant(&self, text: &str) -> Option<Parameter> {
+        let shown = |time| Some(self.zone?.local(time)?.naive_local().and_utc().timestamp_millis());
+        Some(match Parameter::time(text, self.zone)? {
+            Parameter::Timestamp(time)
+                if self.kind == Type::TIMESTAMP && shown(time).is_some_and(|it| Some(it) != parse_time(text, None)) =>
+            {
+                Parameter::FineTime(text.into())
+            }
+            time => time,
+        })
     }
 
     fn binary(&self, bytes: &[u8]) -> Option<Parameter> {
         let time = |since_epoch: TimeDelta, offset: &str| {
             let time = DateTime::from_timestamp_millis(EPOCH)?.checked_add_signed(since_epoch)?;
-            Parameter::time(&format!("{}{offset}", time.format("%Y-%m-%dT%H:%M:%S%.f")), self.zone)
+            self.instant(&format!("{}{offset}", time.format("%Y-%m-%dT%H:%M:%S%.f")))
         };
         Some(Parameter::Value(match self.kind {
             Type::DATE => return time(TimeDelta::try_milliseconds(integer(bytes)?.checked_mul(DAY)?)?, ""),
@@ -166,7 +187,7 @@ impl Reader {
             },
             Type::NUMERIC => return Parameter::decimal(&numeric(bytes)?),
             Type::BOOL => Value::Boolean(integer(bytes)? != 0),
-            Type::FLOAT4 => Value::Double(f32::from_be_bytes(bytes.try_into().ok()?).into()),
+            Type::FLOAT4 => return self.text(&f32::from_be_bytes(bytes.try_into().ok()?).to_string()),
             Type::FLOAT8 => Value::Double(f64::from_be_bytes(bytes.try_into().ok()?)),
             _ => Value::Long(integer(bytes)?),
         }))
@@ -175,13 +196,15 @@ impl Reader {
     fn interval(&self, mut bytes: &[u8]) -> Option<String> {
         if !self.is_binary {
             // Drivers end an interval's text with hours, minutes and seconds, as in `2 days 1:30:00`.
-            let text = str::from_utf8(bytes).ok()?;
+            let text = str::from_utf8(bytes).ok()?.trim();
             let (units, clock) = text.rsplit_once(' ').unwrap_or(("", text));
             let [hours, minutes, seconds] = clock.splitn(4, ':').collect::<Vec<_>>()[..] else {
                 return Some(text.into());
             };
             let sign = if hours.starts_with('-') { "-" } else { "" };
-            return Some(format!("{units} {hours} hours {sign}{minutes} minutes {sign}{seconds} seconds"));
+            return Some(
+                format!("{units} {hours} hours {sign}{minutes} minutes {sign}{seconds} seconds").trim_start().into(),
+            );
         }
         let (micros, days, months) = (bytes.try_get_i64().ok()?, bytes.try_get_i32().ok()?, bytes.try_get_i32().ok()?);
         Some(format!("{months} months {days} days {micros} microseconds"))
@@ -241,16 +264,16 @@ pub struct Expanded {
     pub arrays: BTreeSet<usize>,
 }
 
-/// Rewrites `sql` so that it needs no array, date or interval parameters. `may_have_arrays` is false if the text is known
-/// to have no arrays.
-pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Result<Expanded, ApiError> {
+/// Rewrites `sql` so that it needs no array, date, JSON or interval parameters. `needs_expansion` is false if the text is known
+/// to have no arrays and no frames.
+pub fn expand(sql: &str, needs_expansion: bool, arguments: &[Argument]) -> Result<Expanded, ApiError> {
     let first = |argument: &Argument| match argument {
-        Argument::One(parameter) | Argument::Date(parameter) => parameter.clone(),
+        Argument::One(parameter) | Argument::Date(parameter) | Argument::Json(parameter) => parameter.clone(),
         Argument::Array(elements, _) => elements.first().cloned().unwrap_or(NULL),
-        Argument::NullArray(_) | Argument::Interval(_) => NULL,
+        Argument::NullArray(_) | Argument::Interval(_) | Argument::Unbound => NULL,
     };
     let expanded = Expanded { parameters: arguments.iter().map(first).collect(), ..Expanded::default() };
-    if !may_have_arrays && arguments.iter().all(|it| matches!(it, Argument::One(_))) {
+    if !needs_expansion && arguments.iter().all(|it| matches!(it, Argument::One(_) | Argument::Unbound)) {
         return Ok(Expanded { sql: sql.into(), ..expanded });
     }
     let mut expander = Expander { sql, arguments, expanded, numbers: BTreeMap::new() };
@@ -260,11 +283,13 @@ pub fn expand(sql: &str, may_have_arrays: bool, arguments: &[Argument]) -> Resul
             continue;
         }
         let mut ahead = tokens.clone();
-        let Some(written) = expander.membership(&mut ahead).or_else(|| {
-            tokens.next();
-            ahead = tokens.clone();
-            expander.parameter(token, &mut ahead)
-        }) else {
+        let Some(written) =
+            expander.frame_offset(&mut ahead).or_else(|| expander.membership(&mut ahead)).or_else(|| {
+                tokens.next();
+                ahead = tokens.clone();
+                expander.parameter(token, &mut ahead)
+            })
+        else {
             continue;
         };
         expander.expanded.sql.extend([&sql[copied..token.start], " ", &written]);
@@ -305,6 +330,27 @@ impl Expander<'_> {
             *tokens = ahead;
         }
         tokens.offset() != start
+    }
+
+    /// Consumes a parameter that is the offset of a frame, and returns its number, since the engine takes only a literal there.
+    fn frame_offset(&self, tokens: &mut Tokens) -> Option<String> {
+        let mut ahead = tokens.clone();
+        let is_cast = ahead.eat("cast (");
+        let place = ahead.next()?.parameter()?;
+        let kind = cast(self.sql, if is_cast { "as" } else { ": :" }, &mut ahead);
+        if kind.is_some_and(|it| it.category() != Category::Integer)
+            || is_cast && !ahead.eat(")")
+            || !ends_offset(&ahead)
+        {
+            return None;
+        }
+        let number = match self.arguments.get(place) {
+            Some(Argument::One(Parameter::Value(Value::Long(number)))) => *number,
+            Some(Argument::Unbound) => 0,
+            _ => return None,
+        };
+        *tokens = ahead;
+        Some(number.to_string())
     }
 
     /// Consumes `= ANY (array)` or `<> ALL (array)`, and returns it rewritten with `IN` or `NOT IN`.
@@ -412,7 +458,8 @@ impl Expander<'_> {
     fn parameter(&mut self, token: Token, after: &mut Tokens) -> Option<String> {
         let place = token.parameter()?;
         match self.arguments.get(place)? {
-            Argument::One(_) => None,
+            Argument::One(_) | Argument::Unbound => None,
+            Argument::Json(_) => Some(format!("CAST({} AS JSON)", token.text)),
             Argument::Date(_) => Some(format!("CAST({} AS DATE)", token.text)),
             Argument::Array(..) => Some(format!("ARRAY[{}]", self.elements(place).0.join(", "))),
             Argument::NullArray(kind) => {
@@ -440,6 +487,10 @@ impl Expander<'_> {
     }
 }
 
+fn ends_offset(tokens: &Tokens) -> bool {
+    tokens.peek().is_some_and(|next| next.is("preceding") || next.is("following"))
+}
+
 /// Separates the elements of an array of the type `kind` by commas, each with the array's `cast` if that changes its type.
 fn with_cast(elements: Vec<String>, kind: Option<Type>, cast: Option<Type>) -> String {
     let cast = cast.filter(|_| kind != cast).map(|it| format!("::{}", it.element())).unwrap_or_default();
@@ -455,10 +506,12 @@ pub struct Cast {
     pub is_final: bool,
 }
 
-/// The casts of parameters, as in `$1::bigint[]` and `CAST($2 AS date)`.
+/// The casts of parameters, as in `$1::bigint[]` and `CAST($2 AS date)`. A number of rows in a frame counts as cast.
 pub fn casts(sql: &str) -> BTreeMap<usize, Cast> {
     let (mut casts, mut used, mut tokens) = (BTreeMap::new(), BTreeSet::new(), Tokens::new(sql));
-    while tokens.peek().is_some() {
+    let mut is_in_range = false;
+    while let Some(token) = tokens.peek() {
+        is_in_range = token.is("range") || is_in_range && !token.is("rows") && !token.is("groups");
         let operator = if tokens.eat("cast (") { "as" } else { ": :" };
         let Some(place) = tokens.clone().next().and_then(|token| token.parameter()) else {
             // After `CAST(`, another cast may start here.
@@ -469,7 +522,9 @@ pub fn casts(sql: &str) -> BTreeMap<usize, Cast> {
         };
         tokens.next();
         let is_first = used.insert(place);
-        if let Some(kind) = cast(sql, operator, &mut tokens).filter(|kind| is_readable(*kind)) {
+        let written = cast(sql, ": :", &mut tokens).or_else(|| cast(sql, operator, &mut tokens));
+        let kind = written.or_else(|| (!is_in_range && ends_offset(&tokens)).then_some(Type::INT8));
+        if let Some(kind) = kind.filter(|kind| is_readable(*kind)) {
             casts
                 .entry(place)
                 .or_insert(Cast { kind, is_final: is_first || kind.is_array() || kind == Type::INTERVAL });
@@ -478,27 +533,35 @@ pub fn casts(sql: &str) -> BTreeMap<usize, Cast> {
     casts
 }
 
-/// The places of the parameters that are a whole argument of a function of arrays, without a cast.
+/// The places of the parameters that are a whole argument where a function takes an array, without a cast.
 pub fn arguments_of_array_functions(sql: &str) -> BTreeSet<usize> {
-    let takes_arrays = |token: Token| {
-        let name = token.name();
-        name.starts_with("array_") && name != "array_agg"
-            || name.starts_with("mv_")
-            || ["cardinality", "scalar_in_array", "unnest"].contains(&name.as_str())
+    let takes_array = |function: Token, argument: usize| {
+        let name = function.name();
+        match name.strip_prefix("array_").or(name.strip_prefix("mv_")) {
+            Some("agg") => false,
+            Some("prepend") => argument == 1,
+            Some("append" | "offset_of" | "ordinal_of" | "to_string") => argument == 0,
+            Some(_) => true,
+            None => ["cardinality", "unnest"].contains(&name.as_str()) || name == "scalar_in_array" && argument == 1,
+        }
     };
-    // For each bracket that is open, whether it is that of such a function.
+    // For each bracket that is open, the function that it belongs to, and the place of the present argument.
     let (mut brackets, mut places) = (Vec::new(), BTreeSet::new());
     let (mut tokens, mut previous) = (Tokens::new(sql), None::<Token>);
     while let Some(token) = tokens.next() {
         if token.is("(") || token.is("[") {
-            brackets.push(token.is("(") && previous.is_some_and(takes_arrays));
+            brackets.push((previous.filter(|_| token.is("(")), 0));
         } else if token.is(")") || token.is("]") {
             brackets.pop();
-        } else if brackets.last() == Some(&true)
-            && previous.is_some_and(|it| it.is("(") || it.is(","))
-            && tokens.peek().is_some_and(|it| it.is(")") || it.is(","))
-        {
-            places.extend(token.parameter());
+        } else if let Some((function, argument)) = brackets.last_mut() {
+            *argument += usize::from(token.is(","));
+            if let Some(place) = token.parameter()
+                && previous.is_some_and(|it| it.is("(") || it.is(","))
+                && tokens.peek().is_some_and(|it| it.is(")") || it.is(","))
+                && function.is_some_and(|it| takes_array(it, *argument))
+            {
+                places.insert(place);
+            }
         }
         previous = Some(token);
     }

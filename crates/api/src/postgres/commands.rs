@@ -8,7 +8,7 @@ use super::{
 };
 use crate::{
     ApiError, Code,
-    statements::{Change, is_change},
+    statements::{Action, Change, is_change},
 };
 use baton_pg_catalog::{SettingChange, is_catalog_word};
 
@@ -17,8 +17,10 @@ use baton_pg_catalog::{SettingChange, is_catalog_word};
 pub struct Sql {
     pub text: String,
     pub may_be_for_catalog: bool,
-    /// Whether it may have arrays, which are [written out](super::arguments::expand) first.
-    pub may_have_arrays: bool,
+    /// Whether it may have arrays or frames of windows, which are [written out](super::arguments::expand) first.
+    pub needs_expansion: bool,
+    /// The `INSERT` whose rows it gives.
+    pub fills: Option<Box<Change>>,
 }
 
 impl Sql {
@@ -28,7 +30,8 @@ impl Sql {
         while let Some(token) = tokens.next() {
             let is_called = tokens.peek().is_some_and(|next| next.is("("));
             sql.may_be_for_catalog |= is_catalog_word(token.text.trim_matches('"'), is_called);
-            sql.may_have_arrays |= token.is("[") || is_called && (token.is("any") || token.is("all"));
+            sql.needs_expansion |= token.is("[") || is_called && (token.is("any") || token.is("all"));
+            sql.needs_expansion |= token.is("preceding") || token.is("following");
         }
         sql
     }
@@ -115,7 +118,9 @@ impl Command {
             return Ok(Self::Query(Sql::new(text)));
         }
         if is_change(text) {
-            return Change::read(text).map(|(change, query)| Self::Change(change.into(), query.map(Sql::new)));
+            let (change, query) = Change::read(text)?;
+            let fills = (change.action == Action::Insert).then(|| change.clone().into());
+            return Ok(Self::Change(change.into(), query.map(|query| Sql { fills, ..Sql::new(query) })));
         }
         let mut eat = |choices: &[&str]| tokens.eat_any(choices);
         let command = match () {

@@ -10,7 +10,7 @@ use crate::{
     ApiError, Caller, Code, Credential, LOOK_FIRST, MAY_YET_HAPPEN, Query, Service,
     buffer::off_network_thread,
     cancellation::Cancellation,
-    statements::{Action, Change, Changed, Statement},
+    statements::{Action, Change, Changed, Statement, destinations},
     stream::RowStream,
 };
 use arrow_array::RecordBatch;
@@ -18,7 +18,7 @@ use baton_broker::{Answer, AsOf, QueryOptions, Stale};
 use baton_pg_catalog::Type;
 use baton_sql::{
     Description, Parameter, Rows,
-    pg_catalog::{Findings, Question, parameter_type},
+    pg_catalog::{Findings, Question, parameter_type, type_of},
 };
 use baton_types::in_flight::Reservation;
 use std::{
@@ -74,7 +74,7 @@ pub struct Output {
 pub fn expand(sql: &Sql, arguments: &[Argument]) -> Result<(Expanded, Reservation), ApiError> {
     let bytes = sql.text.len() + arguments.iter().map(Argument::bytes).sum::<usize>();
     let mut held = Reservation::new(bytes)?;
-    let expanded = off_network_thread(bytes, || arguments::expand(&sql.text, sql.may_have_arrays, arguments))?;
+    let expanded = off_network_thread(bytes, || arguments::expand(&sql.text, sql.needs_expansion, arguments))?;
     held.grow(expanded.sql.len().saturating_sub(sql.text.len()))?;
     Ok((expanded, held))
 }
@@ -99,20 +99,43 @@ impl Runner {
     pub async fn describe(&self, sql: &Sql, declared: &[Option<Type>]) -> Result<Description, ApiError> {
         let casts = off_network_thread(sql.text.len(), || arguments::casts(&sql.text));
         let mut known = declared.to_vec();
-        known.resize(declared.len().max(casts.last_key_value().map_or(0, |(place, _)| place + 1)), None);
+        let inserted = self.inserted_types(sql).await?;
+        let places = casts.keys().chain(inserted.iter().map(|(place, _)| place));
+        known.resize(declared.len().max(places.max().map_or(0, |place| place + 1)), None);
         for (place, cast) in casts.iter().filter(|(_, cast)| cast.is_final) {
             known[*place].get_or_insert(cast.kind);
         }
-        let mut description = self.infer(sql, &known).await?;
-        let left_open: Vec<_> =
-            casts.into_iter().filter(|(place, _)| description.parameters[*place].is_none()).collect();
-        if !left_open.is_empty() {
-            left_open.into_iter().for_each(|(place, cast)| known[place] = Some(cast.kind));
-            description = self.infer(sql, &known).await?;
+        let mut inserted_longs = Vec::new();
+        for (place, kind) in inserted {
+            if known[place].is_none() && *known[place].insert(kind) == Type::INT8 {
+                inserted_longs.push(place);
+            }
         }
+        let mut description = self.infer(sql, &known).await?;
+        known.resize(description.parameters.len(), None);
+        let settled = |(place, inferred): (usize, &Option<Type>)| match inferred {
+            None => casts.get(&place).map(|cast| cast.kind),
+            // These are written into the text, so the result's types go by that text.
+            Some(kind) if *kind == Type::INTERVAL => Some(*kind),
+            Some(_) => known[place],
+        };
+        let settled: Vec<_> = description.parameters.iter().enumerate().map(settled).collect();
+        if settled != known {
+            description = self.infer(sql, &settled).await?;
+        }
+        description.long_quantities.extend(inserted_longs);
         description.parameters.iter_mut().for_each(|kind| _ = kind.get_or_insert(Type::TEXT));
         description.long_quantities.retain(|_| self.client.cuts_fractions);
         Ok(description)
+    }
+
+    /// The places of the parameters that an `INSERT` stores as they are, each with its column's type.
+    async fn inserted_types(&self, sql: &Sql) -> Result<Vec<(usize, Type)>, ApiError> {
+        let Some(Change { name, columns, .. }) = sql.fills.as_deref() else { return Ok(Vec::new()) };
+        let caller = self.identify().await?;
+        let Some(table) = caller.catalog.table(name).filter(|_| caller.knows(name)) else { return Ok(Vec::new()) };
+        let values = off_network_thread(sql.text.len(), || destinations(&sql.text, columns, &table.spec));
+        Ok(values.iter().filter_map(|(value, to)| Some((value.parameter()?, type_of(&to.kind.field(""))))).collect())
     }
 
     /// Describes a query, with the parameters' types as far as they are `known` or can be inferred.
@@ -273,7 +296,10 @@ impl Runner {
             return Ok(None);
         }
         let (user, process_id) = (self.client.user.clone(), self.client.process_id);
-        let session = baton_pg_catalog::Session { user, process_id, settings: self.settings.current.all() };
+        let caller = self.identify().await?;
+        let tables = caller.catalog.tables.values().map(|table| &table.spec.name);
+        let writable = tables.filter(|name| caller.rows(name, baton_catalog::Right::Write).is_ok()).cloned().collect();
+        let session = baton_pg_catalog::Session { user, process_id, settings: self.settings.current.all(), writable };
         let question = Question { sql: text.into(), parameters: parameters.map(Vec::from), session };
         let ask = |snapshot| self.service.engine.ask_catalog(&question, snapshot);
         // Boxed, so that the future of every other query stays small.

@@ -1,18 +1,20 @@
 //! How the columns of a result become those of a table.
 
-use super::invalid;
-use crate::ApiError;
+use super::{invalid, syntax::plain_values};
+use crate::{ApiError, postgres::tokens::Token};
 use arrow_array::{
     ArrayRef, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
     types::{Float64Type, Int64Type},
 };
 use arrow_schema::Schema;
-use baton_decode::MAX_EXACT_WHOLE;
-use baton_sql::repeated;
+use baton_sql::{Parameter, repeated};
 use baton_types::{
-    Column, ColumnType, TIME, TableSpec, Value, Zone, scan::Expr, shaping::DeclaredColumn, time::DAY,
-    time_text::parse_time,
+    Column, ColumnType, TIME, TableSpec, Value, Zone, json,
+    scan::{Expr, Filter},
+    shaping::DeclaredColumn,
+    time::DAY,
+    time_text::{day_with_foreign_offset, parse_time},
 };
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc};
@@ -56,6 +58,53 @@ pub fn inserted(result: &Schema, names: &[String], table: &TableSpec) -> Result<
     of_result(result, names)
 }
 
+/// The [`plain_values`] of an `INSERT`'s query, each with the column that it goes to.
+pub fn destinations<'a>(
+    query: &'a str,
+    names: &[String],
+    table: &'a TableSpec,
+) -> Vec<(Token<'a>, &'a DeclaredColumn)> {
+    let filled: Vec<_> = match names {
+        [] => table.columns.queryable().map(Some).collect(),
+        _ => names.iter().map(|name| table.columns.find(name)).collect(),
+    };
+    plain_values(query).into_iter().filter_map(|(place, value)| Some((value, (*filled.get(place)?)?))).collect()
+}
+
+fn is_exact_as_double(long: i64) -> bool {
+    long as f64 as i128 == i128::from(long)
+}
+
+/// Refuses a whole number that its `double` column cannot hold. A fraction in another row would round it before [`convert`] sees it.
+pub fn require_exact_numbers(values: &[(Token, &DeclaredColumn)], parameters: &[Parameter]) -> Result<(), ApiError> {
+    for (value, to) in values.iter().filter(|(_, to)| to.kind == ColumnType::Double) {
+        let long = match value.parameter().and_then(|place| parameters.get(place)) {
+            Some(Parameter::Value(Value::Long(long))) => Some(*long),
+            _ => value.text.parse().ok(),
+        };
+        if let Some(long) = long.filter(|long| !is_exact_as_double(*long)) {
+            return Err(invalid(format!("the column {} is a double, which would round {long}; cast it", to.name)));
+        }
+    }
+    Ok(())
+}
+
+/// What a formula stores in a column of the type `to`, if that is the same in every row.
+fn constant(formula: &Expr, to: ColumnType) -> Option<Value> {
+    match formula {
+        Expr::Literal(Value::Long(long), _) if to == ColumnType::Double => {
+            is_exact_as_double(*long).then_some(Value::Double(*long as f64))
+        }
+        Expr::Literal(value, kind) => (kind.stored() == to.stored() || *value == Value::Null).then(|| value.clone()),
+        Expr::ToDouble(long) => constant(long, to),
+        Expr::Case(branches, otherwise) => match branches.iter().find(|(condition, _)| *condition != Filter::FALSE) {
+            Some((condition, value)) => constant(value, to).filter(|_| *condition == Filter::TRUE),
+            None => constant(otherwise, to),
+        },
+        _ => None,
+    }
+}
+
 /// Turns a result's rows into a table's stored columns.
 pub struct Mapping {
     /// For each column of the result, the table's.
@@ -76,8 +125,8 @@ impl Mapping {
         for column in table.columns.queryable().filter(|column| !targets.contains(column)) {
             let name = &column.name;
             match table.formulas.iter().find(|it| it.column.as_ref() == Some(name)).map(|it| &it.value) {
-                Some(Expr::Literal(value, kind)) if *kind == column.kind => {
-                    constants.push((column.clone(), value.clone()))
+                Some(formula) if let Some(value) = constant(formula, column.kind) => {
+                    constants.push((column.clone(), value))
                 }
                 None if name != TIME => {}
                 None => return Err(invalid(format!("every row needs a time; give the column {TIME}"))),
@@ -104,16 +153,21 @@ impl Mapping {
 /// Gives the values the column's type, if that changes none of them.
 fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn, zone: Option<Zone>) -> Result<ArrayRef, ApiError> {
     let longs = || values.as_primitive::<Int64Type>();
-    let is_exact = |long: i64| long.unsigned_abs() <= MAX_EXACT_WHOLE;
+    let are_arrays = from.element().is_some() && to.kind.element().is_some();
+    let elements = || values.as_string::<i32>().iter().flatten().flat_map(json::elements).flatten();
     match (from, to.kind) {
         _ if from == to.kind => Ok(values.clone()),
         _ if values.null_count() == values.len() => Ok(repeated(&Value::Null, to.kind, values.len())?),
-        (ColumnType::Long, ColumnType::Double) if longs().iter().flatten().all(is_exact) => {
+        _ if are_arrays && elements().all(|it| it == "null") => Ok(values.clone()),
+        (ColumnType::Long, ColumnType::Double) if longs().iter().flatten().all(is_exact_as_double) => {
             Ok(Arc::new(longs().unary::<_, Float64Type>(|long| long as f64)))
         }
         (ColumnType::String, ColumnType::Timestamp | ColumnType::Date) => {
             let read = |text| match to.kind {
-                ColumnType::Date => parse_time(text, None).filter(|time| time % DAY == 0),
+                ColumnType::Date => match day_with_foreign_offset(text, None) {
+                    Some(written) => parse_time(&written.day.to_string(), None).filter(|_| written.is_midnight),
+                    None => parse_time(text, None).filter(|time| time % DAY == 0),
+                },
                 _ => parse_time(text, zone),
             };
             let unreadable =

@@ -7,6 +7,7 @@ mod columns;
 mod syntax;
 mod write;
 
+pub use columns::destinations;
 pub use syntax::{Action, Change, is_change};
 
 use crate::{

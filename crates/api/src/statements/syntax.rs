@@ -2,7 +2,7 @@
 
 use crate::{
     ApiError, Code,
-    postgres::tokens::{self, Tokens, malformed},
+    postgres::tokens::{self, Token, Tokens, malformed},
 };
 use baton_pg_catalog::DATABASE;
 use baton_types::TableSpec;
@@ -99,6 +99,55 @@ impl Change {
     }
 }
 
+/// The items of a query's outermost `VALUES` and `SELECT` lists that are one token, but for a sign, brackets or an alias. Each
+/// comes with the place of its column.
+pub fn plain_values(query: &str) -> Vec<(usize, Token<'_>)> {
+    let (mut tokens, mut found, mut depth) = (Tokens::new(query), Vec::new(), 0);
+    while tokens.eat("(") {}
+    while let Some(token) = tokens.next() {
+        depth += nesting(token);
+        if depth == 0 && token.is("select") {
+            tokens.eat_any(&["distinct", "all"]);
+            read_list(&mut tokens, &mut found);
+        } else if depth == 0 && token.is("values") {
+            while tokens.eat_any(&["(", ") , ("]) {
+                read_list(&mut tokens, &mut found);
+            }
+            tokens.eat(")");
+        }
+    }
+    found
+}
+
+fn nesting(token: Token) -> i32 {
+    i32::from(token.is("(") || token.is("[")) - i32::from(token.is(")") || token.is("]"))
+}
+
+/// Consumes a list of values up to its end or a `*`, and adds the plain ones to `found`.
+fn read_list<'a>(tokens: &mut Tokens<'a>, found: &mut Vec<(usize, Token<'a>)>) {
+    let ends_item = |token: &Token| [",", ")", "from", "where", "union"].iter().any(|it| token.is(it));
+    for place in 0.. {
+        let (mut depth, mut words, mut is_star) = (0, Vec::new(), false);
+        while let Some(token) = tokens.peek().filter(|it| depth > 0 || !ends_item(it)) {
+            tokens.next();
+            (depth, is_star) = (depth + nesting(token), token.is("*"));
+            let is_sign = words.is_empty() && (token.is("-") || token.is("+"));
+            if words.len() < 4 && !is_sign && !token.is("(") && !token.is(")") {
+                words.push(token);
+            }
+        }
+        match words[..] {
+            _ if is_star => return,
+            [value] => found.push((place, value)),
+            [value, word, _] if word.is("as") => found.push((place, value)),
+            _ => {}
+        }
+        if !tokens.eat(",") {
+            return;
+        }
+    }
+}
+
 fn starts_query(mut tokens: Tokens) -> bool {
     while tokens.eat("(") {}
     tokens.eat_any(&["select", "with", "values"])
@@ -141,4 +190,19 @@ fn columns(tokens: &mut Tokens) -> Result<Vec<String>, ApiError> {
         }
     }
     Ok(names)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn plain_values_have_the_places_of_their_columns() {
+        for (query, wanted) in [
+            ("VALUES ($1, f($2, 1), ($3)), ($4 + 1, -5, ARRAY[$6, 1])", "0:$1 2:$3 1:5"),
+            ("WITH w AS (SELECT $1) SELECT (SELECT $2), $3 AS a FROM w UNION ALL SELECT $4, $5::date", "1:$3 0:$4"),
+            ("(SELECT $1, t.*, $2 FROM t)", "0:$1"),
+        ] {
+            let found = super::plain_values(query).into_iter().map(|(place, it)| format!("{place}:{}", it.text));
+            assert_eq!(found.collect::<Vec<_>>().join(" "), wanted);
+        }
+    }
 }

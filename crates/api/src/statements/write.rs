@@ -120,6 +120,9 @@ impl Statement<'_> {
         let load = OpenLoad::begin(self.service, begin).await?;
         let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
         let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
+        let (text, names) = (self.query.text, &self.change.columns);
+        let values = buffer::off_network_thread(text.len(), || columns::destinations(text, names, spec));
+        columns::require_exact_numbers(&values, self.parameters)?;
         let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
         self.load(load, &mapping, first, rest).await
     }

@@ -20,6 +20,15 @@ fn joined<T: ToString>(items: &[T]) -> Option<String> {
     (!items.is_empty()).then(|| items.iter().map(T::to_string).collect::<Vec<_>>().join(", "))
 }
 
+/// The name that queries have for a stored column, which keeps its first name when its column is renamed.
+fn present_name(table: &Table, stored: &str) -> String {
+    table.spec.columns.owner_of(stored).map_or(stored, |column| &column.name).to_owned()
+}
+
+fn present_names(table: &Table, stored: &[String]) -> Vec<String> {
+    stored.iter().map(|name| present_name(table, name)).collect()
+}
+
 fn keys_and_values(scan: &Scan) -> (Option<String>, Option<String>) {
     match &scan.output {
         Output::Groups { keys, aggregates } => (joined(keys), joined(aggregates)),
@@ -128,7 +137,9 @@ fn sample_rows<'a>(table: &Table, entries: impl Iterator<Item = &'a LoggedScan>)
         rows.push(Row::new(table, &id, kind, definition, declared.contains(&id)).used_by(uses));
     };
     for weight in &ladder.weights {
-        let (name, definition) = (&weight.column, serde_json::to_string(weight).expect("plain data"));
+        let mut shown = weight.clone();
+        shown.column = present_name(table, &weight.column);
+        let (name, definition) = (&weight.column, serde_json::to_string(&shown).expect("plain data"));
         add(
             ChoiceId::SampleWeight(name.clone()),
             "sample weight",
@@ -140,13 +151,17 @@ fn sample_rows<'a>(table: &Table, entries: impl Iterator<Item = &'a LoggedScan>)
         add(
             ChoiceId::SampleValues(name.clone()),
             "sample of values",
-            name.clone(),
+            present_name(table, name),
             &|_, method| matches!(method, Method::Values { column } if column.name == *name),
         );
     }
     for order in &ladder.orders {
-        let sorted = order.sort_by.first().zip(joined(&order.sort_by)).map(|(name, all)| (name, "sample order", all));
-        let indexed = order.indexes.iter().map(|name| (name, "sample index", name.clone()));
+        let sorted = order
+            .sort_by
+            .first()
+            .zip(joined(&present_names(table, &order.sort_by)))
+            .map(|(name, all)| (name, "sample order", all));
+        let indexed = order.indexes.iter().map(|name| (name, "sample index", present_name(table, name)));
         for (name, kind, definition) in sorted.into_iter().chain(indexed) {
             let picks = |entry: &LoggedScan, _: &Method| entry.scan.filter.values_of(name).is_some();
             add(ChoiceId::SampleOrder(name.clone()), kind, definition, &picks);
@@ -192,23 +207,27 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
     };
     if let Some(tenant) = table.tenant() {
         let is_declared = table.spec.tenant.is_some();
-        let row = Row::new(table, &ChoiceId::SortKey, "tenant", tenant.clone(), is_declared);
+        let row = Row::new(table, &ChoiceId::SortKey, "tenant", present_name(table, tenant), is_declared);
         let reason = (!is_declared).then(|| "all row filters went by it".to_owned());
         add_layout(Row { reason, since: None, ..row }, Layout { sort_by: vec![tenant.clone()], indexes: Vec::new() });
     }
-    if let Some(definition) = joined(&physical.spec.sort_by) {
+    // The files of a table with a key are sorted by a hidden column, which nobody has chosen.
+    if let Some(definition) = joined(&present_names(table, &physical.spec.sort_by)).filter(|_| !table.spec.has_key()) {
         let is_declared = physical.spec.sort_by == Choices::default().fixed_layout(&table.spec).sort_by;
         let row = Row::new(table, &ChoiceId::SortKey, "sort key", definition, is_declared);
         add_layout(row, Layout { sort_by: physical.spec.sort_by.clone(), indexes: Vec::new() });
     }
     for name in &physical.spec.indexes {
-        let row =
-            Row::new(table, &ChoiceId::Index(name.clone()), "index", name.clone(), table.spec.indexes.contains(name));
+        let shown = present_name(table, name);
+        let is_declared = table.spec.indexes.contains(name);
+        let row = Row::new(table, &ChoiceId::Index(name.clone()), "index", shown, is_declared);
         add_layout(row, Layout { sort_by: Vec::new(), indexes: vec![name.clone()] });
     }
     for kept in &physical.summaries {
         let definition = if to_admin || !table.is_confidential(&kept.definition) {
-            serde_json::to_string(&DeclaredSummary::of(&kept.definition)).expect("plain data")
+            let declared = table.spec.columns.declared_summary(&kept.definition);
+            serde_json::to_string(&DeclaredSummary::of(declared.as_ref().unwrap_or(&kept.definition)))
+                .expect("plain data")
         } else {
             HIDDEN.into()
         };

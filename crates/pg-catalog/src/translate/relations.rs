@@ -18,6 +18,16 @@ pub fn renamed<T>(mut columns: Vec<(String, T)>, alias: Option<&TableAlias>) -> 
     columns
 }
 
+/// The condition for a column of `USING`. Only the left side's column stays in view.
+fn merge_column(name: &str, left: &[Relation], right: &mut [Relation]) -> Result<String> {
+    let kept: Vec<_> = left.iter().flat_map(|it| &it.columns).filter(|(it, _)| it == name).collect();
+    let merged: Vec<_> = right.iter_mut().flat_map(|it| it.columns.extract_if(.., |(it, _)| it == name)).collect();
+    match (&kept[..], &merged[..]) {
+        ([(_, left)], [(_, right)]) => Ok(format!("{} = {}", left.sql, right.sql)),
+        _ => invalid(format!("each side of the join must have one column {name}")),
+    }
+}
+
 impl Scope {
     /// The item of `FROM` that repeats each row once for each element of the longest of its sets, if it has any.
     pub fn set_indexes(&self) -> Option<String> {
@@ -29,6 +39,7 @@ impl Scope {
 impl Translator {
     pub(super) fn joined(&mut self, from: &TableWithJoins) -> Result<String> {
         use JoinOperator::*;
+        let first = self.scope()?.relations.len();
         let mut sql = self.relation(&from.relation)?;
         for join in &from.joins {
             let (kind, constraint) = match &join.join_operator {
@@ -38,12 +49,19 @@ impl Translator {
                 FullOuter(constraint) => ("FULL JOIN", constraint),
                 _ => return unsupported("this kind of join"),
             };
+            let first_right = self.scope()?.relations.len();
+            let right = self.relation(&join.relation)?;
             let condition = match constraint {
-                JoinConstraint::On(condition) => Some(condition),
-                JoinConstraint::None => None,
-                JoinConstraint::Using(_) | JoinConstraint::Natural => return unsupported("a join without ON"),
+                JoinConstraint::On(condition) => self.condition(" ON ", Some(condition))?,
+                JoinConstraint::None => String::new(),
+                JoinConstraint::Using(names) if matches!(kind, "JOIN" | "LEFT JOIN") => {
+                    let (left, right) = self.scope()?.relations[first..].split_at_mut(first_right - first);
+                    let pairs = names.iter().map(|name| merge_column(&schema::qualified(name).1, left, right));
+                    format!(" ON {}", pairs.collect::<Result<Vec<_>>>()?.join(" AND "))
+                }
+                JoinConstraint::Using(_) | JoinConstraint::Natural => return unsupported("this join without ON"),
             };
-            sql += &format!(" {kind} {}{}", self.relation(&join.relation)?, self.condition(" ON ", condition)?);
+            sql += &format!(" {kind} {right}{condition}");
         }
         Ok(sql)
     }

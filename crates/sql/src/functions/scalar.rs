@@ -250,6 +250,11 @@ impl Scalar {
         self.zone
     }
 
+    /// The type of an argument, unless any will do.
+    pub fn takes_at(&self, place: usize) -> Option<ColumnType> {
+        (!self.definition.any_type.contains(&place)).then(|| self.definition.kind_at(place))
+    }
+
     pub fn takes_time_at(&self, place: usize) -> bool {
         self.definition.kind_at(place) == ColumnType::Timestamp
     }

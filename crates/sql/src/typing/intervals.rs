@@ -136,7 +136,7 @@ pub(super) fn multiple(interval: Operand, count: Operand) -> Result<Expr> {
     if !matches!(count.kind, Long | DayCount | Boolean | Null) {
         return Err(unsupported("an interval can only be multiplied by a BIGINT; add a CAST"));
     }
-    Ok(marker(MULTIPLE.into(), interval.kind, vec![interval.expr, count.to(Long).expr]))
+    Ok(marker(MULTIPLE.into(), interval.kind, vec![interval.expr, count.assumed(Long).expr]))
 }
 
 /// The length and the count of a [`multiple`].

@@ -98,9 +98,14 @@ impl Calendar {
         if let Expr::ScalarFunction(named) = &mut written
             && let [Expr::Cast(Cast { expr: value, .. }), label] = &mut named.args[..]
             && spelled(label).is_some_and(|it| it.starts_with("CAST "))
-            && matches!(Type::of_expr(value, schema), Text | Date | Midnight)
         {
-            written = mem::take(value);
+            match Type::of_expr(value, schema) {
+                Text | Date | Midnight => written = mem::take(value),
+                Time if Self::UTC.clock_reading(value, schema).is_some() => {
+                    return Self::without_zone(mem::take(value), schema);
+                }
+                _ => {}
+            }
         }
         cast(written, Local.arrow())
     }

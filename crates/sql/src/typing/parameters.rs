@@ -4,16 +4,19 @@
 //! the midnight of its own zone. A sum of longs is a long, so beside one a driver would cut 0.5 to 0.
 
 use super::{
-    Type, is_spelled_out,
+    Type, element_of, is_spelled_out,
+    nested::calls::{HAS_ALL, OVERLAPS},
     pass::{self, Scope},
-    subtypes,
+    shown_kind, subtypes,
 };
+use crate::{functions::Scalar, resolve::pg_catalog::postgres_type};
 use baton_pg_catalog::Type as PostgresType;
+use baton_types::ColumnType;
 use datafusion::{
     common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
-        BinaryExpr, Expr, LogicalPlan,
+        BinaryExpr, Expr, ExprSchemable, LogicalPlan,
         Operator::{Minus, Modulo, Plus},
         expr::{InSubquery, SetComparison},
     },
@@ -21,11 +24,12 @@ use datafusion::{
 use std::collections::{BTreeMap, BTreeSet};
 
 /// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
-/// for the first such value, the type of a sum that it is added to or stands in for, and otherwise `None`.
+/// for the first such value, the type of a sum that it is added to or stands in for, and otherwise `None`. Where that
+/// leaves the type open, it is the one that the first function with such an argument takes.
 pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<PostgresType>>> {
-    let mut found = BTreeMap::new();
+    let (mut found, mut taken) = (BTreeMap::new(), BTreeMap::new());
     pass::walk(plan.clone(), &mut |node, scope| {
-        let mut inference = Inference { scope, found: &mut found };
+        let mut inference = Inference { scope, found: &mut found, taken: &mut taken };
         let mut visit = |term: &Expr| {
             inference.visit(term);
             Ok(TreeNodeRecursion::Continue)
@@ -33,6 +37,9 @@ pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<Postgre
         node.apply_expressions(|expr| expr.apply(&mut visit))?;
         Ok(node)
     })?;
+    for (id, kind) in taken {
+        found.entry(id).or_default().get_or_insert(kind);
+    }
     Ok(found)
 }
 
@@ -55,6 +62,7 @@ pub fn quantities(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
 struct Inference<'a> {
     scope: Scope<'a>,
     found: &'a mut BTreeMap<String, Option<PostgresType>>,
+    taken: &'a mut BTreeMap<String, PostgresType>,
 }
 
 impl Inference<'_> {
@@ -63,6 +71,24 @@ impl Inference<'_> {
         match term {
             Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Date => {
                 self.note(&it.expr, Some(PostgresType::DATE))
+            }
+            Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Local => {
+                self.note(&it.expr, Some(PostgresType::TIMESTAMP))
+            }
+            Expr::Placeholder(_) if self.kind(term) == Type::Date => self.note(term, Some(PostgresType::DATE)),
+            Expr::ScalarFunction(call) => {
+                let is_numeric = self.kind(term) == Type::Double;
+                let takes = |place| match Scalar::of_function(&call.func) {
+                    Some(own) => own.takes_at(place),
+                    None => is_numeric.then_some(ColumnType::Double),
+                };
+                self.visit_call(call.name(), &call.args, takes)
+            }
+            Expr::WindowFunction(call) => self.visit_call(call.fun.name(), &call.params.args, |_| None),
+            Expr::BinaryExpr(BinaryExpr { left, op: Plus, right })
+                if [left, right].iter().any(|it| !is_spelled_out(it) && self.kind(it).is_day_or_time()) =>
+            {
+                [left, right].into_iter().for_each(|it| self.note(it, Some(PostgresType::INTERVAL)));
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 self.unify(&[left, right], matches!(op, Plus | Minus | Modulo));
@@ -80,6 +106,39 @@ impl Inference<'_> {
         }
     }
 
+    fn kind(&self, value: &Expr) -> Type {
+        Type::of_expr(value, self.scope.schema)
+    }
+
+    /// `takes` gives the type of each argument that is not listed here.
+    fn visit_call(&mut self, name: &str, arguments: &[Expr], takes: impl Fn(usize) -> Option<ColumnType>) {
+        let schema = self.scope.schema;
+        let beside = || arguments.iter().filter_map(|it| it.get_type(schema).ok()).find(|it| !it.is_null());
+        for (place, argument) in arguments.iter().enumerate() {
+            let Expr::Placeholder(placeholder) = argument else { continue };
+            let kind = match (name, place) {
+                ("ntile" | "chr", 0)
+                | (
+                    "round" | "trunc" | "left" | "right" | "lpad" | "rpad" | "repeat" | "lag" | "lead" | "nth_value",
+                    1,
+                )
+                | ("substr" | "array_offset" | "array_ordinal" | "array_slice", 1..)
+                | ("split_part", 2) => Some(ColumnType::Long),
+                ("coalesce" | "greatest" | "least" | "nullif" | OVERLAPS | HAS_ALL, _) | ("lag" | "lead", 2) => {
+                    beside().map(|it| shown_kind(&it))
+                }
+                ("any_equals" | "scalar_in_array" | "array_prepend", 0)
+                | ("array_offset_of" | "array_ordinal_of", 1) => {
+                    beside().and_then(|it| element_of(&it).map(shown_kind))
+                }
+                _ => takes(place),
+            };
+            if let Some(kind) = kind.filter(|it| *it != ColumnType::String) {
+                self.taken.entry(placeholder.id.clone()).or_insert(postgres_type(kind));
+            }
+        }
+    }
+
     fn note(&mut self, value: &Expr, kind: Option<PostgresType>) {
         if let Expr::Placeholder(placeholder) = value {
             self.found.entry(placeholder.id.clone()).or_insert(kind);
@@ -93,13 +152,15 @@ impl Inference<'_> {
         if !values.iter().any(|it| matches!(it, Expr::Placeholder(_))) || typed().next().is_none() {
             return;
         }
-        let kind = |value: &&Expr| Type::of_expr(value, self.scope.schema);
+        let kind = |value: &&Expr| self.kind(value);
         let finer = match typed().any(|it| self.scope.is_sum(it)) {
             true if !keeps_digits => Some(PostgresType::NUMERIC),
             true if values.iter().any(|it| kind(it) == Type::Double) => Some(PostgresType::FLOAT8),
             true => Some(PostgresType::INT8),
             false if typed().all(|it| kind(it) == Type::Date) => Some(PostgresType::DATE),
-            false => typed().all(|it| self.scope.is_from_date(it)).then_some(PostgresType::TIMESTAMP),
+            false => typed()
+                .all(|it| kind(it) == Type::Local || self.scope.is_from_date(it))
+                .then_some(PostgresType::TIMESTAMP),
         };
         values.iter().for_each(|value| self.note(value, finer));
     }

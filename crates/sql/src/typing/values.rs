@@ -112,7 +112,7 @@ impl Parameter {
     }
 
     /// Returns the type of the slot that can stand for the parameter, or `None` if it must be written into the query.
-    pub(crate) fn kind(&self) -> Option<ColumnType> {
+    pub fn kind(&self) -> Option<ColumnType> {
         Some(match self {
             Self::Timestamp(_) => ColumnType::Timestamp,
             Self::Value(Value::Null) | Self::Array(_) | Self::Null(_) | Self::Decimal(_) => return None,

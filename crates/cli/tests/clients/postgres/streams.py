@@ -97,9 +97,10 @@ class Streams(unittest.TestCase):
         sql = f"SELECT 1 / (n - {ROWS // 2}) AS n, s FROM big"
         with psycopg.connect(PG) as connection, connection.cursor("c") as cursor:
             self.assertEqual(len(cursor.execute(sql).fetchmany(10)), 10)
-            for _ in range(2):
-                self.assertRaisesRegex(psycopg.Error, "zero", cursor.fetchmany, ROWS)
-            self.assertRaisesRegex(psycopg.Error, "zero", cursor.fetchall)
+            for fetch in [lambda: cursor.fetchmany(ROWS)] * 2 + [cursor.fetchall]:
+                # The savepoint lets the transaction go on after the error.
+                with self.assertRaisesRegex(psycopg.Error, "zero"), connection.transaction():
+                    fetch()
             self.assertRaises(psycopg.Error, cursor.fetchall)
         for read in CLIENTS:
             with self.subTest(read.__name__):

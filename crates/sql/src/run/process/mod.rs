@@ -354,7 +354,9 @@ impl Pool {
         match ended {
             Ok(attempt) => Ok(attempt),
             Err(Failure::Pipe(_)) if had_run_out => Ok(Attempt::OutOfMemory),
-            Err(Failure::Pipe(error)) => Err(protocol::broken(error)),
+            Err(Failure::Pipe(error)) => {
+                Err(QueryError::Unavailable(format!("the query's worker process has ended ({error}); try again")))
+            }
             Err(Failure::Query(error)) => Err(error),
         }
     }
