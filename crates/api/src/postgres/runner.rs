@@ -21,10 +21,7 @@ use baton_sql::{
     pg_catalog::{Findings, Question, parameter_type, type_of},
 };
 use baton_types::in_flight::Reservation;
-use std::{
-    hash::{DefaultHasher, Hash, Hasher},
-    sync::Arc,
-};
+use std::sync::Arc;
 use tokio::time::Instant;
 
 /// The identity of a session's client.
@@ -261,11 +258,9 @@ impl Runner {
         self.stale.drain(..).try_for_each(|stale| link.notice(&format!("stale: {stale}")))
     }
 
-    /// Changes with the definition of any table, once this broker has heard of that.
+    /// Changes with the definition of any table or view, once this broker has heard of that.
     pub fn definitions_tag(&self) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        self.service.broker.newest().tables.values().for_each(|table| (table.id, table.declared_at).hash(&mut hasher));
-        hasher.finish()
+        self.service.broker.newest().definitions_mark()
     }
 
     /// Fails if the client's rights have changed, as far as this broker has heard. That costs no read of the catalog.
