@@ -1,7 +1,7 @@
 //! Converts between our errors and DataFusion's. A [`QueryError`] tells the client what to do next, so [`classify`]
 //! sorts DataFusion's errors into its kinds.
 
-use crate::resolve::scopes::as_written;
+use crate::resolve::{ambiguous, scopes::as_written};
 use baton_types::{QueryError, work_budget};
 use datafusion::{
     arrow::error::ArrowError,
@@ -94,6 +94,11 @@ pub fn classify(error: DataFusionError) -> QueryError {
             ParserError::RecursionLimitExceeded => QueryError::TooLarge("the query is nested too deeply".into()),
         },
         DataFusionError::SchemaError(error, _) => QueryError::Invalid(match &**error {
+            SchemaError::FieldNotFound { field, valid_fields }
+                if valid_fields.iter().any(|it| ambiguous::lost_name(&it.name) == Some(&field.name)) =>
+            {
+                ambiguous::message(&field.name)
+            }
             SchemaError::FieldNotFound { field, valid_fields } => {
                 let near = valid_fields.iter().find(|it| it.name.eq_ignore_ascii_case(&field.name));
                 let hint = near.map_or(String::new(), |it| format!("; did you mean {}?", as_written(&it.flat_name())));

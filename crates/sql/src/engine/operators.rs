@@ -44,7 +44,7 @@ impl Engine {
         gate: &Gate,
     ) -> Result<Rows, QueryError> {
         let BoundPlan { plan, scans, .. } = bound;
-        let (fetched, _held) = if plan.is_projection {
+        let (mut fetched, _held) = if plan.is_projection {
             // Shares would be of no use, since the result is as large as the scan's.
             let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot, gate).await?;
             let held = Reservation::new(execute::bytes(&rows))?;
@@ -60,6 +60,7 @@ impl Engine {
             let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
             self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot, gate), scan)).collect()).await?
         };
+        share_results(bound, &mut fetched);
         match self.run_directly(plan, &fetched).await? {
             Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
             None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot, gate)).await,
@@ -113,5 +114,17 @@ impl Engine {
         }
         let prefetched = prefetched((0..scans.len()).map(|place| bound.scan(place)), fetched);
         Box::pin(processes.run(statement, &prefetched, snapshot, gate)).await
+    }
+}
+
+/// Gives equal scans the same result, as a worker process does. See [`crate::optimizer::inexact`].
+fn share_results(bound: &BoundPlan, fetched: &mut [Fetched]) {
+    for later in 1..fetched.len() {
+        if let Some(scan) = bound.scan(later)
+            && let Some(first) = (0..later).find(|earlier| bound.scan(*earlier) == Some(scan))
+            && let Some(rows) = fetched[first].whole()
+        {
+            fetched[later] = Fetched::Whole(rows.clone());
+        }
     }
 }

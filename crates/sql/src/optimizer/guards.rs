@@ -34,7 +34,8 @@ use std::{cell::RefCell, mem, sync::Arc};
 const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
 
 pub(super) fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
-    is_fallible_cast(term, schema) || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()))
+    is_fallible_cast(term, schema)
+        || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()) && call.name() != super::inexact::PIN)
 }
 
 /// Whether a value of a `SELECT` list is taken apart, as one with `IN (SELECT ...)` is to make a join.

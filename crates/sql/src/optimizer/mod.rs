@@ -10,6 +10,7 @@ mod detach;
 pub mod exact;
 pub mod first_rows;
 pub mod guards;
+pub mod inexact;
 pub mod joins;
 pub mod needed;
 pub mod order;
@@ -82,6 +83,10 @@ impl LogicalOptimizer {
         per_outer_row: bool,
         config: &dyn OptimizerConfig,
     ) -> Result<LogicalPlan> {
+        inexact::while_pinned(plan, |plan| self.apply_rules(plan, per_outer_row, config))
+    }
+
+    fn apply_rules(&self, plan: LogicalPlan, per_outer_row: bool, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
         // DataFusion's optimizer begins by refusing the subqueries that its own rules could not turn into joins.
         let plan = order::drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
         let plan =

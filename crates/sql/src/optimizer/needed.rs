@@ -54,6 +54,59 @@ pub fn column_at(plan: &LogicalPlan, place: usize) -> Expr {
     Expr::Column(Column::from(plan.schema().qualified_field(place)))
 }
 
+/// An operator that a plan has several times, as it has those of a `WITH` query that is used twice.
+pub struct Copies {
+    node: LogicalPlan,
+    count: usize,
+    /// The columns that matter to any of the copies.
+    columns: Places,
+}
+
+/// Says which columns matter to an operator, given those of its own that are needed.
+type Matter<'a> = &'a dyn Fn(&LogicalPlan, &Places) -> Result<Places>;
+
+/// Finds the wanted operators that have copies.
+pub fn of_copies(plan: &LogicalPlan, is_wanted: &dyn Fn(&LogicalPlan) -> bool, columns: Matter) -> Result<Vec<Copies>> {
+    let mut found = Vec::<Copies>::new();
+    plan.apply_with_subqueries(|node| {
+        if is_wanted(node) {
+            match found.iter_mut().find(|copies| copies.node == *node) {
+                Some(copies) => copies.count += 1,
+                None => found.push(Copies { node: node.clone(), count: 1, columns: Places::new() }),
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    found.retain(|copies| copies.count > 1);
+    if !found.is_empty() {
+        add_columns(plan, &all_places(plan), &mut found, columns)?;
+    }
+    found.retain(|copies| !copies.columns.is_empty());
+    Ok(found)
+}
+
+fn add_columns(plan: &LogicalPlan, needed: &Places, found: &mut [Copies], columns: Matter) -> Result<()> {
+    if let Some(copies) = found.iter_mut().find(|copies| copies.node == *plan) {
+        copies.columns.extend(columns(plan, needed)?);
+    }
+    plan.apply_subqueries(|subquery| {
+        add_columns(subquery, &all_places(subquery), found, columns).map(|()| TreeNodeRecursion::Continue)
+    })?;
+    plan.inputs().into_iter().try_for_each(|input| add_columns(input, &needed_of(input, plan, needed)?, found, columns))
+}
+
+/// Rewrites each of the `found` copies, after its inputs, given the columns that matter to any of them.
+pub fn rewrite_copies(
+    plan: LogicalPlan,
+    found: &[Copies],
+    rewrite: &dyn Fn(LogicalPlan, &Places) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
+    let copies = found.iter().find(|copies| copies.node == plan);
+    let below = |part| rewrite_copies(part, found, rewrite).map(Transformed::yes);
+    let plan = plan.map_subqueries(below)?.data.map_children(below)?.data;
+    if let Some(copies) = copies { rewrite(plan, &copies.columns) } else { Ok(plan) }
+}
+
 /// Makes null of the columns below each `UNNEST` that nothing above it reads, since it copies them for each element. After
 /// pushdown, the array's own text is one of them.
 pub fn blank_below_unnests(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -6,13 +6,13 @@
 
 use super::{
     columns,
-    needed::{Places, all_places, column_at, needed_of},
+    needed::{self, Places, column_at, needed_of},
     order::{
         BY_POSITION, ORDERED_AGGREGATES, depends_on_ties, has_own_order, is_ordered, is_whole, shows_order, window_call,
     },
 };
 use datafusion::{
-    common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
+    common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,
     logical_expr::{
         Aggregate, Expr, LogicalPlan, Projection, Sort, SortExpr, SubqueryAlias, Window, WindowFrameBound,
@@ -21,47 +21,12 @@ use datafusion::{
         expr_rewriter::NamePreserver,
     },
 };
-use std::{collections::HashMap, sync::Arc};
-
-#[derive(Default)]
-struct Copies {
-    count: usize,
-    /// The columns of the operator's input that any copy needs.
-    needed: Places,
-}
+use std::sync::Arc;
 
 /// The plan's types must be resolved, and it must not be optimized yet, so that its copies are still equal.
-#[expect(clippy::mutable_key_type, reason = "a plan's hash covers nothing that can change")]
 pub fn settle_in_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut choices = 0;
-    plan.apply_with_subqueries(|node| {
-        choices += usize::from(chooses(node));
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    if choices < 2 {
-        return Ok(plan);
-    }
-    let mut found = HashMap::new();
-    find_choices(&plan, &all_places(&plan), &mut |node, needed| {
-        let copies: &mut Copies = found.entry(node.clone()).or_default();
-        copies.count += 1;
-        copies.needed.extend(needed);
-    })?;
-    found.retain(|_, copies| copies.count > 1 && !copies.needed.is_empty());
-    if found.is_empty() {
-        return Ok(plan);
-    }
-    rewrite(plan, &|node| found.get(node).map(|copies| &copies.needed)).data()
-}
-
-fn rewrite<'a>(
-    plan: LogicalPlan,
-    needed_by_copies: &dyn Fn(&LogicalPlan) -> Option<&'a Places>,
-) -> Result<Transformed<LogicalPlan>> {
-    let needed = chooses(&plan).then(|| needed_by_copies(&plan)).flatten();
-    let plan = plan.map_subqueries(|subquery| rewrite(subquery, needed_by_copies))?.data;
-    let plan = plan.map_children(|input| rewrite(input, needed_by_copies))?.data;
-    Ok(Transformed::yes(if let Some(needed) = needed { settle(plan, needed)? } else { plan }))
+    let copies = needed::of_copies(&plan, &chooses, &|node, needed| needed_of(node.inputs()[0], node, needed))?;
+    if copies.is_empty() { Ok(plan) } else { needed::rewrite_copies(plan, &copies, &settle) }
 }
 
 /// Whether the operator's result depends on the order of rows that tie. One that follows a subquery's order leaves the choice to
@@ -89,21 +54,6 @@ fn takes_keys(call: &WindowFunction, rows: &LogicalPlan) -> bool {
     depends_on_ties(call)
         && (has_own_order(call) || !is_ordered(rows))
         && (BY_POSITION.contains(&name) || frame.units == WindowFrameUnits::Rows || is_whole(frame) || is_first_of_all)
-}
-
-/// Reports each operator that [`chooses`], with the columns of its input on which the `needed` ones of `plan` depend.
-fn find_choices(plan: &LogicalPlan, needed: &Places, report: &mut dyn FnMut(&LogicalPlan, &Places)) -> Result<()> {
-    plan.apply_subqueries(|subquery| {
-        find_choices(subquery, &all_places(subquery), report).map(|()| TreeNodeRecursion::Continue)
-    })?;
-    for input in plan.inputs() {
-        let needed = needed_of(input, plan, needed)?;
-        if chooses(plan) {
-            report(plan, &needed);
-        }
-        find_choices(input, &needed, report)?;
-    }
-    Ok(())
 }
 
 fn project(values: Vec<Expr>, rows: LogicalPlan) -> Result<LogicalPlan> {

@@ -32,7 +32,7 @@ use crate::{
         input_names,
         pg_catalog::{parameter_type, postgres_type},
         scopes,
-        views::{ViewPlans, listing},
+        views::{self, ViewPlans, listing},
     },
     rewrite::{self, Now, aggregate_names, relations::DruidRelations},
     run::{
@@ -342,6 +342,7 @@ impl Planner {
             shows_draws: false,
             used: Default::default(),
             plan_view: None,
+            view: None,
             named: Default::default(),
         }
     }
@@ -376,7 +377,7 @@ impl Planner {
         let now = now.map_or(Now::Slot(slots.len()), Now::Known);
         let scope = Scope { snapshot, calendar, now, slots, views: ViewPlans::default() };
         let ResolvedText { is_plain, mut logical, tables, named } =
-            self.resolve_text(parsed, &query.parameters, &scope)?;
+            self.resolve_text(parsed, &query.parameters, None, &scope)?;
         if lists_columns {
             logical = listing::columns(&self.analyze(logical, query.zone, query.dialect)?.1)?;
         }
@@ -390,11 +391,17 @@ impl Planner {
     }
 
     /// Resolves the names of a query or of a view.
-    fn resolve_text(&self, mut parsed: parse::Parsed, parameters: &[Argument], scope: &Scope) -> Result<ResolvedText> {
+    fn resolve_text(
+        &self,
+        mut parsed: parse::Parsed,
+        parameters: &[Argument],
+        view: Option<&ViewSpec>,
+        scope: &Scope,
+    ) -> Result<ResolvedText> {
         let &Scope { snapshot, calendar, now, ref slots, ref views } = scope;
         let plan_view = |view| {
             views.plan(view, |view| {
-                parse_and(&view.sql, false, |parsed| self.resolve_text(parsed, &[], scope))
+                parse_and(&view.sql, false, |parsed| self.resolve_text(parsed, &[], Some(view), scope))
                     .map(|it| (it.logical, it.tables))
             })
         };
@@ -406,6 +413,7 @@ impl Planner {
         let mut names = NameResolver {
             shows_draws: parsed.names_draws,
             plan_view: Some(&plan_view),
+            view,
             ..self.names(calendar, Some(snapshot))
         };
         let mut tree = parsed.query;
@@ -499,6 +507,9 @@ impl Planner {
                 };
                 let logical =
                     self.optimizer.optimize(with_guards(logical, per_outer_row)?, per_outer_row, &self.context())?;
+                if !views.is_empty() {
+                    views::columns::require_present(&logical)?;
+                }
                 // The optimizer joins the conditions of a subquery to those above it, which they then guard too.
                 let logical =
                     if per_outer_row { guards::copy_into_joined(logical)? } else { with_guards(logical, false)? };

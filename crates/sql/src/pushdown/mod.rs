@@ -26,7 +26,7 @@ pub use upgrade::{FormatGuard, zone_rules};
 use crate::{
     definitions::summary::Kept,
     error::invalid,
-    optimizer::joins::Sizes,
+    optimizer::{inexact, joins::Sizes},
     pushdown::template::{Condition, Template},
     resolve::catalog::{PlanSource, SourceKind},
 };
@@ -66,7 +66,7 @@ pub fn push_down(plan: LogicalPlan, regrouping: Regrouping) -> Result<(LogicalPl
             (None, LogicalPlan::Aggregate(aggregate)) => {
                 regroup::in_two_steps(aggregate, regrouping, scans)?.inspect(|_| regrouped = true)
             }
-            _ => None,
+            _ => inexact::unpinned(&node)?,
         };
         scans += usize::from(pushed.is_some());
         Ok(pushed.map_or(Transformed::no(node), Transformed::yes))
@@ -212,6 +212,9 @@ pub fn project_as(input: LogicalPlan, columns: Vec<Expr>, schema: &DFSchema) -> 
 impl OperatorChain {
     /// Flattens `plan`, or returns `None` if it is not a chain of operators over one table that can be pushed down.
     fn of(plan: &LogicalPlan) -> Option<Self> {
+        if inexact::is_pin(plan) {
+            return None;
+        }
         if let Some((window, rows)) = crate::optimizer::first_rows::chosen_by(plan) {
             return first_row::chain(window, rows);
         }

@@ -57,7 +57,7 @@ pub enum Comparison {
 }
 
 /// A [`Filter`] with holes. Like a filter, a condition is true or false for each row, and never null.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub enum Condition {
     Fixed(Filter),
     All(Vec<Condition>),
@@ -75,6 +75,14 @@ pub enum Condition {
 }
 
 impl Template {
+    /// Whether both are the same scan, and that aggregates doubles.
+    pub fn rounds_like(&self, other: &Self) -> bool {
+        let Output::Groups { keys, .. } = &self.scan.output else { return false };
+        (&self.table, &self.condition, &self.scan, &self.stages)
+            == (&other.table, &other.condition, &other.scan, &other.stages)
+            && self.scan.result_columns()[keys.len()..].iter().any(|column| column.kind == ColumnType::Double)
+    }
+
     pub fn new(table: String, condition: Condition, mut scan: Scan, stages: Vec<Arc<Scan>>) -> Self {
         let parts = if let Condition::All(parts) = &condition { &parts[..] } else { &[] };
         scan.filter = split(all(parts.iter().filter_map(|part| part.bind(&[]).ok()))).1;

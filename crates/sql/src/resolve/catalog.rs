@@ -5,7 +5,10 @@ use crate::{
     error::invalid,
     functions::{self, Library},
     pushdown::template::Template,
-    resolve::{information::View, views::ViewPlan},
+    resolve::{
+        information::View,
+        views::{self, ViewPlan},
+    },
     rewrite::lookup_calls,
     typing::{nested::calls, planned_schema},
 };
@@ -80,6 +83,8 @@ pub struct NameResolver<'a> {
     /// The definitions that the plan relies on.
     pub used: RefCell<Vec<Arc<TableSpec>>>,
     pub plan_view: Option<PlanView<'a>>,
+    /// The view whose text this is.
+    pub view: Option<&'a ViewSpec>,
     /// The users' tables and views that the text itself names.
     pub named: RefCell<BTreeSet<String>>,
 }
@@ -125,9 +130,13 @@ impl NameResolver<'_> {
 impl ContextProvider for NameResolver<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
         let missing = || invalid(format!("there is no table {name}; INFORMATION_SCHEMA.TABLES lists them"));
-        match self.find(&name) {
-            Some(table) => Ok(Arc::new(table)),
-            None => Ok(self.find_view(&name).ok_or_else(missing)??),
+        let source: Arc<dyn TableSource> = match self.find(&name) {
+            Some(table) => Arc::new(table),
+            None => self.find_view(&name).ok_or_else(missing)??,
+        };
+        match self.view.filter(|_| name.schema().is_none_or(|schema| schema == TABLES)) {
+            Some(view) => views::columns::as_known_to(view, name.table(), source),
+            None => Ok(source),
         }
     }
 

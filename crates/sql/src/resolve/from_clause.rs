@@ -1,20 +1,19 @@
 //! Corrects what DataFusion makes of the relations after `FROM`, before it plans the rest of a `SELECT` on them.
 
 use crate::{
-    error::unsupported,
+    error::{invalid, unsupported},
     optimizer::forget_dependencies,
     parse::walk,
-    resolve::{input_names, scopes},
-    rewrite::REPEATED,
+    resolve::{ambiguous, input_names},
 };
 use datafusion::{
     common::{
-        Column,
+        Column, TableReference,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
     logical_expr::{
-        Expr, JoinConstraint, JoinType, LogicalPlan, Projection,
+        Expr, JoinConstraint, JoinType, LogicalPlan, LogicalPlanBuilder,
         planner::{PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning},
     },
     sql::sqlparser::ast::{
@@ -119,7 +118,8 @@ impl VisitorMut for Bracketer {
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         let is_join =
             |from: &TableWithJoins| !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. });
-        if select.from.len() > 1 || select.from.iter().any(is_join) {
+        // In a subquery, an ambiguous name would be looked for in the query around.
+        if self.depth > 0 || select.from.len() > 1 || select.from.iter().any(is_join) {
             self.bracket(select);
         }
         ControlFlow::Continue(())
@@ -183,6 +183,17 @@ pub struct Relations {
 }
 
 impl Relations {
+    fn plan_as_usual(&self, relation: TableFactor, context: &mut dyn RelationPlannerContext) -> Result<LogicalPlan> {
+        // DataFusion would also look up the table that a `WITH` query hides, which would then count as read.
+        if let TableFactor::Table { name, alias, args: None, .. } = &relation
+            && let Some(rows) = context.get_cte(&context.object_name_to_table_reference(name.clone())?)
+        {
+            return alias.iter().try_fold(rows.clone(), with_alias);
+        }
+        self.is_handing_back.store(true, Relaxed);
+        context.plan(relation)
+    }
+
     /// The columns of these items after a `FROM`, if they were noted.
     pub fn columns(&self, from: &[TableWithJoins]) -> Option<Vec<Merged>> {
         let seen = self.seen.lock().unwrap();
@@ -209,17 +220,7 @@ impl RelationPlanner for Relations {
                 return Err(unsupported("a join with USING or NATURAL cannot have an alias; select from it instead"));
             }
         }
-        // DataFusion would also look up the table that the `WITH` query hides, which would then count as read.
-        if let TableFactor::Table { name, alias, args: None, .. } = &relation
-            && let Some(rows) = context.get_cte(&context.object_name_to_table_reference(name.clone())?)
-        {
-            let rows = forget_merged_columns(forget_dependencies(rows.clone())?)?;
-            return Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(rows, alias.clone()))));
-        }
-        let private_alias = scopes::take_private_alias(&mut relation);
-        self.is_handing_back.store(true, Relaxed);
-        let plan = context.plan(relation)?;
-        let plan = forget_dependencies(if private_alias.is_some() { hide_ambiguous_columns(plan)? } else { plan })?;
+        let plan = forget_dependencies(ambiguous::mark(self.plan_as_usual(relation, context)?)?)?;
         // Its outer columns would be taken from the nearest query that has their names.
         if is_distant && !plan.all_out_ref_exprs().is_empty() {
             return Err(unsupported("a WITH query that reads the outer row cannot be used in a further subquery"));
@@ -234,24 +235,19 @@ impl RelationPlanner for Relations {
             self.seen.lock().unwrap().insert(label, columns);
         }
         let plan = if is_whole { forget_merged_columns(plan)? } else { plan };
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, private_alias))))
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }
 
-/// Keeps the columns that share a name under a `*`, but lets no name find them. An alias would leave the name to the first, and
-/// show the others under new ones.
-fn hide_ambiguous_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut counts = HashMap::<&str, usize>::new();
-    plan.schema().fields().iter().for_each(|field| *counts.entry(field.name()).or_default() += 1);
-    if counts.len() == plan.schema().fields().len() {
-        return Ok(plan);
+fn with_alias(rows: LogicalPlan, TableAlias { name, columns, .. }: &TableAlias) -> Result<LogicalPlan> {
+    let (own, mut rows) = (rows.schema().columns(), LogicalPlanBuilder::from(rows));
+    if !columns.is_empty() {
+        if columns.len() != own.len() {
+            return Err(invalid(format!("{name} has {} columns, but {} names for them", own.len(), columns.len())));
+        }
+        rows = rows.project(own.into_iter().zip(columns).map(|(own, new)| Expr::Column(own).alias(&new.name.value)))?;
     }
-    let hide = |(place, column): (usize, Column)| match counts[&*column.name] {
-        1 => Expr::Column(column),
-        _ => Expr::Column(column.clone()).alias(format!("{}{REPEATED}{REPEATED}{place}", column.name)),
-    };
-    let columns = plan.schema().columns().into_iter().enumerate().map(hide).collect();
-    Projection::try_new(columns, plan.into()).map(LogicalPlan::Projection)
+    rows.alias(TableReference::bare(&*name.value))?.build()
 }
 
 /// DataFusion would let a `USING` inside a subquery hide the columns of those outer tables that have the same names.
@@ -287,6 +283,13 @@ fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) 
         let is_inner = matches!(last.join_operator, JoinOperator::Join(_) | JoinOperator::Inner(_));
         if !is_inner && join.join_type == JoinType::Inner {
             return Err(unsupported("the sides of this NATURAL outer join have no column in common; write ON TRUE"));
+        }
+        for (own, other) in [(&left, &right), (&right, &left)] {
+            let is_shared =
+                |name: &&str| other.iter().any(|it| ambiguous::lost_name(&it[0].name).unwrap_or(&it[0].name) == *name);
+            if let Some(name) = own.iter().filter_map(|it| ambiguous::lost_name(&it[0].name)).find(is_shared) {
+                return Err(ambiguous::error(name));
+            }
         }
         keys.sort_by_key(|(key, _)| place(&left, key));
     }

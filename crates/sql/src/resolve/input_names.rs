@@ -9,6 +9,7 @@ use crate::{
     functions,
     parse::walk,
     resolve::{
+        ambiguous,
         from_clause::{self, Merged, Relations},
         implied_time,
     },
@@ -173,6 +174,9 @@ pub fn reference(column: &Column) -> Expr {
 
 /// The one input that is called `name`, if its table has a name.
 fn input<'a>(inputs: &'a [Merged], name: &str) -> Result<Option<&'a Merged>> {
+    if inputs.iter().any(|merged| ambiguous::lost_name(&merged[0].name) == Some(name)) {
+        return Err(ambiguous::error(name));
+    }
     match inputs.iter().filter(|merged| merged[0].name == name).collect::<Vec<_>>()[..] {
         [] => Ok(None),
         [merged] => Ok(merged[0].relation.is_some().then_some(merged)),

@@ -1,5 +1,6 @@
 //! Finds the table, view, function or column that each name in a query means, as DataFusion makes a plan of the syntax tree.
 
+pub mod ambiguous;
 pub mod catalog;
 pub mod from_clause;
 mod implied_time;

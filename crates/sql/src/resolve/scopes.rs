@@ -21,15 +21,14 @@ pub fn apply(query: &mut Query) {
     let _ = walk::visit_mut(query, &mut Scopes(Vec::new()));
 }
 
-/// The alias that [`apply`] has given to a subquery, which is left without one.
-pub fn take_private_alias(relation: &mut TableFactor) -> Option<TableAlias> {
-    let TableFactor::Derived { alias, .. } = relation else { return None };
-    alias.take_if(|alias| alias.name.quote_style.is_none() && alias.name.value.starts_with(UNNAMED))
+/// Whether [`apply`] has given this alias.
+pub fn is_private(alias: &str) -> bool {
+    alias.starts_with(UNNAMED)
 }
 
 /// A column's whole name without the parts that [`apply`] has added, for a message.
 pub fn as_written(column: &str) -> &str {
-    let is_ours = |(start, _): &(&str, &str)| *start == OUTER_SCHEMA || start.starts_with(UNNAMED);
+    let is_ours = |(start, _): &(&str, &str)| *start == OUTER_SCHEMA || is_private(start);
     column.split_once('.').filter(is_ours).map_or(column, |(_, rest)| rest)
 }
 

@@ -1,6 +1,6 @@
 //! Forms of `GROUP BY`, `HAVING`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
 
-use super::{Rewriter, number};
+use super::{Rewriter, number, output::without_quotes, take};
 use crate::{
     error::flow,
     functions,
@@ -60,11 +60,14 @@ impl Rewriter<'_> {
     /// `SELECT SUM(cost) AS cost ... HAVING cost > 5` tests the sum. Functions must have DataFusion's names by now.
     pub(super) fn resolve_aliases_in_having(&mut self, select: &mut Select) -> Result<()> {
         let Some(having) = &mut select.having else { return Ok(()) };
+        *having = without_quotes(take(having));
         let aliased = select.projection.iter().filter_map(|item| match item {
             SelectItem::ExprWithAlias { expr, alias } => Some((alias.value.as_str(), expr)),
             _ => None,
         });
-        let mut resolver = AliasResolver { rewriter: self, aliases: aliased.collect(), depth: 0, skipped_from: None };
+        let selected = aliased.clone().map(|(_, expr)| without_quotes(expr.clone())).collect();
+        let mut resolver =
+            AliasResolver { rewriter: self, aliases: aliased.collect(), selected, depth: 0, skipped_from: None };
         walk::visit_mut(having, &mut resolver).break_value().map_or(Ok(()), Err)
     }
 }
@@ -72,6 +75,8 @@ impl Rewriter<'_> {
 struct AliasResolver<'a, 'b> {
     rewriter: &'a mut Rewriter<'b>,
     aliases: HashMap<&'a str, &'a Expr>,
+    /// The aliased expressions, spelled as the clause is.
+    selected: Vec<Expr>,
     /// How many expressions and subqueries enclose the place that is being visited.
     depth: usize,
     /// The depth of the outermost enclosing expression or subquery in which aliases are not resolved.
@@ -108,7 +113,7 @@ impl VisitorMut for AliasResolver<'_, '_> {
             Expr::Identifier(_) => false,
             Expr::Function(call) if functions::is_aggregate(&call.name.to_string().to_ascii_lowercase()) => true,
             // An expression that repeats one of the `SELECT` list keeps the meaning that it has in that list.
-            other => self.aliases.values().any(|aliased| *aliased == other),
+            other => self.selected.contains(other),
         };
         self.enter(is_skipped)
     }

@@ -13,6 +13,7 @@ pub mod patterns;
 pub mod relations;
 mod series;
 mod sketches;
+mod sort_keys;
 mod templates;
 mod tuples;
 mod zones;
@@ -83,6 +84,10 @@ impl VisitorMut for Rewriter<'_> {
             flow(require_known_repeats(&select.projection, &query.order_by))?;
         }
         flow(fetch_as_limit(query).map(|()| order_by_places(query)))
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        flow(sort_keys::select_hidden(query))
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {

@@ -29,7 +29,7 @@ pub(super) fn fetch_as_limit(query: &mut Query) -> Result<()> {
 /// alias could shadow one of its inputs.
 pub(super) fn order_by_places(query: &mut Query) {
     let (SetExpr::Select(select), Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(orders), .. })) =
-        (&*query.body, &mut query.order_by)
+        (&mut *query.body, &mut query.order_by)
     else {
         return;
     };
@@ -37,11 +37,19 @@ pub(super) fn order_by_places(query: &mut Query) {
     if !orders.iter().any(|order| is_computed(&order.expr)) {
         return;
     }
-    let columns: Vec<_> = select.projection.iter().map_while(column).map(in_one_spelling).collect();
+    let columns: Vec<_> = select.projection.iter().map(|item| column(item).map(in_one_spelling)).collect();
     for order in orders {
         let key = in_one_spelling(&order.expr);
-        if let Some(place) = columns.iter().position(|column| *column == key).filter(|_| is_computed(&key)) {
+        let place = columns.iter().position(|column| column.as_ref() == Some(&key));
+        let Some(place) = place.filter(|_| is_computed(&key)) else { continue };
+        if !columns[..place].contains(&None) {
             order.expr = number((place + 1).to_string());
+            continue;
+        }
+        // After a `*` the position is not known.
+        name_columns(&mut select.projection);
+        if let SelectItem::ExprWithAlias { alias, .. } = &select.projection[place] {
+            order.expr = Expr::Identifier(alias.clone());
         }
     }
 }
@@ -52,11 +60,24 @@ fn in_one_spelling(expr: &Expr) -> Expr {
     let _ = walk::visit_expressions_mut(&mut expr, |term| {
         match term {
             Expr::Nested(inner) => *term = take(inner),
-            Expr::Identifier(name) => name.quote_style = None,
-            Expr::CompoundIdentifier(names) => names.iter_mut().for_each(|name| name.quote_style = None),
             Expr::Function(call) => call.name = Ident::new(call.name.to_string().to_ascii_lowercase()).into(),
             _ => {}
         }
+        ControlFlow::<()>::Continue(())
+    });
+    without_quotes(expr)
+}
+
+/// Quotes do not change which column a name means.
+pub(super) fn without_quotes(mut expr: Expr) -> Expr {
+    let _ = walk::visit_expressions_mut(&mut expr, |term| {
+        let names = match term {
+            Expr::Identifier(name) => std::slice::from_mut(name),
+            Expr::CompoundIdentifier(names) => names,
+            _ => &mut [],
+        };
+        // DataFusion takes such a name for a variable unless it is quoted.
+        names.iter_mut().filter(|name| !name.value.starts_with('@')).for_each(|name| name.quote_style = None);
         ControlFlow::<()>::Continue(())
     });
     expr

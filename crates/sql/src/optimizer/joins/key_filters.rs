@@ -126,6 +126,11 @@ pub fn choose_key_filters(
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
+    // A filter would keep a scan from sharing its result with an equal one, which may round its sums differently.
+    let copies = |scan: &Template| {
+        sources.iter().filter_map(|it| template_of(it, sources)).filter(|(_, it)| it.rounds_like(scan)).count()
+    };
+    candidates.retain(|it| copies(it.to) < 2 || purpose == Use::SpeedAndGuards && it.to.can_fail());
     let weight = |it: &Template| sizes.weight_of_table(it.table(), it.has_window());
     let is_narrowed =
         |it: &Candidate, chosen: &[KeyFilter]| it.from.has_condition() || chosen.iter().any(|c| c.to == it.filter.from);

@@ -1,12 +1,14 @@
 //! Views. A view's text is resolved by itself, so no `WITH` query or column of its reader can capture one of its names.
 //! Its plan then takes the place of a table's, before any type is resolved. All later steps see a subquery.
 
+pub mod columns;
 pub mod listing;
 
 use crate::{
     error::{carry, classify},
     parse::{Baton, bounds},
     resolve::catalog::SYSTEM,
+    rewrite::REPEATED,
 };
 use baton_types::{QueryError, TableSpec, ViewSpec};
 use datafusion::{
@@ -88,7 +90,12 @@ fn with_columns_of(view: &ViewSpec, plan: LogicalPlan) -> Result<LogicalPlan> {
     if plan.schema().fields().iter().map(|field| field.name()).eq(names()) {
         return Ok(plan);
     }
-    LogicalPlanBuilder::from(plan).project(names().map(|name| Expr::Column(Column::from_name(name))))?.build()
+    let own = plan.schema().columns();
+    let find = |name: &String| {
+        let found = own.iter().find(|column| column.name.split(REPEATED).next() == Some(name));
+        Expr::Column(found.cloned().unwrap_or_else(|| Column::from_name(name))).alias(name)
+    };
+    LogicalPlanBuilder::from(plan).project(names().map(find))?.build()
 }
 
 /// The names that follow `sys.` in a view's text, which is the only way to read a system table.
