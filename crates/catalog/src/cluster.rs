@@ -65,6 +65,9 @@ pub struct Catalog {
     pub(crate) last_table: TableId,
     /// The newest format that may be written, which every node can read. Only [`crate::Op::FinishUpgrade`] raises it.
     pub format: Format,
+    /// Whether the finish of an upgrade has raised the format, but has not yet restated all tables' summaries.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub is_restatement_due: bool,
     #[serde(with = "baton_types::format::Since0_4")]
     pub(crate) witnesses: crate::Witnesses,
     #[serde(with = "baton_types::format::Since0_4")]

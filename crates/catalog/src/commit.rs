@@ -88,6 +88,8 @@ pub enum Op {
     Relation(crate::RelationOp),
     /// Goes before the ops of a client's request, so that its writer refuses them unless these still hold.
     Require(crate::Premises),
+    /// Says that the tables' summaries have been restated since the format was last raised.
+    SummariesRestated,
 }
 
 /// One change to a table.
@@ -512,6 +514,7 @@ impl Catalog {
                         self.tables.insert(id, table);
                     }
                 }
+                self.is_restatement_due |= format > self.format && format >= Format::V0_4_1;
                 self.format = self.format.max(format);
                 self.upgrade_row_filters();
                 self.upgrade_views();
@@ -528,6 +531,7 @@ impl Catalog {
             }
             Op::Relation(op) => self.change_relation(op, nonce, retired)?,
             Op::Require(_) => {}
+            Op::SummariesRestated => self.is_restatement_due = false,
             Op::User(name, op) => self.change_user(name, op)?,
             Op::Table(id, op) => {
                 let mut step = self.step(retired);

@@ -68,10 +68,15 @@ impl Table {
         !summary.is_sample() && (summary.has_constants() || !summary.filter.is_true()) && !self.declares(summary)
     }
 
+    /// The summary with its columns' present names, unless one of them has been dropped or widened.
+    pub fn as_declared(&self, summary: &Summary) -> Summary {
+        self.spec.columns.declared_summary(summary).unwrap_or_else(|| summary.clone())
+    }
+
     /// How a summary is named to a user who is an admin, or to one who is not.
     pub fn summary_name(&self, summary: &Summary, to_admin: bool) -> String {
         if to_admin || !self.is_confidential(summary) {
-            summary.to_string()
+            self.as_declared(summary).to_string()
         } else {
             "summary that tuning chose".into()
         }

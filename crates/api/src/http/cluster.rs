@@ -51,7 +51,7 @@ async fn describe(service: &Service) -> Reply {
         "epoch": catalog.epoch,
         "format": catalog.format,
         "time_zone_rules": baton_types::ZoneRules::of(catalog.format).name(),
-        "upgrading": status.nodes.iter().flat_map(|it| &it.build).any(|build| build.format > catalog.format),
+        "upgrading": catalog.is_restatement_due || status.nodes.iter().flat_map(|it| &it.build).any(|build| build.format > catalog.format),
         "problems": status.problems,
         "nodes": status.nodes.iter().map(node).collect::<Value>(),
         "tables": catalog.tables.values().map(|it| table(&catalog, it, reported(it))).collect::<Value>(),
@@ -179,7 +179,7 @@ pub async fn finish_upgrade(Admin(by): Admin) -> Reply {
     by.service.broker.propose(Op::FinishUpgrade(newest)).await?;
     super::table_file::restate_summaries(&by).await?;
     // Only this commit has the request's receipt, which would otherwise take the place of an error above.
-    by.commit("finishing the upgrade", Op::FinishUpgrade(newest)).await
+    by.commit("finishing the upgrade", Op::SummariesRestated).await
 }
 
 /// Renders the status as Prometheus gauges. They are made anew for each scrape, so that no gauge outlives its table or

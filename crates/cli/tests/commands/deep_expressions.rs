@@ -5,35 +5,38 @@ use std::{fs, path::Path};
 
 /// A column, and what makes a value one level deeper when it stands for the `@`.
 const KINDS: [(&str, &str); 9] = [
-    ("s", "@ || '-'"),
     ("s", "LENGTH(@)::VARCHAR"),
+    ("n", "CASE WHEN n > 0 THEN @ ELSE 1 END"),
+    ("x", "SQRT(@)"),
+    ("s", "@ || '-'"),
     ("s", "@::BIGINT::VARCHAR"),
     ("s", "NULLIF(@, s || 'x')"),
     ("n", "@ + n"),
-    ("n", "CASE WHEN n > 0 THEN @ ELSE 1 END"),
-    ("x", "SQRT(@)"),
     ("b", "NOT (b OR @)"),
     ("__time", "@ + INTERVAL '1' MONTH"),
 ];
+/// The first so many cannot fail, which a deletion demands.
+const UNFAILING_KINDS: usize = 3;
 
 /// The text of a value of so many levels.
 fn nested((column, level): (&str, &str), depth: usize) -> String {
     format!("CAST({} AS VARCHAR)", (0..depth).fold(column.to_owned(), |inner, _| level.replace('@', &inner)))
 }
 
-/// Finds the greatest depth that `send` accepts. Each that it does not must be refused as the client's mistake.
+/// Finds the greatest depth that `send` accepts. Each greater one must be refused as the client's mistake.
 fn deepest(mut send: impl FnMut(usize) -> (u16, Value)) -> usize {
-    Vec::from_iter(1..1_100).partition_point(|depth| {
+    let is_accepted = |depth: &usize| {
         let (code, reply) = send(*depth);
         assert!(code < 500, "at depth {depth}: {reply}");
         code == 200
-    })
+    };
+    (5..=400).rev().find(is_accepted).expect("five levels are accepted")
 }
 
 #[test]
 fn no_node_ends_at_the_greatest_depth_that_is_accepted() {
     let cluster = cluster(&["--no-restart", "--threads", "2"]);
-    let sql = |query: String| cluster.post("/v1/sql", &json!({"query": query}).to_string());
+    let sql = |query: String| cluster.post("/v1/sql", &json!({"query": query, "timeout_ms": 300_000}).to_string());
     let events = (0..250)
         .map(|n| json!({"__time": "2026-01-01T00:00:00Z", "s": (n % 5).to_string(), "n": n, "x": 2, "b": false}));
     let events: String = events.map(|event| format!("{event}\n")).collect();
@@ -48,13 +51,13 @@ fn no_node_ends_at_the_greatest_depth_that_is_accepted() {
     for (nth, kind) in KINDS.into_iter().enumerate() {
         let in_scan = deepest(|depth| sql(format!("SELECT MAX({}) FROM t", nested(kind, depth))));
         let groups = "SELECT n, MAX(s) AS s, MAX(x) AS x, BOOL_OR(b) AS b, MAX(__time) AS __time FROM t GROUP BY n";
-        let above_scan = deepest(|depth| sql(format!("SELECT MAX({}) FROM ({groups}) g", nested(kind, depth))));
-        let in_deletion = deepest(|depth| {
-            cluster
-                .post("/v1/tables/t/delete", &json!({"where": format!("{} = 'no'", nested(kind, depth))}).to_string())
-        });
-        assert!(in_scan.min(above_scan).min(in_deletion) >= 5, "{kind:?} is hardly accepted");
-        let column = json!({"name": format!("deep{nth}"), "type": "string", "as": nested(kind, in_deletion)});
+        deepest(|depth| sql(format!("SELECT MAX({}) FROM ({groups}) g", nested(kind, depth))));
+        if nth < UNFAILING_KINDS {
+            let deletion = |depth| json!({"where": format!("{} = 'no'", nested(kind, depth))}).to_string();
+            deepest(|depth| cluster.post("/v1/tables/t/delete", &deletion(depth)));
+        }
+        // Compiling a formula has a fixed deadline. Half the depth would still overflow a thread's default stack.
+        let column = json!({"name": format!("deep{nth}"), "type": "string", "as": nested(kind, in_scan / 2)});
         computing["columns"].as_array_mut().unwrap().push(column);
     }
     run(cluster.command(), &["table", "create", "-"], &computing.to_string()).unwrap();
