@@ -1,18 +1,23 @@
 //! The ids that each partition of a table with `dedupe` has stored lately.
 //!
-//! They are committed with the checkpoints that stored their rows, and nothing else adds or removes one. So whoever reads on
+//! They are committed with the checkpoints that stored their rows, and go only when they expire or those rows are given up. So whoever reads on
 //! from `saved` knows the same ids, whatever has happened to the rows or to earlier leaders.
 
 use crate::{
-    Comparison, DroppedRows, Refusal, SharedWindow, Table,
+    Comparison, DroppedRows, LogClock, Refusal, SharedWindow, StampDoubts, Table, Tail, TailEntry,
     commit::{Step, require},
 };
 use baton_types::{
-    Epoch, FileId, FileRef, Millis, Offsets, Partition,
+    Epoch, FileId, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta,
     dedupe::{EventId, IdKey, Routing},
+    format::Since0_4_1,
+    time::SECOND,
 };
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
+
+/// A file with ids from the future is kept as if they were only this far ahead of the records that came after them.
+const KEPT_AHEAD: Millis = 10 * SECOND;
 
 /// One partition's window of ids, as of its `saved` offset.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,8 +25,10 @@ pub struct IdWindow {
     pub key: IdKey,
     pub routing: Routing,
     pub within: Millis,
-    /// The highest of the log's timestamps so far.
+    /// This and `doubts` are the partition's [`LogClock`].
     pub clock: Millis,
+    #[serde(with = "Since0_4_1")]
+    pub doubts: Option<StampDoubts>,
     /// Ids from before this time are forgotten. It never goes back, even if `within` is lengthened.
     pub horizon: Millis,
     /// The files have every id from this time on. It is the horizon, but waits for `heirs` and for `shared`.
@@ -29,6 +36,9 @@ pub struct IdWindow {
     pub end: IdMark,
     /// In the order of their ids' numbers, without gaps.
     pub files: Vec<IdFile>,
+    /// The numbers of the ids whose rows were given up. They count for nothing, though the files have them.
+    #[serde(with = "Since0_4_1")]
+    pub given_up: Vec<Range<u64>>,
     /// New partitions that have taken over some of this one's ids, and wait to be told of them.
     pub heirs: Vec<Partition>,
     /// Whether this partition is such an heir. No checkpoint commits meanwhile.
@@ -54,13 +64,13 @@ impl IdMark {
     }
 }
 
-/// A file of ids, each with the partition's clock at its record. Their times never decrease.
+/// A file of ids, each with its record's time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IdFile {
     pub file: FileRef,
     /// The numbers of its ids. It may lack the first of them if they are before [`IdWindow::kept_from`].
     pub numbers: Range<u64>,
-    /// The times of the first and the last of those numbers.
+    /// The lowest and the highest time of those numbers. One in the future is lowered, so that the file expires.
     pub oldest: Millis,
     pub newest: Millis,
     /// The offsets whose stored rows have these ids. They are empty for inherited ids.
@@ -68,6 +78,9 @@ pub struct IdFile {
     /// How many checkpoints it stands for, and when the first was committed.
     pub checkpoints: u64,
     pub at: Millis,
+    /// The clock before its `offsets`, if that had doubts. A rebuild goes on from it.
+    #[serde(with = "Since0_4_1")]
+    pub clock_before: Option<LogClock>,
 }
 
 /// A file of ids that is to be added to a window.
@@ -84,8 +97,10 @@ pub struct NewIds {
 pub struct CheckpointIds {
     pub stored: Option<NewIds>,
     pub dropped: DroppedRows,
-    /// [`IdWindow::clock`] after its last record.
+    /// The [`LogClock`] after its last record.
     pub clock: Millis,
+    #[serde(with = "Since0_4_1")]
+    pub doubts: Option<StampDoubts>,
     /// The lowest of the stored ids, with their times, for [`crate::RoutingCheck`].
     pub sample: Vec<(EventId, Millis)>,
     /// How many partitions its log had at least, once the records had been fetched.
@@ -103,6 +118,8 @@ pub enum IdChange {
     Bequeath { heir: Partition, files: Vec<NewIds> },
     /// Sets [`SharedWindow::token`], if it still is the `former` one.
     Token { former: Option<u64>, token: u64 },
+    /// Forgets all ids, since the log has ended at `saved` for longer than `within`. It needs format 10.
+    Expire { saved: Offset },
 }
 
 impl IdWindow {
@@ -112,10 +129,12 @@ impl IdWindow {
             routing,
             within,
             clock: 0,
+            doubts: None,
             horizon: 0,
             kept_from: 0,
             end: IdMark::default(),
             files: Vec::new(),
+            given_up: Vec::new(),
             heirs: Vec::new(),
             awaits_ids: false,
             shared: None,
@@ -123,15 +142,25 @@ impl IdWindow {
         }
     }
 
-    fn push(&mut self, new: &NewIds, offsets: Offsets, step: &Step) -> Result<(), Refusal> {
+    fn push(
+        &mut self,
+        new: &NewIds,
+        offsets: Offsets,
+        clock_before: Option<LogClock>,
+        step: &Step,
+    ) -> Result<(), Refusal> {
         let &NewIds { file, ids, oldest, newest } = new;
         step.admit_ref(&file)?;
         let end = self.end.after(ids, file.checksum);
         let numbers = self.end.ids..end.ids;
-        self.files.push(IdFile { file, numbers, oldest, newest, offsets, checkpoints: 1, at: step.at });
+        self.files.push(IdFile { file, numbers, oldest, newest, offsets, checkpoints: 1, at: step.at, clock_before });
         self.end = end;
-        self.clock = self.clock.max(newest);
         Ok(())
+    }
+
+    /// Whether it has ids, and no other partition can ask for them.
+    pub fn may_expire_whole(&self) -> bool {
+        !self.files.is_empty() && self.heirs.is_empty() && self.shared.is_none()
     }
 
     pub(crate) fn expire(&mut self, step: &mut Step) {
@@ -139,8 +168,16 @@ impl IdWindow {
         if self.heirs.is_empty() {
             self.kept_from = self.kept_from.max(self.shared.map_or(self.horizon, |it| it.from.min(self.horizon)));
         }
+        if let Some(StampDoubts { set_by, .. }) = self.doubts {
+            let latest = self.clock.max(step.at).saturating_add(KEPT_AHEAD);
+            self.files
+                .iter_mut()
+                .filter(|it| it.offsets.end <= set_by)
+                .for_each(|it| it.newest = it.newest.min(latest));
+        }
         let expired = self.files.iter().take_while(|it| it.newest < self.kept_from).count();
         step.retired.extend(self.files.drain(..expired).map(|it| it.file));
+        self.given_up.retain(|numbers| self.files.first().is_some_and(|first| first.numbers.start < numbers.end));
     }
 
     fn merge(&mut self, inputs: &[FileId], file: FileRef, step: &mut Step) -> Result<(), Refusal> {
@@ -152,17 +189,41 @@ impl IdWindow {
         step.retired.extend(merged.iter().map(|it| it.file));
         let (first, last) = (&merged[0], &merged[merged.len() - 1]);
         let has_inherited = first.offsets.is_empty();
+        let mut clock_before = first.clock_before;
+        if let Some(LogClock { doubts: Some(doubts), .. }) = &mut clock_before {
+            doubts.read_at = last.clock_before.and_then(|it| it.doubts).unwrap_or(*doubts).read_at;
+        }
         let output = IdFile {
             file,
             numbers: first.numbers.start..last.numbers.end,
-            oldest: first.oldest,
-            newest: last.newest,
+            oldest: merged.iter().fold(first.oldest, |oldest, it| oldest.min(it.oldest)),
+            newest: merged.iter().fold(last.newest, |newest, it| newest.max(it.newest)),
             offsets: if has_inherited { Offsets::default() } else { first.offsets.start..last.offsets.end },
             checkpoints: merged.iter().fold(0, |sum, it| it.checkpoints.saturating_add(sum)),
             at: first.at,
+            clock_before,
         };
         self.files.insert(start, output);
         Ok(())
+    }
+}
+
+impl Tail {
+    /// Lets the events of these `entries`, whose rows are about to be given up, count when they are sent again.
+    pub(crate) fn give_up_ids(&mut self, entries: usize) {
+        let Some(window) = &mut self.ids else { return };
+        let ids_of =
+            |it: &TailEntry| it.files.iter().map(SegmentMeta::rows).sum::<u64>().saturating_sub(it.rows_without_id);
+        let [start, end] = [0, entries]
+            .map(|first| self.entries[first..].iter().fold(window.end.ids, |end, it| end.saturating_sub(ids_of(it))));
+        window.given_up.push(start..end);
+        self.have_ids_fetched_again();
+    }
+
+    /// Outdates the leader's copy of the ids, and whatever it has decided by that.
+    fn have_ids_fetched_again(&mut self) {
+        self.ids.iter_mut().for_each(|window| window.end = window.end.after(0, self.epoch.0));
+        self.epoch.0 = self.epoch.0.saturating_add(1);
     }
 }
 
@@ -184,8 +245,10 @@ impl Table {
         let window = tail.ids.as_deref_mut().filter(|window| !window.awaits_ids);
         let window = window.ok_or_else(|| Refusal::Stale("the partition has not inherited its ids yet".into()))?;
         self.routing_check.add(partition, &ids.sample, window, step.at);
-        ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), step))?;
-        window.clock = window.clock.max(ids.clock);
+        let doubts = ids.doubts.map(|it| window.doubts.unwrap_or_default().reading(it.read_at, window.within));
+        let before = doubts.map(|_| LogClock { now: window.clock, doubts });
+        ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, step))?;
+        (window.clock, window.doubts) = (window.clock.max(ids.clock), ids.doubts);
         window.expire(step);
         self.duplicates = self.duplicates.saturating_add(ids.dropped.count());
         Ok(())
@@ -196,6 +259,11 @@ impl Table {
     pub(crate) fn fit_id_windows(&mut self, secret: u64, step: &mut Step) {
         let wanted = self.spec.dedupe.as_ref().map(|it| it.within.0);
         self.rerouting = wanted.and(self.rerouting);
+        let drawn = (IdKey(secret, self.id.0), Routing::UNDECIDED);
+        if step.format >= Format::V0_4_1 {
+            // A backup must have the key even if it is from before `dedupe`, since the log keeps what was routed by it.
+            self.id_routing.get_or_insert(drawn);
+        }
         if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {
             return;
         }
@@ -205,8 +273,11 @@ impl Table {
             self.routing_check = Default::default();
             return;
         };
-        let drawn = (IdKey(secret, self.id.0), Routing { first_partitions: self.tails.len() as u32 });
-        let (key, routing) = *self.id_routing.get_or_insert(drawn);
+        let (key, mut routing) = self.id_routing.unwrap_or(drawn);
+        if routing == Routing::UNDECIDED {
+            routing.first_partitions = self.tails.len() as u32;
+        }
+        self.id_routing = Some((key, routing));
         let shared_from = self.tails[0].ids.as_ref().and_then(|first| first.shared).map_or(0, |it| it.from);
         for number in 0..self.tails.len() {
             if let Some(window) = &mut Arc::make_mut(&mut self.tails[number]).ids {
@@ -244,13 +315,23 @@ impl Table {
                 shared.ok_or_else(|| Refusal::Stale("the partition has another token".into()))?.token = Some(token);
                 Ok(())
             }
+            IdChange::Expire { saved } => {
+                require!(window.may_expire_whole(), Stale, "other partitions need its ids");
+                step.retired.extend(window.files.drain(..).map(|it| it.file));
+                let tail = self.tail_mut(partition)?;
+                require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
+                tail.have_ids_fetched_again();
+                self.routing_check.forget(partition);
+                Ok(())
+            }
             IdChange::Bequeath { heir, files } => {
                 require!(window.heirs.contains(&heir), Stale, "partition {heir} has its ids");
                 window.heirs.retain(|it| *it != heir);
                 window.expire(step);
                 let window = self.revised_window(heir)?;
                 window.awaits_ids = false;
-                files.iter().try_for_each(|new| window.push(new, Offsets::default(), step))?;
+                files.iter().try_for_each(|new| window.push(new, Offsets::default(), None, step))?;
+                window.clock = files.iter().fold(window.clock, |clock, new| clock.max(new.newest));
                 // They may have moved the heir's clock, and what that forgets must stay forgotten if `within` is lengthened.
                 window.expire(step);
                 Ok(())

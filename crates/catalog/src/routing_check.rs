@@ -2,7 +2,7 @@
 //!
 //! Every partition reports its lowest ids. Ids are hashes, so those are a random sample, and the same one in each partition.
 
-use crate::{IdWindow, Table};
+use crate::{IdWindow, Table, log_clock::FAR_AHEAD};
 use baton_types::{
     Millis, Partition,
     dedupe::EventId,
@@ -13,8 +13,6 @@ use serde::{Deserialize, Serialize};
 
 /// A finding is shown for the table's `within`, but at least this long.
 const SHOWN_FOR: Millis = 10 * MINUTE;
-/// A partition's clock that is this far ahead of the coordinator's, and further than `within`, is reported.
-const FAR_AHEAD: Millis = 10 * MINUTE;
 
 /// A sample of the ids that a table has stored lately.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +32,11 @@ impl RoutingCheck {
 
     pub(crate) fn note_unchecked(&mut self, partition: Partition, now: Millis) {
         self.unchecked = Some((partition, now));
+    }
+
+    pub(crate) fn forget(&mut self, partition: Partition) {
+        self.sample =
+            self.sample.iter().filter(|(_, seen)| seen.0 != partition).map(|(id, seen)| (*id, *seen)).collect();
     }
 
     /// `window` is the partition's from before the checkpoint that has stored `ids`.
@@ -83,11 +86,26 @@ impl Table {
         let ahead = clocks.max().filter(|(clock, _)| clock.saturating_sub(now) > within.max(FAR_AHEAD));
         let ahead = ahead.map(|(clock, partition)| {
             format!(
-                "partition {partition} has a record that was logged at {}, so dedupe forgets none of its ids until then; \
-                 correct the clock that stamped it, and then remove dedupe and add it again",
+                "the time of partition {partition} has leapt to {}, so dedupe has forgotten its earlier ids, and forgets no later one \
+                 until then; correct the clocks, and then remove dedupe and add it again",
                 time::format(clock)
             )
         });
-        unrouted.into_iter().chain(unchecked).chain(ahead).collect()
+        let doubts = || self.partitions().filter_map(|(partition, tail)| Some((partition, tail.ids.as_ref()?.doubts?)));
+        let stamped_ahead = doubts().find_map(|(partition, it)| {
+            let (stamp, _) = it.far_ahead.filter(|(_, at)| is_shown(*at))?;
+            Some(format!(
+                "partition {partition} has a record that was logged at {}, and dedupe cannot tell whether such records repeat \
+                 those of other clocks; correct the clock that stamped it",
+                time::format(stamp)
+            ))
+        });
+        let unstamped = doubts().find(|(_, it)| it.unstamped_at.is_some_and(is_shown)).map(|(partition, _)| {
+            format!(
+                "partition {partition} has records without timestamps, so dedupe goes by when they are read, and in a backlog \
+                 drops ids that recur after more than `within`; give the topic message.timestamp.type=LogAppendTime"
+            )
+        });
+        [unrouted, unchecked, ahead, stamped_ahead, unstamped].into_iter().flatten().collect()
     }
 }

@@ -122,6 +122,9 @@ pub struct TailEntry {
     pub digest: RowDigest,
     #[serde(with = "Since0_4")]
     pub dropped: DroppedRows,
+    /// How many of its rows have a null in the id of `dedupe`.
+    #[serde(with = "Since0_4_1")]
+    pub rows_without_id: u64,
     /// What its deletions before its first record with a value went by. A rebuild needs it.
     #[serde(with = "Since0_4")]
     pub key_formats: Option<KeyFormats>,
@@ -462,9 +465,20 @@ impl Tail {
         let key_formats =
             self.entries[replaced.clone()].iter().find_map(|it| it.key_formats.filter(|it| !it.is_empty()));
         let key_findings = self.entries[replaced.clone()].iter().find_map(|it| it.key_findings);
+        let rows_without_id = self.entries[replaced.clone()].iter().map(|it| it.rows_without_id).sum();
         self.entries.splice(
             replaced,
-            [Arc::new(TailEntry { offsets, files, at, cutoffs, digest, dropped, key_formats, key_findings })],
+            [Arc::new(TailEntry {
+                offsets,
+                files,
+                at,
+                cutoffs,
+                digest,
+                dropped,
+                rows_without_id,
+                key_formats,
+                key_findings,
+            })],
         );
         Ok(())
     }
@@ -561,7 +575,9 @@ impl Table {
         require!(!dropped_too_many && !dropped_too_few, Stale, "the retention has changed; parse the events again");
         require!(ids.is_some() == tail.ids.is_some(), Stale, "the table's dedupe has changed; parse the events again");
         step.admit_checkpoint(file.as_ref())?;
-        raw_rows(&file)?;
+        let rows = raw_rows(&file)?;
+        let new_ids =
+            ids.as_ref().filter(|_| step.format >= Format::V0_4_1).map(|it| it.stored.as_ref().map_or(0, |it| it.ids));
         let spans = file.as_ref().map(|file| file.spans.clone());
         let ranges = file.as_mut().and_then(|file| file.ranges.take());
         let cutoff = (too_old > 0).then(|| Cutoff { offsets: offsets.clone(), accepted_from });
@@ -574,6 +590,7 @@ impl Table {
             cutoffs,
             digest,
             dropped,
+            rows_without_id: rows.saturating_sub(new_ids.unwrap_or(rows)),
             key_formats: key_formats.before,
             key_findings: key_formats.findings_before,
         });
@@ -672,6 +689,9 @@ impl Table {
         let tail = self.tail_mut(partition)?;
         let blocked = tail.blocked_by(lost).len();
         require!(blocked > 0, Stale, "none of those files is at the front of the tail");
+        if step.format >= Format::V0_4_1 {
+            tail.give_up_ids(blocked);
+        }
         let mut gone = Vec::new();
         for entry in &mut tail.entries[..blocked] {
             gone.extend(Arc::make_mut(entry).files.extract_if(.., |it| lost.contains(&it.file.id)));
@@ -773,6 +793,7 @@ impl Table {
                 cutoffs,
                 digest,
                 dropped,
+                rows_without_id: 0,
                 key_formats: tail.key_formats,
                 key_findings: tail.key_findings,
             });

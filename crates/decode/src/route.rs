@@ -82,6 +82,22 @@ mod tests {
     }
 
     #[test]
+    fn a_field_of_another_column_is_not_taken_for_the_id() {
+        for other in [
+            r#"{"name": "userId", "type": "string"}"#,
+            r#"{"name": "userId", "type": "string", "stored": false}"#,
+            r#"{"name": "other", "type": "string", "from": "userId"}"#,
+        ] {
+            let mut spec = table();
+            spec.columns.push(serde_json::from_str::<baton_types::shaping::DeclaredColumn>(other).unwrap());
+            let (routing, record) = (Routing { first_partitions: 997 }, r#"{"__time":0,"userId":"a","n":1}"#);
+            let id = id_at_an_ingester(&spec, record).unwrap_or(id_of_bytes(KEY, record.as_bytes()));
+            let routed = route(&spec, (KEY, routing), 997, &[record]).unwrap();
+            assert!(routed.contains_key(&routing.partition_of(id, 997)), "{other}");
+        }
+    }
+
+    #[test]
     fn a_record_is_routed_by_the_id_that_its_ingester_finds_however_it_is_written() {
         let members = r#""user_id":"a" | "user_id": 7 | "user_id" :"b" | "userId":"c" | "user\u005fid":"d" | "user_id":null
             | "x":{"user_id":"e"} | "x":"user_id" | "x":["user_id","n"] | "user_id":"f,}" | "user_id":"g\"" | "x":"{"

@@ -18,7 +18,8 @@ use crate::{
     write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
 };
 use baton_catalog::{
-    Bookmarks, CheckpointIds, Cutoff, KeyFormatChange, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail,
+    Bookmarks, CheckpointIds, Cutoff, KeyFormatChange, LandmarkChange, LogClock, LogIdentity, LogPartition, RowDigest,
+    Tail,
 };
 use baton_decode::{EachId, KeyEvidence, RowGate, Schemas, UnclearKey};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
@@ -136,7 +137,7 @@ impl Checkpointer {
         made: &mpsc::Sender<UnsavedCheckpoint<'a>>,
     ) -> Result<Infallible, ReadError> {
         self.id_reader.hold(state, tail.ids.as_deref()).await?;
-        let mut log_time = tail.ids.as_ref().map(|window| window.clock);
+        let mut log_clock = tail.ids.as_ref().map(|window| LogClock { now: window.clock, doubts: window.doubts });
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
@@ -161,10 +162,14 @@ impl Checkpointer {
             let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
             while !fetches.is_empty() {
                 let mut gate = None;
-                if let Some(now) = log_time {
+                if let Some((mut clock, window)) = log_clock.zip(tail.ids.as_ref()) {
+                    if log != LogPartition::Builtin && spec.decoding >= Decoding::V0_4_1 {
+                        clock.doubts =
+                            Some(clock.doubts.unwrap_or_default().reading(self.context.env.now(), window.within));
+                    }
                     let their_ids =
                         |key| self.parse_ahead(state, &log, &schemas, fetches.clone(), Some(key)).map(|it| it.0);
-                    gate = Some(self.id_reader.deduplicator(state, now, &fetches, their_ids).await?);
+                    gate = Some(self.id_reader.deduplicator(state, clock, &fetches, their_ids).await?);
                 }
                 let expected = self.packer.expect();
                 let mut unsaved =
@@ -172,7 +177,7 @@ impl Checkpointer {
                 keys_shown = unsaved.key_formats.shown_after();
                 state.status.lock().unclear_key = None;
                 drop(expected);
-                log_time = unsaved.ids.as_ref().map(|(ids, _)| ids.clock);
+                log_clock = unsaved.ids.as_ref().map(|(ids, _)| LogClock { now: ids.clock, doubts: ids.doubts });
                 unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
                 let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
                 state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));

@@ -215,7 +215,8 @@ impl Repairer {
             }
         }
         let is_whole = |ids: &IdList| {
-            ids.count() == file.numbers.end - file.numbers.start && ids.span() == Some((file.oldest, file.newest))
+            ids.count() == file.numbers.end - file.numbers.start
+                && ids.span().is_some_and(|(oldest, newest)| oldest == file.oldest && newest >= file.newest)
         };
         lost.map(|lost| lost.found).filter(is_whole).ok_or(RepairError::OtherRows)
     }

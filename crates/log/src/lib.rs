@@ -16,7 +16,7 @@ use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPart
 use baton_types::{
     Credentials, Millis, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope,
 };
-use baton_wire::{LogContents, ReleaseLogLater, RoutedReply};
+use baton_wire::{AppendSender, LogContents, ReleaseLogLater, RoutedReply};
 use bytes::Bytes;
 use divergence::Evidence;
 
@@ -112,6 +112,7 @@ pub struct AppendOptions {
     pub in_saved_run: bool,
     /// See [`baton_wire::AppendLog::refusal`].
     pub refusal: Option<String>,
+    pub sender: Option<AppendSender>,
 }
 
 /// The records of one partition in [`Log::append_routed`].

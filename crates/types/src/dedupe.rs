@@ -1,8 +1,8 @@
 //! The `dedupe` of a table file, and the ids that it gives rows. See docs/guides/deduplication.md.
 
 use crate::{
-    ColumnType, Partition, Span, SpecError, TableSpec,
-    shaping::{DeclaredColumn, Origin},
+    Column, ColumnType, Partition, Span, SpecError, TableSpec,
+    shaping::{DeclaredColumn, Origin, PathStep, fold_name},
     table::require,
     time::{DAY, SECOND},
 };
@@ -58,6 +58,9 @@ pub struct Routing {
 }
 
 impl Routing {
+    /// That of a table which has never had `dedupe`.
+    pub const UNDECIDED: Self = Self { first_partitions: 0 };
+
     /// How many partitions there will be when the round of splits that leads to `partitions` is over.
     fn after_round(self, partitions: u32) -> u64 {
         let first = u64::from(self.first_partitions.max(1));
@@ -105,7 +108,23 @@ impl TableSpec {
 
     /// The definition that reads only what [`Self::routing_columns`] need.
     pub fn for_routing(&self) -> Self {
-        self.storing_all().reading_only(&self.routing_columns().iter().map(|it| it.name.clone()).collect())
+        let mut reading =
+            self.storing_all().reading_only(&self.routing_columns().iter().map(|it| it.name.clone()).collect());
+        // A field that the table names stands for no other spelling of it, so those columns must stay. As JSON they reject nothing.
+        let needed: Vec<_> = reading.paths_read().map(|(_, path)| path).collect();
+        for (column, _) in self.paths_read().filter(|(_, path)| needed.iter().any(|it| differ_in_spelling(it, path))) {
+            let json = Column { name: self.field_of(&column.name).into(), kind: ColumnType::Json };
+            if reading.columns.declared().iter().all(|it| it.name != json.name) {
+                reading.columns.push(DeclaredColumn { from: column.from.clone(), ..json.into() });
+            }
+        }
+        reading
+    }
+
+    /// The columns that read a record's value, with their paths in it.
+    fn paths_read(&self) -> impl Iterator<Item = (&DeclaredColumn, Vec<PathStep>)> {
+        let read = self.columns.declared().iter().filter(|it| self.reads_input_of(it));
+        read.filter_map(|it| if let Ok(Origin::Value(path)) = self.origin_of(it) { Some((it, path)) } else { None })
     }
 
     /// The definition that stores each declared column under its own name.
@@ -157,6 +176,19 @@ impl TableSpec {
         );
         Ok(())
     }
+}
+
+/// Whether two paths part at members whose names could stand for each other.
+fn differ_in_spelling(one: &[PathStep], other: &[PathStep]) -> bool {
+    let Some((PathStep::Member(one), PathStep::Member(other))) = one.iter().zip(other).find(|(a, b)| a != b) else {
+        return false;
+    };
+    let [one, other] = [one, other].map(|name| {
+        let mut folded = Vec::new();
+        fold_name(name.as_bytes(), &mut folded);
+        folded
+    });
+    one == other
 }
 
 #[cfg(test)]

@@ -46,6 +46,7 @@ async fn keep_calling(transport: Arc<dyn Transport>, address: String, reply_byte
             user_mark: 0,
             own_producer: None,
             refusal: None,
+            sender: None,
             saved: None,
             table: TableId(reply_bytes.into()),
             partition: Partition(0),

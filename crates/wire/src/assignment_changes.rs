@@ -135,6 +135,7 @@ mod tests {
             cutoffs,
             digest,
             dropped,
+            rows_without_id: 0,
             key_formats,
             key_findings,
         })

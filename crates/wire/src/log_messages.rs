@@ -3,7 +3,7 @@
 use baton_catalog::{LogIdentity, NewRun};
 use baton_types::{
     Millis, Offset, Offsets, Partition, TableId,
-    format::{Since0_3_1, Since0_4},
+    format::{Since0_3_1, Since0_4, Since0_4_1},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,17 @@ pub struct AppendLog {
     /// Why the partition takes no more events. The log then gives this answer to all but a repeat.
     #[serde(with = "Since0_3_1")]
     pub refusal: Option<String>,
+    #[serde(with = "Since0_4_1")]
+    pub sender: Option<AppendSender>,
+}
+
+/// What the sender of an append tells of itself, from format 10 on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AppendSender {
+    /// Its wall clock, with which the log checks its own after a restart.
+    pub clock: Millis,
+    /// Whether the append's producer is one that the client has named, and does not stand for an idempotency key.
+    pub names_producer: bool,
 }
 
 /// An append that only the run named in [`AppendLog::saved`] takes. A later run replies with what the catalog must record first.
@@ -52,6 +63,8 @@ pub struct AppendRouted {
     pub user: String,
     pub user_mark: u32,
     pub refusal: Option<String>,
+    #[serde(with = "Since0_4_1")]
+    pub sender: Option<AppendSender>,
 }
 
 /// One partition's share of an [`AppendRouted`]. One without records only asks where the partition ends.
@@ -66,10 +79,8 @@ pub struct RoutedPart {
 /// The reply to [`AppendRouted`]. Nothing was appended unless it is the first of these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RoutedReply {
-    Appended {
-        ranges: Vec<(Partition, Offsets)>,
-        logged_at: Millis,
-    },
+    /// For the repeat of an append whose offsets are forgotten, `ranges` is empty, and `logged_at` may be 0.
+    Appended { ranges: Vec<(Partition, Offsets)>, logged_at: Millis },
     /// The catalog must record these first.
     NewRuns(Vec<NewRun>),
     /// The table has more partitions than the sender knows of.

@@ -105,6 +105,7 @@ async fn every_caller_gets_its_own_reply_while_others_leave() {
             user_mark: 0,
             own_producer: None,
             refusal: None,
+            sender: None,
             saved: None,
         };
         match tokio::join!(

@@ -10,7 +10,7 @@ use axum::{body::Body, http::HeaderMap};
 use baton_catalog::{LogIdentity, Op, RequestKey, Table, TableOp};
 use baton_log::{AppendOptions, LogError, RoutedRecords};
 use baton_types::{Env, EnvExt, Format, Millis, Offset, Offsets, Partition, SystemEnv, time};
-use baton_wire::RoutedReply;
+use baton_wire::{AppendSender, RoutedReply};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Deserialize;
@@ -69,6 +69,7 @@ pub async fn append(
     }
     let producer_of = |key: RequestKey| format!("key-{:032x}", u128::from_le_bytes(key.0));
     let own_producer = if target.producer.is_none() { bare_key(&headers)?.map(producer_of) } else { None };
+    let names_producer = target.producer.is_some();
     let once = match (target.producer, target.sequence) {
         // The log deduplicates by producer and sequence, so an idempotency key becomes a producer that appends once.
         (None, None) => request_key(&headers, &by)?.map(|key| (producer_of(key), 0)),
@@ -90,11 +91,14 @@ pub async fn append(
     let (user, user_mark) = (Some(by.caller.name_in_log()), by.caller.mark_in_log());
     // With a refusal, the log only answers repeats.
     let in_saved_run = by.caller.catalog.format >= Format::V0_4 && refusal.is_none();
-    let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal };
+    let sender =
+        (by.caller.catalog.format >= Format::V0_4_1).then(|| AppendSender { clock: SystemEnv.now(), names_producer });
+    let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal, sender };
     if is_routed {
         let (ranges, logged_at) = send_routed(&by.service, table, options, events.into()).await?;
         let ranges: Vec<_> = ranges.into_iter().map(describe).collect();
-        return Ok(json!({"partitions": ranges, "logged_at": time::format(logged_at)}).into());
+        let logged_at = (logged_at > 0).then(|| time::format(logged_at));
+        return Ok(json!({"partitions": ranges, "logged_at": logged_at}).into());
     }
     let offsets = send(&by.service, table, Partition(partition), options, &events).await?;
     Ok(describe((Partition(partition), offsets)).into())

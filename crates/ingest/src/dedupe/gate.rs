@@ -1,11 +1,11 @@
 //! Decides which rows are repeats when they are first read, and takes the same decisions when they are read again.
 
 use super::{list::IdList, queue::IdQueue, window::HeldIds};
-use baton_catalog::{CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, NewIds, RoutingCheck};
+use baton_catalog::{CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, LogClock, NewIds, RoutingCheck};
 use baton_decode::RowGate;
 use baton_log::Fetched;
 use baton_types::{
-    FileRef, Interval, Millis, Offset, Offsets,
+    FileRef, Millis, Offset, Offsets,
     dedupe::{EventId, IdKey},
 };
 use bytes::Bytes;
@@ -19,20 +19,22 @@ const MOST_DROPPED_RUNS: usize = 200_000;
 /// A partition's ids, which nobody else can change meanwhile.
 pub type LockedIds = OwnedMappedMutexGuard<Option<HeldIds>, HeldIds>;
 
-/// A partition's time: the running maximum of its log's timestamps.
-struct LogClock {
-    now: Millis,
+/// Gives records their times, in the order of their offsets.
+struct RecordTimes {
+    clock: LogClock,
+    last: Option<Millis>,
     ahead: VecDeque<(Offset, Millis)>,
 }
 
-impl LogClock {
-    /// The time after the records before `end`.
+impl RecordTimes {
+    /// The time of the last record before `end`. The built-in log's records from before format 9 have none, so nothing shows that
+    /// they are within the window of any other.
     #[inline]
-    fn advance_to(&mut self, end: Offset) -> Millis {
-        while let Some((_, time)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
-            self.now = self.now.max(time.min(Interval::ALL.to - 1));
+    fn advance_to(&mut self, end: Offset) -> Option<Millis> {
+        while let Some((offset, stamp)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
+            self.last = self.clock.pass(offset, stamp);
         }
-        self.now
+        self.last
     }
 }
 
@@ -68,25 +70,26 @@ pub struct Deduplicator {
     within: Millis,
     horizon: Millis,
     ids_in_window: u64,
-    clock: LogClock,
+    times: RecordTimes,
     stored: IdList,
     rows: u64,
     dropped: Vec<Range<u64>>,
 }
 
 impl Deduplicator {
-    /// `now` is the partition's time before the `fetches`.
+    /// `clock` is the partition's before the `fetches`.
     pub(super) fn new(
         held: LockedIds,
         spilled: IdQueue,
         elsewhere: Option<StoredElsewhere>,
         window: &IdWindow,
-        now: Millis,
+        clock: LogClock,
         fetches: &VecDeque<Fetched>,
     ) -> Self {
         let &IdWindow { key, within, horizon, .. } = window;
         let ids_in_window = window.files.first().map_or(0, |first| window.end.ids - first.numbers.start);
-        let clock = LogClock { now, ahead: fetches.iter().flat_map(|it| &it.times).copied().collect() };
+        let times =
+            RecordTimes { clock, last: None, ahead: fetches.iter().flat_map(|it| &it.times).copied().collect() };
         let (stored, dropped) = Default::default();
         let log_partitions = fetches.iter().map(|it| it.log_partitions).max().unwrap_or(0);
         Self {
@@ -98,7 +101,7 @@ impl Deduplicator {
             within,
             horizon,
             ids_in_window,
-            clock,
+            times,
             stored,
             rows: 0,
             dropped,
@@ -118,9 +121,10 @@ impl Deduplicator {
         let one_in = (self.ids_in_window + self.stored.count()).div_ceil(RoutingCheck::SAMPLED_IDS as u64);
         let highest = u64::MAX / one_in.max(1);
         let sample = self.stored.iter().filter(|(id, _)| id.high <= highest).take(2 * RoutingCheck::SAMPLED_IDS);
-        let (dropped, clock) = (DroppedRows::new(self.dropped), self.clock.advance_to(end));
+        self.times.advance_to(end);
+        let (dropped, LogClock { now: clock, doubts }) = (DroppedRows::new(self.dropped), self.times.clock);
         let (log_partitions, compared) = (self.log_partitions, self.elsewhere.map(|it| it.comparison));
-        let ids = CheckpointIds { stored, dropped, clock, sample: sample.collect(), log_partitions, compared };
+        let ids = CheckpointIds { stored, dropped, clock, doubts, sample: sample.collect(), log_partitions, compared };
         (ids.into(), bytes.unwrap_or_default())
     }
 }
@@ -134,7 +138,7 @@ impl RowGate for Deduplicator {
         let row = self.rows;
         self.rows += 1;
         let Some(id) = id else { return true };
-        let now = self.clock.advance_to(offset.next());
+        let Some(now) = self.times.advance_to(offset.next()) else { return true };
         let since = self.horizon.max(now - self.within);
         let is_elsewhere = self.elsewhere.as_ref().is_some_and(|it| it.has(id, now, self.within));
         if is_elsewhere || self.held.queue.has(id, since) || self.spilled.has(id, since) {
@@ -161,14 +165,15 @@ pub struct RecordedGate {
 pub struct LostIds {
     pub key: IdKey,
     offsets: Offsets,
-    clock: LogClock,
+    times: RecordTimes,
     pub found: IdList,
 }
 
 impl LostIds {
     pub fn of(file: &IdFile, key: IdKey) -> Self {
-        let clock = LogClock { now: file.oldest, ahead: VecDeque::new() };
-        Self { key, offsets: file.offsets.clone(), clock, found: IdList::default() }
+        let clock = file.clock_before.unwrap_or(LogClock { now: file.oldest, doubts: None });
+        let times = RecordTimes { clock, last: None, ahead: VecDeque::new() };
+        Self { key, offsets: file.offsets.clone(), times, found: IdList::default() }
     }
 }
 
@@ -181,7 +186,7 @@ impl RecordedGate {
     pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets) {
         if let Some(lost) = &mut self.lost {
             let times = fetched.times.iter().filter(|(at, _)| offsets.contains(at) && lost.offsets.contains(at));
-            lost.clock.ahead.extend(times);
+            lost.times.ahead.extend(times);
         }
     }
 }
@@ -193,8 +198,9 @@ impl RowGate for RecordedGate {
         self.rows += 1;
         if let (true, Some(id), Some(lost)) = (was_stored, id, &mut self.lost)
             && lost.offsets.contains(&offset)
+            && let Some(time) = lost.times.advance_to(offset.next())
         {
-            lost.found.push(id, lost.clock.advance_to(offset.next()));
+            lost.found.push(id, time);
         }
         was_stored
     }

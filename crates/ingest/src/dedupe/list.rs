@@ -6,8 +6,10 @@
 
 use baton_types::{Millis, dedupe::EventId, format};
 use bytes::{Buf, Bytes};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_128;
 
-/// The times of consecutive ids, as runs: a time, and how many ids have it. The times ascend.
+/// The times of consecutive ids, as runs: a time, and how many ids have it.
 #[derive(Default)]
 pub struct Times(Vec<(Millis, u32)>);
 
@@ -64,9 +66,18 @@ impl IdList {
         self.ids.iter().copied().zip(self.times.iter())
     }
 
-    /// The times of its first and its last id, unless it is empty.
+    /// The lowest and the highest of its times, unless it is empty.
     pub fn span(&self) -> Option<(Millis, Millis)> {
-        Some((self.times.0.first()?.0, self.times.0.last()?.0))
+        let times = || self.times.0.iter().map(|(time, _)| *time);
+        times().min().zip(times().max())
+    }
+
+    /// Swaps the ids with these `numbers` for ones that no row has. The list's own numbers `end` there.
+    pub fn blank(&mut self, numbers: &Range<u64>, end: u64) {
+        let numbered = self.ids.iter_mut().rev().zip((0..end).rev());
+        for (id, number) in numbered.filter(|(_, number)| numbers.contains(number)) {
+            *id = EventId::from_bytes(xxh3_128(&number.to_le_bytes()).to_le_bytes());
+        }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -95,6 +106,17 @@ impl Extend<(EventId, Millis)> for IdList {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_ids_that_were_given_up_are_blanked_and_times_may_go_back() {
+        let ids = [(1, 5), (2, 9), (3, 2), (4, 7)].map(|(low, time)| (EventId { high: 9, low }, time));
+        let mut list = IdList::default();
+        list.extend(ids);
+        list = IdList::decode(&list.encode()).unwrap();
+        list.blank(&(97..99), 100);
+        assert!(list.iter().zip(ids).map(|(now, before)| now == before).eq([true, false, false, true]));
+        assert_eq!(list.span(), Some((2, 9)));
+    }
 
     #[test]
     fn the_bytes_of_a_file_never_change() {

@@ -52,9 +52,9 @@ impl Chunk {
     #[inline]
     fn push(&mut self, id: EventId, time: Millis) {
         if self.heads.is_empty() {
-            self.oldest = time;
+            (self.oldest, self.newest) = (time, time);
         }
-        self.newest = time;
+        (self.oldest, self.newest) = (self.oldest.min(time), self.newest.max(time));
         let (head, rest) = split(id);
         self.heads.push(head);
         self.rests.push(rest);
@@ -180,7 +180,7 @@ impl Index {
     }
 }
 
-/// Ids with consecutive numbers, whose times never decrease.
+/// Ids with consecutive numbers, and their times.
 #[derive(Default)]
 pub struct IdQueue {
     /// All but the last are full.

@@ -17,11 +17,11 @@ use crate::{
     repair::{RepairError, Repairer},
     save::noting_delay,
 };
-use baton_catalog::{IdFile, IdWindow};
+use baton_catalog::{IdFile, IdWindow, LogClock};
 use baton_holder::FetchError;
 use baton_log::Fetched;
 use baton_types::{
-    EnvExt, Millis, Reservation,
+    EnvExt, Reservation,
     dedupe::{EventId, IdKey},
 };
 use baton_wire::Ingestion;
@@ -76,7 +76,9 @@ impl IdReader {
         let (spilled, fitting) = window.files.split_at(window.files.partition_point(|it| bytes_from(it) > free_bytes));
         charge.set(fitting.first().map_or(0, bytes_from));
         let add = move |queue: &mut IdQueue, list: &IdList| {
-            list.iter().filter(|(_, time)| *time >= kept_from).for_each(|(id, time)| queue.push_unindexed(id, time));
+            let is_first = queue.count() == 0;
+            let kept = list.iter().skip_while(|(_, time)| is_first && *time < kept_from);
+            kept.for_each(|(id, time)| queue.push_unindexed(id, time));
         };
         let mut queue = self.fold(state, window.key, fitting, IdQueue::default(), add).await?;
         let indexed = self.context.env.compute(move || {
@@ -95,12 +97,12 @@ impl IdReader {
         held.follow(&window).then_some((held, window))
     }
 
-    /// The gate for a checkpoint of the `fetches`, before which the partition's time is `now`. `their_ids` is called only
+    /// The gate for a checkpoint of the `fetches`, before which the partition has this `clock`. `their_ids` is called only
     /// if some of the window is spilled, or during a rerouting.
     pub async fn deduplicator<F: Future<Output = Vec<EventId>>>(
         &self,
         state: &PartitionState,
-        now: Millis,
+        clock: LogClock,
         fetches: &VecDeque<Fetched>,
         their_ids: impl Fn(IdKey) -> F,
     ) -> Result<Deduplicator, IdError> {
@@ -132,7 +134,7 @@ impl IdReader {
             metrics::counter!("baton_ingest_spilled_id_files_read_total").increment(spilled.len() as u64);
         }
         state.status.lock().lost_ids = None;
-        Ok(Deduplicator::new(held, found, elsewhere, &window, now, fetches))
+        Ok(Deduplicator::new(held, found, elsewhere, &window, clock, fetches))
     }
 
     /// Fetches the files, and gives each to `add` in their order, off the network's threads.
@@ -144,7 +146,7 @@ impl IdReader {
         mut result: T,
         add: impl Fn(&mut T, &IdList) + Copy + Send + 'static,
     ) -> Result<T, IdError> {
-        let reads: Vec<_> = files.iter().map(|file| self.fetch_or_rebuild(state, key, file)).collect();
+        let reads: Vec<_> = files.iter().map(|file| self.valid_ids(state, key, file)).collect();
         let mut reads = stream::iter(reads).buffered(FETCHES_AT_ONCE);
         while let Some(read) = reads.next().await {
             let (list, _memory) = read?;
@@ -167,7 +169,20 @@ impl IdReader {
         {
             return Ok(list);
         }
-        Ok(self.fetch_or_rebuild(state, key, file).await?.0)
+        Ok(self.valid_ids(state, key, file).await?.0)
+    }
+
+    /// A file's ids, with blanks for those that were given up.
+    async fn valid_ids(
+        &self,
+        state: &PartitionState,
+        key: IdKey,
+        file: &IdFile,
+    ) -> Result<(IdList, Reservation), IdError> {
+        let (mut list, memory) = self.fetch_or_rebuild(state, key, file).await?;
+        let tail = state.held.borrow().tail.clone();
+        tail.ids.iter().flat_map(|window| &window.given_up).for_each(|numbers| list.blank(numbers, file.numbers.end));
+        Ok((list, memory))
     }
 
     async fn fetch_or_rebuild(

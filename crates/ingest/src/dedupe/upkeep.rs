@@ -1,5 +1,5 @@
-//! What a leader does for its partition's files of ids between checkpoints: it merges them, writes damaged ones again, and
-//! hands ids on to new partitions.
+//! What a leader does for its partition's files of ids between checkpoints: it merges them, writes damaged ones again,
+//! hands ids on to new partitions, and lets those of a quiet partition expire.
 
 use super::{
     claims::Claims,
@@ -12,11 +12,14 @@ use crate::{
     save::Saver, source::LogSource,
 };
 use baton_catalog::{IdChange, IdFile, IdWindow, NewIds, SharedWindow, TableOp, Tail};
-use baton_log::{AppendOptions, RoutedRecords};
-use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId};
+use baton_log::{AppendOptions, RoutedRecords, Stream};
+use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId, shaping::Decoding};
 use baton_wire::RoutedReply;
 use std::{error::Error, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 /// How often each partition looks for work here.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +52,7 @@ impl IdKeeper {
                 self.keep_merging(state, epoch),
                 self.serve_heirs(state, epoch),
                 self.scrub(state),
+                self.expire_when_quiet(state, epoch),
                 self.keep_answering(state, epoch)
             );
         }
@@ -78,6 +82,40 @@ impl IdKeeper {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Only records move a partition's time, so the ids of one that gets none expire by measured time.
+    async fn expire_when_quiet(&self, state: &PartitionState, epoch: Epoch) {
+        while state.held.borrow().spec.decoding >= Decoding::V0_4_1 {
+            let expirable =
+                |tail: &Tail| tail.ids.as_ref().filter(|it| it.may_expire_whole()).map(|it| (tail.saved, it.within));
+            let (saved, within) = state.until(|held| expirable(&held.tail)).await;
+            // A record may reach Kafka long after it was stamped, so this waits as long as the guide to erasure allows.
+            let wait =
+                Duration::from_millis((within + within / MERGES_PER_WINDOW) as u64) + self.context.config.pack_lifetime;
+            let has_record = state.until(|held| (held.tail.saved != saved).then_some(()));
+            if timeout(wait, has_record).await.is_err() && self.log_ends_at(state, saved).await {
+                _ = self.commit(state, epoch, IdChange::Expire { saved }, |now| !now.may_expire_whole()).await;
+            }
+        }
+    }
+
+    /// Whether the log says that it has nothing for the partition to read after `saved`, not even in an open transaction.
+    async fn log_ends_at(&self, state: &PartitionState, saved: Offset) -> bool {
+        let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
+        if !tail.log_partition(&spec, state.partition).is_read_by(&spec) {
+            return true;
+        }
+        let (saved, log) = (tail.log_offset(saved), &self.source.log);
+        let end = match Stream::of_partition(state.table, &spec, state.partition, &tail) {
+            (Stream::Builtin(table), partition) => log.builtin_contents().await.ok().map(|contents| {
+                contents.ends.iter().find(|it| (it.0, it.1) == (table, partition)).map_or(saved, |(.., end)| *end)
+            }),
+            (topic, number) => {
+                log.written_ends(&topic).await.ok().and_then(|(_, ends)| ends.get(number.0 as usize).copied())
+            }
+        };
+        tail.stop.is_none() && end == Some(saved)
     }
 
     async fn keep_merging(&self, state: &PartitionState, epoch: Epoch) {
@@ -234,7 +272,10 @@ fn due_merge<'a>(config: &Config, window: &'a IdWindow, now: Millis) -> Option<(
     let fan_in = config.merged_checkpoints.max(2);
     let level = |it: &IdFile| it.checkpoints.ilog(fan_in as u64);
     let runs = window.files.chunk_by(|one, next| level(one) == level(next));
-    let is_short = |run: &[IdFile]| run[run.len() - 1].newest - run[0].oldest <= window.within / MERGES_PER_WINDOW;
+    let longest = window.within / MERGES_PER_WINDOW;
+    // If producers' clocks disagree, every file spans more than that, and files must be merged all the same.
+    let start = |it: &IdFile| if it.newest - it.oldest > longest { it.newest } else { it.oldest };
+    let is_short = |run: &[IdFile]| run.iter().all(|it| it.newest - start(&run[0]) <= longest);
     let may_merge = |run: &&[IdFile]| run.len() > 1 && is_short(run);
     // Uneven traffic mixes the levels. No file is then written again unless that at least doubles it.
     let mixed = || {

@@ -42,7 +42,7 @@ impl Client {
         &self,
         table: TableId,
         partition: Partition,
-        AppendOptions { once, user, user_mark, own_producer, saved, in_saved_run, refusal }: AppendOptions,
+        AppendOptions { once, user, user_mark, own_producer, saved, in_saved_run, refusal, sender }: AppendOptions,
         records: &[Bytes],
     ) -> Result<Offsets, LogError> {
         let records = format::pack(records);
@@ -51,7 +51,7 @@ impl Client {
         }
         let (address, append) = (
             self.address()?,
-            AppendLog { table, partition, once, records, user, user_mark, own_producer, saved, refusal },
+            AppendLog { table, partition, once, records, user, user_mark, own_producer, saved, refusal, sender },
         );
         let reply = if in_saved_run {
             self.transport.call(address, AppendInRun(append), APPEND_TIMEOUT).await
@@ -65,7 +65,7 @@ impl Client {
         &self,
         table: TableId,
         partitions: u32,
-        AppendOptions { once, user, user_mark, refusal, .. }: AppendOptions,
+        AppendOptions { once, user, user_mark, refusal, sender, .. }: AppendOptions,
         parts: Vec<RoutedRecords>,
     ) -> Result<RoutedReply, LogError> {
         let packed = |RoutedRecords { partition, saved, records }| RoutedPart {
@@ -74,7 +74,8 @@ impl Client {
             records: format::pack(&records),
         };
         let (parts, user) = (parts.into_iter().map(packed).collect(), user.unwrap_or_default());
-        self.call(AppendRouted { table, partitions, parts, once, user, user_mark, refusal }, APPEND_TIMEOUT).await
+        self.call(AppendRouted { table, partitions, parts, once, user, user_mark, refusal, sender }, APPEND_TIMEOUT)
+            .await
     }
 
     pub async fn release(

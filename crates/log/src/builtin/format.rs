@@ -68,8 +68,8 @@ pub fn excerpt(batch: &[u8], skip: u64, count: u64, bytes: usize) -> Bytes {
 pub fn encode(head: &impl Serialize, batches: &[Bytes]) -> Bytes {
     let head = format::encode(head);
     let length = (head.len() as u64).to_le_bytes();
-    let checked = [&length[..], &head, &length, &checksum(&head).to_le_bytes()].concat();
-    let parts = [&checked[..]].into_iter().chain(batches.iter().map(|batch| &batch[..])).chain([&checked[..]]);
+    let checked = [&length[..], &head, &length, &checksum(&head).to_le_bytes()];
+    let parts = checked.into_iter().chain(batches.iter().map(|batch| &batch[..])).chain(checked);
     parts.collect::<Vec<_>>().concat().into()
 }
 

@@ -6,13 +6,14 @@
 //! offsets may now name other records. The reader's bookmarks then tell from which offset on (see `bookmarks.rs`).
 
 use super::{
+    clock::ClockReading,
     format,
     receipts::{AppendId, Checksums, Receipts, RoutedReceipt, RoutedReceipts},
 };
 use baton_catalog::{Age, LogIdentity};
 use baton_types::{
     Millis, Offset, Offsets, Partition, TableId,
-    format::{Since0_3_1, Since0_4},
+    format::{Since0_3_1, Since0_4, Since0_4_1},
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,11 @@ pub struct Group {
     /// What this group raises [`Index::routed_over`] to.
     #[serde(with = "Since0_4")]
     pub routed_over: BTreeMap<TableId, u32>,
+    #[serde(with = "Since0_4_1")]
+    pub clocks: Option<ClockReading>,
+    /// Those of its appends whose clients have named their producers.
+    #[serde(with = "Since0_4_1")]
+    pub named: Vec<AppendId>,
 }
 
 /// A group that is being planned.
@@ -165,6 +171,9 @@ pub struct Index {
     /// By table: the most partitions that an append has been routed over.
     #[serde(with = "Since0_4")]
     pub routed_over: BTreeMap<TableId, u32>,
+    /// The clocks at the newest append whose sender has told its own.
+    #[serde(with = "Since0_4_1")]
+    pub clocks: Option<ClockReading>,
     /// The runs whose offsets still mean what they did, in ascending order.
     runs: VecDeque<LogIdentity>,
     partitions: BTreeMap<TablePartition, PartitionIndex>,
@@ -251,7 +260,14 @@ impl Index {
         self.run.0 = self.run.0.max(group.run.0);
         self.has_users |= group.has_users;
         self.routed_over.extend(group.routed_over);
-        group.routed.into_iter().for_each(|receipt| self.routed_receipts.note(receipt));
+        self.clocks = group.clocks.or(self.clocks);
+        let named = BTreeSet::from_iter(group.named);
+        for receipt in group.routed {
+            if named.contains(&receipt.once) {
+                self.routed_receipts.made.note_producer(receipt.once);
+            }
+            self.routed_receipts.note(receipt);
+        }
         for GroupEntry { partition: id, once, batch } in group.entries {
             let partition = self.partitions.entry(id).or_default();
             if partition.runs.back().is_none_or(|(last, _)| last.0 < group.run.0) {
@@ -265,6 +281,9 @@ impl Index {
             self.logged_at = self.logged_at.max(batch.logged_at);
             at += batch.bytes as usize;
             if let Some(once) = once {
+                if named.contains(&once) {
+                    self.receipts.note_producer(once);
+                }
                 self.receipts.note(once, batch.first..batch.end());
                 self.receipts.note_checksum(id, batch);
             }
@@ -375,6 +394,9 @@ impl Index {
         let before = if expected.is_some() || before.0 == u64::MAX { before } else { before.min(partition.asked) };
         let released = partition.batches.partition_point(|stored| stored.batch.end() <= before);
         self.released_from.extend(partition.batches.drain(..released).map(|stored| stored.file));
+        if partition.batches.capacity() > 3 * partition.batches.len() {
+            partition.batches.shrink_to_fit();
+        }
         partition.delayed.retain(|(offset, _)| *offset > before);
     }
 
@@ -433,8 +455,15 @@ impl Index {
         self.partitions.iter().flat_map(|(id, partition)| partition.batches.iter().map(|stored| (*id, *stored)))
     }
 
+    pub fn batch_count(&self) -> usize {
+        self.partitions.values().map(|partition| partition.batches.len()).sum()
+    }
+
     pub fn files_in_use(&self) -> BTreeSet<u64> {
-        self.batches().map(|(_, stored)| stored.file).collect()
+        // Collecting would first make a list with an item for each batch.
+        let mut files = BTreeSet::new();
+        files.extend(self.batches().map(|(_, stored)| stored.file));
+        files
     }
 }
 

@@ -3,10 +3,11 @@
 //! The appends that wait together, of all partitions, become one *group*: a file that is written once, so no file is ever
 //! left half appended.
 //! `format` has the files' bytes, `index` knows what is where, `disk` writes, recovers and deletes files, `compaction`
-//! empties the files that are only partly needed, `node` answers requests, and `client` makes them.
+//! empties the files that are only partly needed, `clock` times the appends, `node` answers requests, and `client` makes them.
 
 mod bookmarks;
 pub mod client;
+mod clock;
 mod compaction;
 mod disk;
 mod format;

@@ -1,6 +1,7 @@
 //! The log node: commits appends in groups, and answers fetches.
 
 use super::{
+    clock::{ClockReading, RunClock},
     compaction::Compactor,
     disk::Disk,
     format,
@@ -14,8 +15,8 @@ use baton_catalog::{LogIdentity, NewRun, Refusal};
 use baton_storage::{Store, StoreError};
 use baton_types::{Budget, Env, EnvExt, Millis, Offset, Offsets};
 use baton_wire::{
-    ADMIN, AppendInRun, AppendLog, AppendRouted, CallError, FetchLog, Handler, IdentifyLog, ListLog, LogContents,
-    LogReply, Ping, ReleaseLog, ReleaseLogLater, Request, RoutedPart, RoutedReply, answer,
+    ADMIN, AppendInRun, AppendLog, AppendRouted, AppendSender, CallError, FetchLog, Handler, IdentifyLog, ListLog,
+    LogContents, LogReply, Ping, ReleaseLog, ReleaseLogLater, Request, RoutedPart, RoutedReply, answer,
 };
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -37,6 +38,10 @@ const ROUTED_PART_BYTES: usize = 128;
 const GROUP_BYTES: usize = 16 << 20;
 /// The most bytes of batches that are being read for fetches. Further fetches wait.
 const READING_BYTES: u64 = 128 << 20;
+/// The memory that a batch takes until its release: its place in the index, and its share of a snapshot or of a compaction's plan.
+const INDEX_BYTES_PER_BATCH: usize = 224;
+/// The memory that is not for the index: that of the queue, the cache, the fetches and the receipts, which are seldom all full.
+const OTHER_MEMORY_BYTES: usize = 448 << 20;
 /// The least time from one group to the next. It bounds the number of files.
 const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(4);
 /// How long a fetch at the end of a partition waits for new records.
@@ -52,15 +57,17 @@ const FIRST_TIDY_PAUSE: Duration = Duration::from_millis(2_500);
 const AGE_EVERY: Duration = Duration::from_secs(1);
 
 const MALFORMED: &str = "the batch of events is malformed or too large";
+const MEMORY_IS_FULL: &str = "the log's memory is full, so it takes no appends until earlier ones are released; send fewer \
+    and larger appends, give the log more --memory, or shorten --release-after";
 
 /// A failed append is reported for this long, unless a later one succeeds.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
 
 /// The log role, which serves the built-in log from its own disk.
 pub struct LogNode {
-    /// When the node started, and the log's time then. That time decides which events are repeats, so it goes on by measured
-    /// time and never goes back. A wall clock that leaps would empty the windows of ids, and then keep them from ever ending.
-    started: (Instant, Millis),
+    env: Arc<dyn Env>,
+    /// While the index has this many batches, no append adds one.
+    most_batches: usize,
     disk: Disk,
     /// The appends that wait for their group. `room` bounds their bytes.
     queue: mpsc::UnboundedSender<Queued>,
@@ -87,6 +94,19 @@ enum AnyAppend {
     Routed(RoutedAppend),
 }
 
+impl AnyAppend {
+    fn sender(&self) -> Option<AppendSender> {
+        let (Self::Single(Append { sender, .. }) | Self::Routed(RoutedAppend { sender, .. })) = self;
+        *sender
+    }
+
+    /// Its id, if its client has named the producer.
+    fn named_id(&self) -> Option<AppendId> {
+        let (Self::Single(Append { once, .. }) | Self::Routed(RoutedAppend { once, .. })) = self;
+        once.filter(|_| self.sender().is_some_and(|it| it.names_producer))
+    }
+}
+
 struct Append {
     partition: TablePartition,
     once: Option<AppendId>,
@@ -100,16 +120,26 @@ struct Append {
     batch: Bytes,
     /// The answer, unless it is a repeat.
     refusal: Option<String>,
+    sender: Option<AppendSender>,
 }
 
 impl LogNode {
     /// Recovers the log from `store`, which is the node's own disk, and starts serving it.
     pub async fn start(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Result<Arc<Self>, StoreError> {
+        Self::start_within(env, store, usize::MAX).await
+    }
+
+    /// As [`Self::start`], for a node that has only so many bytes of `memory`.
+    pub async fn start_within(
+        env: Arc<dyn Env>,
+        store: Arc<dyn Store>,
+        memory: usize,
+    ) -> Result<Arc<Self>, StoreError> {
         let disk = Disk::recover(&*env, store).await?;
-        let started = (Instant::now(), env.now().max(disk.index.lock().logged_at));
         let (queue, queued) = mpsc::unbounded_channel();
         let node = Arc::new(Self {
-            started,
+            env: env.clone(),
+            most_batches: memory.saturating_sub(OTHER_MEMORY_BYTES).max(memory / 2) / INDEX_BYTES_PER_BATCH,
             disk,
             queue,
             room: Semaphore::new(QUEUE_BYTES).into(),
@@ -125,15 +155,14 @@ impl LogNode {
 
     /// What `baton status` should say of this node.
     pub fn problem(&self) -> Option<String> {
+        if self.disk.index.lock().batch_count() >= self.most_batches {
+            return Some(MEMORY_IS_FULL.into());
+        }
         let (error, _) = self.failure.lock().clone().filter(|(_, at)| at.elapsed() < FAILURE_SHOWN_FOR)?;
         Some(format!(
             "appends fail: {error}. If the disk is full, enlarge it, or give up a table with `baton table drop TABLE`. \
              Room also comes back by itself, --release-after after events are handed off"
         ))
-    }
-
-    fn now(&self) -> Millis {
-        self.started.1.saturating_add(self.started.0.elapsed().as_millis() as Millis)
     }
 
     fn note_failure(&self, written: Result<(), StoreError>) -> Result<(), StoreError> {
@@ -182,7 +211,7 @@ impl LogNode {
     }
 
     async fn append_routed(&self, append: AppendRouted) -> Result<RoutedReply, CallError> {
-        let AppendRouted { table, partitions, parts: sent, once, user, user_mark, refusal } = append;
+        let AppendRouted { table, partitions, parts: sent, once, user, user_mark, refusal, sender } = append;
         let run = self.disk.index.lock().run;
         let bytes = sent.iter().map(|part| part.records.len() + ROUTED_PART_BYTES).sum();
         let (mut parts, mut new_runs) = (Vec::new(), Vec::new());
@@ -204,7 +233,7 @@ impl LogNode {
         let once = once.map(|(producer, sequence)| {
             AppendId::new((table, Default::default()), Some(owner_of(&user)), &producer, sequence).marked(user_mark)
         });
-        self.enqueue(AnyAppend::Routed(RoutedAppend { table, partitions, once, parts, refusal }), bytes).await
+        self.enqueue(AnyAppend::Routed(RoutedAppend { table, partitions, once, parts, refusal, sender }), bytes).await
     }
 
     /// Returns the append's outcome, once its group is durable.
@@ -218,7 +247,9 @@ impl LogNode {
 
     async fn append(&self, append: AppendLog, is_timed: bool) -> AppendOutcome {
         self.require_same_history((append.table, append.partition), append.saved)?;
-        let AppendLog { table, partition, once, records: batch, user, user_mark, own_producer, refusal, .. } = append;
+        let AppendLog {
+            table, partition, once, records: batch, user, user_mark, own_producer, refusal, sender, ..
+        } = append;
         let Some(records) = format::unpack(&batch, |_| {}).filter(|_| batch.len() <= MAX_APPEND_BYTES) else {
             return Ok(Err(MALFORMED.into()));
         };
@@ -238,6 +269,7 @@ impl LogNode {
             records,
             batch,
             refusal,
+            sender,
         };
         Ok(match self.enqueue(AnyAppend::Single(append), bytes).await? {
             RoutedReply::Appended { mut ranges, .. } => Ok(ranges.swap_remove(0).1),
@@ -248,6 +280,12 @@ impl LogNode {
 
     /// Writes the queued appends in groups, and replies to each once its group is durable.
     async fn commit_groups(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<Queued>) {
+        let mut clock = {
+            let index = self.disk.index.lock();
+            RunClock::new(index.logged_at, index.clocks, self.env.now())
+        };
+        // The index takes at least so many more batches. They are counted again only when that is used up.
+        let mut room = 0;
         while let Some(first) = queue.recv().await {
             let next_at = Instant::now() + MIN_GROUP_INTERVAL;
             let mut bytes = first.bytes;
@@ -260,13 +298,25 @@ impl LogNode {
             }
             let is_timed =
                 waiting.iter().any(|it| !matches!(it.append, AnyAppend::Single(Append { is_timed: false, .. })));
+            let sent_at = waiting.iter().filter_map(|it| Some(it.append.sender()?.clock)).next_back();
+            if room == 0 {
+                room = self.most_batches.saturating_sub(self.disk.index.lock().batch_count());
+            }
             let (outcomes, written) = loop {
                 let _writing = self.disk.writing.lock().await;
-                let mut draft = GroupDraft::new(&self.disk.index.lock(), if is_timed { self.now() } else { 0 });
+                let walls = sent_at.map(|sent_at| [self.env.now(), sent_at]);
+                let logged_at = clock.now(walls);
+                let mut draft = GroupDraft::new(&self.disk.index.lock(), if is_timed { logged_at } else { 0 });
+                draft.group.clocks = walls.map(|walls| ClockReading { logged_at, walls });
+                draft.group.named = waiting.iter().filter_map(|it| it.append.named_id()).collect();
                 let outcomes = plan(&self.disk.index.lock(), &mut draft, waiting.iter().map(|it| &it.append));
                 if draft.is_empty() {
                     break (outcomes, Ok(()));
                 }
+                if room == 0 && !draft.batches.is_empty() {
+                    break (outcomes, Err(CallError::Failed(MEMORY_IS_FULL.into())));
+                }
+                room = room.saturating_sub(draft.batches.len());
                 match self.note_failure(self.disk.write(draft.group, &draft.batches).await) {
                     // An earlier group turns out to have been written, so this one needs other offsets.
                     Err(StoreError::Exists(_)) => {}

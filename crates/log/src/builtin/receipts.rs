@@ -1,13 +1,15 @@
 //! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
 use super::index::{BatchMeta, TablePartition};
-use baton_types::{Millis, Offset, Offsets, Partition};
+use baton_types::{Millis, Offset, Offsets, Partition, format::Since0_4_1};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// At least this many of the newest appends are remembered, and at most twice as many.
 const RECEIPTS_PER_GENERATION: usize = if cfg!(test) { 4 } else { 1 << 17 };
+/// At least this many of the named producers that have appended last are remembered, and at most twice as many.
+const PRODUCERS_PER_GENERATION: usize = 4 * RECEIPTS_PER_GENERATION;
 
 /// The bits of an [`AppendId`]'s hash that give way to its user's mark.
 const MARK_BITS: u128 = u32::MAX as u128;
@@ -43,8 +45,11 @@ pub enum Seen {
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct Receipts {
     offsets: [BTreeMap<AppendId, Offsets>; 2],
-    /// Each producer's highest sequence whose receipt has been dropped.
+    /// The highest sequence whose receipt has been dropped, for each producer that is not among the `named`.
     dropped: [BTreeMap<u128, u64>; 2],
+    /// The same for the producers that clients have named. Each idempotency key is a producer too, and must not push these out.
+    #[serde(with = "Since0_4_1")]
+    named: [BTreeMap<u128, Option<u64>>; 2],
     /// Earlier releases must be able to read a snapshot that has these, so they are kept beside its head.
     #[serde(skip)]
     pub checksums: Checksums,
@@ -60,9 +65,14 @@ impl Receipts {
     pub fn seen(&self, once: AppendId) -> Seen {
         match self.offsets.iter().find_map(|offsets| offsets.get(&once)) {
             Some(offsets) => Seen::At(offsets.clone()),
-            None if self.dropped.iter().any(|dropped| dropped.get(&once.0) >= Some(&once.1)) => Seen::TooLongAgo,
+            None if self.highest_dropped(once.0) >= Some(once.1) => Seen::TooLongAgo,
             None => Seen::Never,
         }
+    }
+
+    fn highest_dropped(&self, producer: u128) -> Option<u64> {
+        let named = self.named.iter().filter_map(|it| *it.get(&producer)?);
+        named.chain(self.dropped.iter().filter_map(|it| it.get(&producer).copied())).max()
     }
 
     /// As [`Self::seen`], for any user who has the name of this one.
@@ -76,7 +86,8 @@ impl Receipts {
         let next_from = move |from: u128| {
             let kept = self.offsets.iter().filter_map(|it| Some(it.range(AppendId(from, 0)..).next()?.0.0));
             let dropped = self.dropped.iter().filter_map(|it| Some(*it.range(from..).next()?.0));
-            kept.chain(dropped).min().filter(|producer| *producer <= last)
+            let named = self.named.iter().filter_map(|it| Some(*it.range(from..).next()?.0));
+            kept.chain(dropped).chain(named).min().filter(|producer| *producer <= last)
         };
         let producers = std::iter::successors(next_from(first), move |it| next_from(it.checked_add(1)?));
         producers.map(move |it| AppendId(it, once.1))
@@ -91,12 +102,25 @@ impl Receipts {
         self.checksums[0].insert((partition, batch.first), batch.checksum);
     }
 
+    /// Notes that the append's producer is one that its client has named.
+    pub fn note_producer(&mut self, AppendId(producer, _): AppendId) {
+        if !self.named[0].contains_key(&producer) {
+            let highest = self.highest_dropped(producer);
+            rotate(&mut self.named, PRODUCERS_PER_GENERATION);
+            self.named[0].insert(producer, highest);
+        }
+    }
+
     pub fn note(&mut self, once: AppendId, offsets: Offsets) {
         if self.offsets[0].len() >= RECEIPTS_PER_GENERATION {
             self.checksums = [BTreeMap::new(), std::mem::take(&mut self.checksums[0])];
         }
-        for AppendId(producer, sequence) in rotate(&mut self.offsets).into_keys() {
-            rotate(&mut self.dropped);
+        for AppendId(producer, sequence) in rotate(&mut self.offsets, RECEIPTS_PER_GENERATION).into_keys() {
+            if let Some(highest) = self.named.iter_mut().find_map(|it| it.get_mut(&producer)) {
+                *highest = Some(sequence).max(*highest);
+                continue;
+            }
+            rotate(&mut self.dropped, RECEIPTS_PER_GENERATION);
             let highest = self.dropped[0].entry(producer).or_default();
             *highest = sequence.max(*highest);
         }
@@ -116,7 +140,7 @@ pub struct RoutedReceipt {
 /// The receipts of recent routed appends. One may have thousands of ranges, so those are forgotten before the append is.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct RoutedReceipts {
-    /// Which appends have been made. Its offsets mean nothing.
+    /// Which appends have been made. In place of offsets it has their checksums and times, or zeros from 0.4.0.
     pub made: Receipts,
     /// Oldest first. They have `ranges` ranges together.
     newest: VecDeque<RoutedReceipt>,
@@ -124,12 +148,15 @@ pub struct RoutedReceipts {
 }
 
 impl RoutedReceipts {
-    pub fn get(&self, once: AppendId) -> Option<&RoutedReceipt> {
-        self.newest.iter().rfind(|receipt| receipt.once == once)
+    pub fn get(&self, once: AppendId) -> Option<RoutedReceipt> {
+        self.newest.iter().rfind(|receipt| receipt.once == once).cloned().or_else(|| {
+            let Seen::At(kept) = self.made.seen(once) else { return None };
+            Some(RoutedReceipt { once, checksum: kept.start.0, logged_at: kept.end.0 as Millis, ranges: Vec::new() })
+        })
     }
 
     pub fn note(&mut self, receipt: RoutedReceipt) {
-        self.made.note(receipt.once, Offsets::default());
+        self.made.note(receipt.once, Offset(receipt.checksum)..Offset(receipt.logged_at as u64));
         while self.ranges >= 2 * RECEIPTS_PER_GENERATION
             && let Some(oldest) = self.newest.pop_front()
         {
@@ -141,17 +168,39 @@ impl RoutedReceipts {
 }
 
 /// Makes room in the newer generation, and returns what is dropped for it.
-fn rotate<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2]) -> BTreeMap<K, V> {
-    if newer.len() < RECEIPTS_PER_GENERATION {
-        BTreeMap::new()
-    } else {
-        std::mem::replace(older, std::mem::take(newer))
-    }
+fn rotate<K, V>([newer, older]: &mut [BTreeMap<K, V>; 2], most: usize) -> BTreeMap<K, V> {
+    if newer.len() < most { BTreeMap::new() } else { std::mem::replace(older, std::mem::take(newer)) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn id(producer: impl ToString, sequence: u64) -> AppendId {
+        AppendId::new(TablePartition::default(), None, &producer.to_string(), sequence)
+    }
+
+    #[test]
+    fn idempotency_keys_push_no_named_producer_out() {
+        let mut receipts = Receipts::default();
+        for once in [id("first", 0), id("second", 7)] {
+            receipts.note_producer(once);
+            receipts.note(once, Offsets::default());
+        }
+        (0..1_000).for_each(|key| receipts.note(id(key, 0), Offsets::default()));
+        let seen = [id("first", 0), id("second", 7), id("second", 8)].map(|it| receipts.seen_with_any_mark(it));
+        assert_eq!(seen, [Seen::TooLongAgo, Seen::TooLongAgo, Seen::Never]);
+    }
+
+    #[test]
+    fn a_routed_append_is_known_after_its_ranges_are_forgotten() {
+        let mut receipts = RoutedReceipts::default();
+        for sequence in 0..RECEIPTS_PER_GENERATION as u64 {
+            let ranges = vec![Default::default(); 40];
+            receipts.note(RoutedReceipt { once: id("p", sequence), checksum: 5, logged_at: 9, ranges });
+        }
+        assert_eq!(receipts.get(id("p", 0)).map(|it| (it.checksum, it.logged_at, it.ranges.len())), Some((5, 9, 0)));
+    }
 
     #[test]
     fn a_forgotten_sequence_is_refused_and_not_taken_for_new() {

@@ -9,7 +9,7 @@ use super::{
     receipts::{AppendId, Receipts, RoutedReceipt, Seen},
 };
 use baton_types::{Partition, TableId};
-use baton_wire::RoutedReply;
+use baton_wire::{AppendSender, RoutedReply};
 use bytes::Bytes;
 
 /// A [`baton_wire::AppendRouted`] that has been checked, and waits for its group.
@@ -21,6 +21,7 @@ pub struct RoutedAppend {
     pub parts: Vec<(Partition, u32, Bytes)>,
     /// The answer, unless it is a repeat.
     pub refusal: Option<RoutedReply>,
+    pub sender: Option<AppendSender>,
 }
 
 impl RoutedAppend {
@@ -75,7 +76,7 @@ impl RoutedAppend {
                  another user; if these are new, send them under another name"
                     .into(),
             ),
-            Some(receipt) => reply(receipt),
+            Some(receipt) => reply(&receipt),
         })
     }
 }

@@ -122,7 +122,8 @@ impl Model {
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
-                    self.repeats.pass(checkpoint.partition, logged.timestamp);
+                    let read_at = checkpoint.ids.as_ref().and_then(|ids| ids.doubts).map(|it| it.read_at);
+                    self.repeats.pass(checkpoint.partition, logged.timestamp, read_at);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;
@@ -143,8 +144,9 @@ impl Model {
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
             }
             TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
-                files.iter().for_each(|file| self.repeats.pass(*heir, file.newest));
+                files.iter().for_each(|file| self.repeats.pass(*heir, file.newest, None));
             }
+            TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } => self.repeats.expire(*partition),
             TableOp::Partitions(count) => self.repeats.find_partitions(*count),
             TableOp::AdvanceRerouting { from: None, .. } => self.repeats.end_rerouting(),
             TableOp::Skip { partition, resume, .. } => {

@@ -80,6 +80,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
         ]);
     }
     reroutings_last_long_enough(&commits)?;
+    ids_last_long_enough(cluster, &commits)?;
     skips_only_what_was_lost(cluster, &history, &commits)?;
     misses_nothing_after_a_divergence(cluster, &history, &model)?;
     requests_happen_once(cluster, &history, &commits)
@@ -258,6 +259,37 @@ fn beyond<'a>(
         let records = log.iter().enumerate().filter(move |(_, logged)| logged.offset >= read && !logged.is_lost);
         records.map(move |(index, logged)| (partition, index, logged))
     })
+}
+
+/// Whatever rule moves a partition's time, it must not pass the true one, and a quiet partition must keep its ids for `within`.
+fn ids_last_long_enough(cluster: &Cluster, commits: &[Commit]) -> Result<(), Violation> {
+    let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
+    let (mut within, mut saved_at) = (0, BTreeMap::new());
+    for (commit, op) in commits.iter().flat_map(|commit| commit.ops.iter().map(move |op| (commit, op))) {
+        match op {
+            Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) => {
+                within = spec.dedupe.as_ref().map_or(within, |dedupe| dedupe.within.0);
+            }
+            Op::Table(_, TableOp::Checkpoint(checkpoint)) => {
+                saved_at.insert(checkpoint.partition, commit.at);
+                let clock = checkpoint.ids.as_ref().filter(|_| cluster.scenario.kafka).map_or(0, |ids| ids.clock);
+                ensure!(
+                    clock <= cluster.world.now(),
+                    EXACTLY_ONCE,
+                    "commit {} moves dedupe's window into the future",
+                    commit.version
+                );
+            }
+            Op::Table(_, TableOp::ChangeIds { partition, change: baton_catalog::IdChange::Expire { .. }, .. })
+                if has_true_clocks =>
+            {
+                let quiet = commit.at - saved_at.get(partition).unwrap_or(&0);
+                ensure!(quiet > within, EXACTLY_ONCE, "partition {partition} forgot its ids after {quiet} ms");
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 /// The model of repeats takes from the commits when a rerouting ends and which ids it lets expire. Neither may be early.

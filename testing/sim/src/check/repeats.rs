@@ -7,11 +7,36 @@ use std::collections::BTreeMap;
 
 type TenantAndId = (Option<i64>, i64);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct PartitionTime {
     now: Millis,
+    /// The time of the last record.
+    of_record: Millis,
+    /// Kafka's last stamp, and those that have had a vote since the first of them became the candidate.
+    last_stamp: Millis,
+    voters: Vec<Millis>,
     /// What a short window has forgotten stays forgotten when it is lengthened.
     forgotten_before: Millis,
+}
+
+impl PartitionTime {
+    /// The rule of journal/dedupe-time.md, for a stamp that was read when the wall clock showed `read_at`.
+    fn vote(&mut self, stamp: Millis, read_at: Millis, within: Millis) {
+        if std::mem::replace(&mut self.last_stamp, stamp) == stamp || stamp < self.now - within {
+            return;
+        }
+        if let Some(&candidate) = self.voters.first() {
+            self.voters.push(stamp);
+            let votes =
+                self.voters.iter().fold(0, |votes, it| if *it < candidate { votes - 1 } else { 16.min(votes + 1) });
+            if candidate <= read_at && stamp >= candidate + within.min(candidate - self.now) / 4 {
+                self.now = candidate;
+            } else if votes >= 0 {
+                return;
+            }
+        }
+        self.voters = Vec::from_iter((stamp > self.now).then_some(stamp));
+    }
 }
 
 #[derive(Default)]
@@ -42,11 +67,11 @@ impl Repeats {
             (self.routing, self.times, self.stored_at, self.copies, self.rerouted_at) = Default::default();
             return;
         }
-        self.times.clone().into_keys().for_each(|partition| self.pass(partition, 0));
+        self.times.clone().into_keys().for_each(|partition| self.pass(partition, 0, None));
         if let Some(partitions) = spec.source.builtin_partitions() {
             let routing = *self.routing.get_or_insert(Routing { first_partitions: partitions });
             for new in (routing.first_partitions..partitions).map(Partition) {
-                let parents = self.times.get(&routing.parent_of(new)).copied().unwrap_or_default();
+                let parents = self.times.get(&routing.parent_of(new)).cloned().unwrap_or_default();
                 self.times.entry(new).or_insert(parents);
             }
         }
@@ -63,11 +88,24 @@ impl Repeats {
         self.rerouted_at = None;
     }
 
-    /// Takes note of a timestamp in the partition's log.
-    pub fn pass(&mut self, partition: Partition, timestamp: Millis) {
+    /// Forgets the ids of a partition that has had no record for longer than `within`.
+    pub fn expire(&mut self, partition: Partition) {
+        self.stored_at.retain(|(of, ..), _| *of != Some(partition));
+        self.copies.values_mut().for_each(|copies| copies.retain(|(of, _)| *of != partition));
+        if let Some(time) = self.times.get_mut(&partition).filter(|_| self.routing.is_some()) {
+            time.forgotten_before = time.now + 1;
+        }
+    }
+
+    /// Takes note of a timestamp in the partition's log. One of Kafka comes with its reader's wall clock.
+    pub fn pass(&mut self, partition: Partition, timestamp: Millis, read_at: Option<Millis>) {
         if let Some(within) = self.within {
             let time = self.times.entry(partition).or_default();
-            time.now = time.now.max(timestamp);
+            match read_at {
+                Some(read_at) => time.vote(timestamp, read_at, within),
+                None => time.now = time.now.max(timestamp),
+            }
+            time.of_record = time.now.max(timestamp);
             time.forgotten_before = time.forgotten_before.max(time.now - within);
         }
     }
@@ -75,18 +113,20 @@ impl Repeats {
     /// Whether a row of the record that was last [passed](Self::pass) is dropped. If not, it counts as stored.
     pub fn drops(&mut self, checkpoint: &Checkpoint, row: &Row) -> bool {
         let partition = checkpoint.partition;
-        let (Some(id), Some(time)) = (row.id, self.times.get(&partition)) else { return false };
+        let (Some(id), Some(time), Some(within)) = (row.id, self.times.get(&partition), self.within) else {
+            return false;
+        };
         let id = (self.routing.is_none().then_some(partition), self.by_tenant.then_some(row.key), id);
-        if self.stored_at.get(&id).is_some_and(|then| *then >= time.forgotten_before) {
+        if self.stored_at.get(&id).is_some_and(|then| *then >= time.forgotten_before.max(time.of_record - within)) {
             self.dropped += 1;
             return true;
         }
         let copies = self.copies.entry((id.1, id.2)).or_default();
-        if let (Some(at_start), Some(within)) = (&self.rerouted_at, self.within) {
+        if let Some(at_start) = &self.rerouted_at {
             let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
             let is_original = |&(other, then): &(Partition, Millis)| {
                 let kept_from = at_start.get(&other).map_or(0, |it| it.forgotten_before).max(from);
-                other != partition && then >= kept_from && (time.now - then).abs() <= within
+                other != partition && then >= kept_from && (time.of_record - then).abs() <= within
             };
             if copies.iter().any(is_original) {
                 self.dropped += 1;
@@ -94,8 +134,8 @@ impl Repeats {
                 return true;
             }
         }
-        copies.push((partition, time.now));
-        self.kept_as_late += u64::from(self.stored_at.insert(id, time.now).is_some());
+        copies.push((partition, time.of_record));
+        self.kept_as_late += u64::from(self.stored_at.insert(id, time.of_record).is_some());
         false
     }
 }

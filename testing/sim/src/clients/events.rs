@@ -115,6 +115,9 @@ impl Cluster {
     }
 }
 
+/// Some of Kafka's records are stamped this far ahead, which is beyond every wrong clock of a node.
+const FAR_FUTURE: Millis = 100 * 366 * baton_types::time::DAY;
+
 /// Until `stop`, and then until its last batch is acknowledged.
 pub async fn produce(cluster: &Arc<Cluster>, stop: &CancellationToken) {
     let partitions = super::admin::MOST_PARTITIONS.max(cluster.scenario.partitions);
@@ -137,13 +140,15 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
             (0..dice.spread(1, if is_routed { 40 } else { 12 })).map(|_| cluster.record()).unzip();
         let places: Vec<_> = if cluster.scenario.kafka {
             let hole = || if dice.chance(0.1) { dice.spread(1, 20) } else { 0 };
-            let append = |record| {
+            let append = |(record, rows): (_, &Option<Vec<Row>>)| {
                 let timestamp = cluster.scenario.dedupes.then(|| world.now() - dice.spread(1, 3_000) as Millis);
+                // How long an id from the future is kept depends on its file, so only records without rows are stamped so.
+                let timestamp = timestamp.map(|it| if rows.is_none() { it + FAR_FUTURE } else { it });
                 timestamp.inspect(|timestamp| cluster.kafka.stamp_next(partition, *timestamp));
                 let (offset, fingerprint) = cluster.kafka.append(partition, record, hole());
                 ((partition, offset, timestamp.unwrap_or(0)), fingerprint)
             };
-            records.into_iter().map(append).collect()
+            records.into_iter().zip(&rows).map(append).collect()
         } else if is_routed {
             cluster.append_routed(&*log, sequence, &records).await.into_iter().map(|place| (place, 0)).collect()
         } else {

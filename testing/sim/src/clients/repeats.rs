@@ -5,7 +5,7 @@ use crate::{cluster::Cluster, world::ms};
 use baton_catalog::{Op, TableOp};
 use baton_log::{AppendOptions, Log, RoutedRecords};
 use baton_types::{Millis, Offset, Partition, Span, TableSpec, dedupe::Dedupe, time::SECOND};
-use baton_wire::RoutedReply;
+use baton_wire::{AppendSender, RoutedReply};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use tokio::time::{sleep, timeout};
@@ -67,7 +67,8 @@ impl Cluster {
                 saved: table.tails[partition.0 as usize].saved_in_log(),
                 records: records.iter().map(|it| it.0.clone()).collect(),
             };
-            let options = AppendOptions { once: Some(("producer".into(), sequence)), ..Default::default() };
+            let sender = Some(AppendSender { clock: self.world.now(), names_producer: true });
+            let options = AppendOptions { once: Some(("producer".into(), sequence)), sender, ..Default::default() };
             let append = log.append_routed(table.id, partitions, options, routed.iter().map(part).collect());
             let reply = timeout(ms(2_000), append).await;
             self.note_append(table.id);

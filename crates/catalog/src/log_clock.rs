@@ -1,0 +1,141 @@
+//! A partition's time, by which `dedupe` forgets ids. See journal/dedupe-time.md.
+//!
+//! A record is judged by its own timestamp, or by the partition's time if that is later. The built-in log stamps its records
+//! itself, so there the partition's time is the newest stamp. Kafka's stamps come from any producer's clock. There a stamp becomes
+//! the partition's time only after later records have borne it out, so a wrong one affects no record but its own.
+
+use baton_types::{Interval, Millis, Offset, time::MINUTE};
+use serde::{Deserialize, Serialize};
+
+/// A stamp that is this far ahead of a node's clock, and further than `within`, is reported.
+pub(crate) const FAR_AHEAD: Millis = 10 * MINUTE;
+/// Later records must go on from a candidate for its lead over the partition's time, or for `within`, divided by this.
+/// So after a pause the window is for a while a quarter longer than `within`.
+const LEAD_PER_WAIT: Millis = 4;
+/// A candidate is given up after at most this many earlier stamps in a row, and one more.
+const MOST_VOTES: u8 = 16;
+
+/// A partition's time after some record.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LogClock {
+    /// It never goes back.
+    pub now: Millis,
+    /// `None` if every stamp is believed, as the built-in log's are, and Kafka's before format 10.
+    pub doubts: Option<StampDoubts>,
+}
+
+/// What is known of a Kafka partition's stamps beyond its time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StampDoubts {
+    /// The reader's wall clock. It can only hold the partition's time back, unless a record has no stamp and gets this one.
+    pub read_at: Millis,
+    within: Millis,
+    /// Consecutive records with one stamp count as one.
+    last: Millis,
+    candidate: Option<Candidate>,
+    /// The record whose stamp is the partition's time.
+    pub(crate) set_by: Offset,
+    /// When a record without a stamp was last read.
+    pub(crate) unstamped_at: Option<Millis>,
+    /// The last stamp that was far ahead of the reader's clock, and when it was read.
+    pub(crate) far_ahead: Option<(Millis, Millis)>,
+}
+
+/// The stamp that is to become the partition's time next.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Candidate {
+    stamp: Millis,
+    offset: Offset,
+    /// Each later stamp adds one, and each earlier one takes one away.
+    votes: u8,
+}
+
+impl StampDoubts {
+    /// For records that are read when the wall clock shows `read_at`.
+    pub fn reading(self, read_at: Millis, within: Millis) -> Self {
+        Self { read_at, within, ..self }
+    }
+}
+
+impl LogClock {
+    /// Takes note of the next record's stamp, which is not positive if it has none. Returns the record's time, if that is known.
+    pub fn pass(&mut self, offset: Offset, stamp: Millis) -> Option<Millis> {
+        let mut stamp = stamp.min(Interval::ALL.to - 1);
+        let Some(doubts) = &mut self.doubts else {
+            self.now = self.now.max(stamp);
+            return (stamp > 0).then_some(self.now);
+        };
+        if stamp <= 0 {
+            (stamp, doubts.unstamped_at) = (doubts.read_at, Some(doubts.read_at));
+        } else if stamp.saturating_sub(doubts.read_at) > doubts.within.max(FAR_AHEAD) {
+            doubts.far_ahead = Some((stamp, doubts.read_at));
+        }
+        // A record from before the window has no vote, or a producer that is always late would stop the time.
+        if std::mem::replace(&mut doubts.last, stamp) != stamp && stamp >= self.now - doubts.within {
+            doubts.candidate = match doubts.candidate {
+                Some(it) if stamp < it.stamp => it.votes.checked_sub(1).map(|votes| Candidate { votes, ..it }),
+                Some(it) => {
+                    let wait = (it.stamp - self.now).min(doubts.within) / LEAD_PER_WAIT;
+                    if stamp - it.stamp >= wait && it.stamp <= doubts.read_at {
+                        (self.now, doubts.set_by) = (self.now.max(it.stamp), it.offset);
+                        None
+                    } else {
+                        Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), ..it })
+                    }
+                }
+                None => None,
+            };
+            if stamp > self.now {
+                doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1 });
+            }
+        }
+        Some(stamp.max(self.now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_types::time::{DAY, HOUR, SECOND};
+
+    const START: Millis = 20_000 * DAY;
+    const WITHIN: Millis = 10 * MINUTE;
+
+    /// The partition's time after the stamps. All times count from `START`.
+    fn time_after(read_at: Millis, stamps: impl IntoIterator<Item = Millis>) -> Millis {
+        let mut clock = LogClock { now: 0, doubts: Some(StampDoubts::default().reading(START + read_at, WITHIN)) };
+        for (stamp, offset) in stamps.into_iter().zip(0..) {
+            assert_eq!(clock.pass(Offset(offset), START + stamp), Some(clock.now.max(START + stamp)));
+        }
+        clock.now - START
+    }
+
+    fn seconds(range: std::ops::Range<Millis>) -> impl Iterator<Item = Millis> {
+        range.map(|it| it * SECOND)
+    }
+
+    #[test]
+    fn neither_one_wrong_stamp_nor_a_burst_moves_the_time_even_in_a_backlog() {
+        for (ahead, burst) in [(2 * SECOND, 1), (MINUTE, 1), (HOUR, 1), (HOUR, 5_000), (999 * DAY, 5_000)] {
+            for read_at in [1_000 * SECOND, 9_999 * DAY] {
+                let stamps = || seconds(0..1_000).chain((0..burst).map(|it| 1_000 * SECOND + ahead + it));
+                assert_eq!(time_after(read_at, stamps()), 999 * SECOND);
+                assert_eq!(time_after(read_at + MINUTE, stamps().chain(seconds(1_000..1_050))), 1_048 * SECOND);
+            }
+        }
+    }
+
+    #[test]
+    fn no_stamps_move_the_time_into_the_future() {
+        assert_eq!(time_after(1_000 * SECOND, seconds(0..1_000).chain((1..99).map(|it| it * HOUR))), 999 * SECOND);
+    }
+
+    #[test]
+    fn the_time_keeps_up_with_most_records_after_a_pause() {
+        for wrong_by in [-DAY, -MINUTE, 0, HOUR] {
+            let all = seconds(0..1_000).chain(seconds(900_000..901_000)).enumerate();
+            let time = time_after(99 * DAY, all.map(|(at, stamp)| if at % 4 == 1 { stamp + wrong_by } else { stamp }));
+            assert!((900_990 * SECOND..901_000 * SECOND).contains(&time), "{time} with stamps wrong by {wrong_by}");
+        }
+    }
+}

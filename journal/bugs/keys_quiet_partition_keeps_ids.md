@@ -1,0 +1,14 @@
+# A quiet partition kept its ids for ever
+
+**How it showed.** The hashes of 50,000 erased events stayed in deep storage.
+
+**Found by** the independent search for bugs at 92073b48.
+
+**Cause.** Only a record moved a partition's time.
+
+**Fix.** A leader that has measured 1.25 times `within` and `--pack-lifetime` without a record asks the log where it ends. If nothing is
+unread, it commits `IdChange::Expire`. Moving the time by a wall clock was turned down, since a leap would empty the window.
+
+**Test.** The script of this name. The simulation checks that no such commit is early.
+
+**Cost.** A Kafka repeat that arrives later than that counts, whatever its stamp. A new epoch begins the wait again. It needs format 10.
