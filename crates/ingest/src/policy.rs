@@ -51,7 +51,8 @@ pub fn seal<'a>(
     let old_enough = unsealed.iter().take_while(is_due).count();
     let (mut rows, mut bytes) = (0, 0);
     let full = unsealed[..old_enough].iter().position(|batch| {
-        rows += batch.rows;
+        // A checkpoint without rows keeps the log from releasing its records too.
+        rows += batch.rows.max(1);
         bytes += batch.decoded_bytes();
         rows as f64 >= limits.rows as f64 * share || bytes as f64 >= limits.bytes as f64 * share
     });

@@ -159,6 +159,13 @@ impl TableSpec {
             identities(self.id_columns()) == identities(next.id_columns()),
             "dedupe.by: other columns, other types or another tenant give other ids, {REMEDY}"
         );
+        for (ours, theirs) in self.id_columns().into_iter().zip(next.id_columns()) {
+            require!(
+                self.computes_like(&ours.name, next, &theirs.name),
+                "dedupe.by: computing {:?} in another way gives other ids, {REMEDY}",
+                theirs.name
+            );
+        }
         let lacks_a_topic_of = |one: &Self, other: &Self| other.topics().iter().any(|it| !one.topics().contains(it));
         let replaces_a_topic = lacks_a_topic_of(self, next) && lacks_a_topic_of(next, self);
         require!(

@@ -305,8 +305,10 @@ impl TableSpec {
     }
 
     /// Whether a column gets the same values as `theirs` in `other`, whatever the columns and the fields are called.
-    fn computes_like(&self, ours: &str, other: &Self, theirs: &str) -> bool {
-        let Some((a, b)) = self.columns.find(ours).zip(other.columns.find(theirs)) else { return false };
+    pub(crate) fn computes_like(&self, ours: &str, other: &Self, theirs: &str) -> bool {
+        let columns = [(self, ours), (other, theirs)]
+            .map(|(spec, name)| spec.columns.declared().iter().find(|it| it.name == name));
+        let [Some(a), Some(b)] = columns else { return false };
         // The format of a time only says how it is written.
         if a.format != b.format && a.kind.stored() != ColumnType::Timestamp {
             return false;

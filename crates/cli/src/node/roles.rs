@@ -73,7 +73,7 @@ pub async fn start(
     let disk = args.data_dir();
     Ok(match node.role {
         Role::Log => {
-            let log = LogNode::start(env.clone(), Arc::new(DirStore::shared(disk)?)).await?;
+            let log = LogNode::start_within(env.clone(), Arc::new(DirStore::shared(disk)?), memory).await?;
             let reporter = log.clone();
             let report = move || Report { problem: reporter.problem(), ..Report::default() };
             Leader::start(&env, transport, coordinators, node, report);

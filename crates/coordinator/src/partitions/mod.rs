@@ -158,7 +158,7 @@ async fn reconcile_log_once(term: &Term) -> bool {
     let (catalog, delay) = (term.catalog(), term.config.release_after);
     let regained =
         partitions.into_iter().filter_map(|(id, count)| Some((id, regain(catalog.tables.get(&id)?, count)?)));
-    let commits = join_all(regained.map(|(table, op)| term.commit(table, vec![op]))).await;
+    let commits = join_all(regained.map(|(table, ops)| term.commit(table, ops))).await;
     ends.retain(|(table, ..)| !catalog.tables.contains_key(table));
     if !ends.is_empty() {
         // Another leader may have created a table. A head that is read after the listing has each one that took an append.
@@ -170,12 +170,17 @@ async fn reconcile_log_once(term: &Term) -> bool {
     commits.iter().all(Result::is_ok)
 }
 
-/// The update that gives a table the `count` partitions that the built-in log has for it, if it has fewer.
-fn regain(table: &Table, count: u32) -> Option<TableOp> {
+/// The updates that give a table the `count` partitions that the built-in log has for it, if it has fewer.
+fn regain(table: &Table, count: u32) -> Option<Vec<TableOp>> {
     table.spec.source.builtin_partitions().filter(|_| table.tails.len() < count as usize)?;
     let mut spec = TableSpec::clone(&table.spec);
     spec.source.partitions = Some(count);
-    Some(TableOp::UpdateIfUnchanged { spec: spec.into(), declared_at: table.declared_at })
+    let update = |spec: TableSpec| TableOp::UpdateIfUnchanged { spec: spec.into(), declared_at: table.declared_at };
+    if spec.routing_columns() == spec.id_columns() {
+        return Some(vec![update(spec)]);
+    }
+    // The ids of exploded elements cannot follow their records, so this goes the way by which the table first got the partitions.
+    Some(vec![update(TableSpec { dedupe: None, ..spec.clone() }), TableOp::Update(spec.into())])
 }
 
 /// See [`baton_wire::ListLeaders`].

@@ -26,6 +26,8 @@ const FULL_DISK_STEP_BYTES: usize = RESERVE_SLACK_BYTES / 2;
 const GROUP_BYTES: usize = 4 << 20;
 /// What a batch adds to a group beside its own bytes, at most: its entry in both heads.
 const ENTRY_BYTES: usize = 128;
+/// One run empties only the oldest files that have this many batches together, which bounds the memory of its plan.
+const MOST_PLANNED_BATCHES: usize = 500_000;
 
 type Batches = Vec<(TablePartition, StoredBatch)>;
 
@@ -75,11 +77,19 @@ impl Compactor {
             self.partly_released.entry(file).or_insert_with(Instant::now);
         }
         let (mut in_use, mut due) = (BTreeSet::new(), BTreeMap::<u64, Batches>::new());
+        let (mut last_file, mut planned) = (u64::MAX, 0);
         for (partition, stored) in index.batches() {
             if let Some(since) = self.partly_released.get(&stored.file) {
                 in_use.insert(stored.file);
-                if since.elapsed() >= GRACE {
+                if since.elapsed() >= GRACE && stored.file <= last_file {
                     due.entry(stored.file).or_default().push((partition, stored));
+                    planned += 1;
+                    if planned > MOST_PLANNED_BATCHES
+                        && due.len() > 1
+                        && let Some((file, batches)) = due.pop_last()
+                    {
+                        (last_file, planned) = (file - 1, planned - batches.len());
+                    }
                 }
             }
         }
