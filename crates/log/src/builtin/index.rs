@@ -19,8 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// How many runs are remembered. A reader that has saved nothing for longer is told that the log is lost, and to resume
-/// where it is.
+/// How many of the runs that have appended to it a partition remembers.
 const RUNS_KEPT: usize = 4096;
 /// The low bits of an identity, which tell runs apart. The bits above are the *lineage*, a random number for each disk.
 const RUN_BITS: u32 = 48;
@@ -174,7 +173,7 @@ pub struct Index {
     /// The clocks at the newest append whose sender has told its own.
     #[serde(with = "Since0_4_1")]
     pub clocks: Option<ClockReading>,
-    /// The runs whose offsets still mean what they did, in ascending order.
+    /// The runs whose offsets still mean what they did, in ascending order. A quiet partition may name any of them.
     runs: VecDeque<LogIdentity>,
     partitions: BTreeMap<TablePartition, PartitionIndex>,
     /// The run before `run`, for as long as no snapshot has made `run` durable. Nothing is appended meanwhile.
@@ -247,7 +246,6 @@ impl Index {
         let last = if self.run.0 == 0 { random >> RUN_BITS << RUN_BITS } else { self.run.0 };
         self.run = LogIdentity(last.saturating_add(1 + random % MAX_RANDOM_STEP));
         self.runs.push_back(self.run);
-        self.runs.drain(..self.runs.len().saturating_sub(RUNS_KEPT));
     }
 
     /// The identity that readers are given with their offsets. A run that a crash could forget would look like a loss to them.
@@ -345,7 +343,7 @@ impl Index {
             return Some("the built-in log has started over on an empty disk, or runs on another");
         }
         let end = self.partitions.get(&partition).map_or(Offset(0), |partition| partition.end_of(run));
-        let is_known = run == self.run || self.runs.contains(&run);
+        let is_known = run == self.run || self.runs.binary_search_by_key(&run.0, |it| it.0).is_ok();
         (!is_known || offset > end).then_some("the built-in log has lost files, or gone back to an older disk")
     }
 
