@@ -9,8 +9,8 @@ use crate::{
 };
 use aws_lc_rs::{constant_time, digest};
 use baton_broker::Quota;
-use baton_catalog::{Catalog, Grant, Right, User};
-use baton_types::{Env, QueryError, SystemEnv, scan::Filter};
+use baton_catalog::{Catalog, Grant, QueryOwner, Right, User};
+use baton_types::{Env, Format, QueryError, SystemEnv, scan::Filter};
 use baton_wire::{ADMIN, Owners};
 use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,15 @@ impl Credential {
         Ok(self.1.as_ref().map_or(Ok(()), |signed| signed.require_unexpired(SystemEnv.now()))?)
     }
 
+    /// The account that the work for this credential is charged to, once it has been verified.
+    pub fn account(&self) -> Option<baton_types::AccountId> {
+        Some(self.quota(Default::default())?.account)
+    }
+
+    fn quota(&self, limits: baton_catalog::UserLimits) -> Option<Quota> {
+        Some(Quota::of(self.name()?, self.subject().map_or(0, |_| self.log_tag()), limits))
+    }
+
     /// The number that identifies this credential in the query log.
     pub fn log_tag(&self) -> u64 {
         self.0.as_ref().map_or(0, |(_, token_hash)| baton_broker::user_tag(token_hash))
@@ -63,6 +72,11 @@ impl Credential {
             Owners::All => true,
             Owners::Token(hash) => self.0.as_ref().is_some_and(|(_, token_hash)| token_hash == hash),
         }
+    }
+
+    /// The owners that cover nothing but what was started with this credential. Clients without one cannot be told apart.
+    pub fn as_sole_owner(&self) -> Owners {
+        self.0.as_ref().map_or(Owners::All, |(_, hash)| Owners::Token(*hash))
     }
 
     /// The user name that the client claims. It is not verified here.
@@ -212,20 +226,37 @@ impl Caller {
 
     /// The owners whose queries this caller may see and cancel.
     pub fn oversees(&self) -> Owners {
-        self.user.as_ref().and(self.credential.0.as_ref()).map_or(Owners::All, |(_, hash)| Owners::Token(*hash))
+        if self.is_admin() { Owners::All } else { self.credential.as_sole_owner() }
+    }
+
+    /// What the record of a long query keeps of the caller.
+    pub fn as_query_owner(&self) -> QueryOwner {
+        let user = self.user.as_ref().filter(|_| self.catalog.format >= Format::V0_4_1);
+        let (user, limits) =
+            user.map(|(name, user)| (baton_broker::user_tag(&hash(&**name)), user.limits)).unwrap_or_default();
+        QueryOwner { token: self.credential.log_tag(), rights: self.rights_tag(), user, limits }
+    }
+
+    /// Whether the caller is a user who has been dropped in a `later` version, even if another has its name there.
+    pub fn is_dropped_in(&self, later: &Catalog) -> bool {
+        let mark = |catalog: &Catalog| Some(catalog.users.get(self.name.as_deref()?)?.mark());
+        mark(&self.catalog).is_some_and(|own| mark(later) != Some(own))
     }
 
     /// The caller's resource limits. An admin of the cluster has none.
     pub fn quota(&self) -> Option<Quota> {
-        let subject = self.credential.subject().map_or(0, |_| self.credential.log_tag());
-        self.user.as_ref().map(|(name, user)| Quota::of(name, subject, user.limits))
+        self.user.as_ref().and_then(|(_, user)| self.credential.quota(user.limits))
     }
 
     /// A hash of the caller's user record without its limits, and of the row filters that its claims give. It changes
     /// whenever the caller's rights do.
     pub fn rights_tag(&self) -> u64 {
         let Some((_, user)) = &self.user else { return 0 };
-        let rights = User { limits: Default::default(), ..User::clone(user) };
+        let mut rights = User { limits: Default::default(), ..User::clone(user) };
+        // A subject's rights do not come from its user's own token, and outlast that.
+        if self.credential.subject().is_some() {
+            (rights.token_hash, rights.kept_mark) = (Default::default(), Some(user.mark()));
+        }
         let mut encoded = Vec::from(baton_catalog::encode(&rights));
         for (_, filter) in user.tables.values().filter_map(|grant| grant.rows.as_ref()).filter(|it| it.1.has_claims()) {
             encoded.extend(baton_catalog::encode(&self.bind(filter).ok()));

@@ -76,7 +76,9 @@ pub async fn write_reply(
     let abandoned = CancellationToken::new();
     let out = ReplyBuffer::new(INLINE_BYTES, Some(abandoned.clone()));
     let _abandon_when_dropped = abandoned.drop_guard();
-    tokio::task::spawn_blocking(|| finish(out)).await.map_err(|error| Code::Internal.because(error))?
+    tokio::task::spawn_blocking(baton_types::cpu_usage::inherited_call(|| finish(out)))
+        .await
+        .map_err(|error| Code::Internal.because(error))?
 }
 
 pub fn rows(rows: &Rows, layout: &Layout, out: &mut ReplyBuffer) -> Result<(), ApiError> {

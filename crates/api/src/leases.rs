@@ -2,7 +2,7 @@
 
 use crate::{ApiError, Caller, Code, Query, Service};
 use baton_broker::{Lease, QueryOptions};
-use baton_catalog::{Op, QueryOp, QueryOwner};
+use baton_catalog::{Op, QueryOp};
 use baton_sql::Parameter;
 use baton_types::{Env, QueryId, SystemEnv};
 use baton_wire::CallError;
@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep};
 /// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
 pub const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A long query runs on for at most this long after its broker has learned that its user was dropped.
+const USER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The error for a lease whose commit has failed. Its only conflict is that other queries have taken the last room.
 pub fn refusal(error: ApiError) -> ApiError {
@@ -19,6 +21,14 @@ pub fn refusal(error: ApiError) -> ApiError {
 }
 
 impl Service {
+    /// Returns once the user of a long query has been dropped. Its limits go with it, and nobody is left to take the rows.
+    pub(crate) async fn until_dropped(&self, caller: Caller) -> baton_types::QueryError {
+        while !caller.is_dropped_in(&self.broker.newest()) {
+            sleep(USER_CHECK_INTERVAL).await;
+        }
+        baton_types::QueryError::Forbidden("the query's user has been dropped".into())
+    }
+
     /// A lease on the version that `caller` was authenticated in, and the op that must be committed before it is used.
     pub(crate) async fn prepare_lease(
         &self,
@@ -34,8 +44,7 @@ impl Service {
             _ = self.sql(&Query { options, ..query }, parameters).await;
             *caller = self.identify(by).await?;
         }
-        let (catalog, owner) =
-            (caller.catalog.clone(), QueryOwner { token: by.log_tag(), rights: caller.rights_tag() });
+        let (catalog, owner) = (caller.catalog.clone(), caller.as_query_owner());
         catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
         let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
         Ok((Lease::new(arrived, id, catalog, !caller.has_row_filter()), op))

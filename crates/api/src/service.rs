@@ -17,7 +17,7 @@ use baton_sql::{Engine, Parameter, Rows};
 use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv, Zone};
 use baton_wire::{CallError, CancelQueries, Handler, ListQueries, Owners, Request, Span, TraceContext, answer};
 use bytes::Bytes;
-use futures::future::{Abortable, Either};
+use futures::future::{Abortable, Either, OptionFuture};
 use std::{
     collections::BTreeSet,
     num::NonZeroU64,
@@ -50,6 +50,8 @@ pub struct Service {
     pub(crate) upload_shares: UploadShares,
     /// The same for PostgreSQL's long messages, which take from the memory for requests.
     pub(crate) message_shares: UploadShares,
+    /// The same for its prepared statements.
+    pub(crate) statement_shares: UploadShares,
     pub(crate) server_loads: ServerLoads,
     pub(crate) registry: Arc<Registry>,
     /// The handles of the metrics that most queries update, kept so that no query has to look them up.
@@ -154,6 +156,7 @@ impl Service {
             authenticator,
             upload_shares: UploadShares::default(),
             message_shares: UploadShares::default(),
+            statement_shares: UploadShares::default(),
             server_loads: ServerLoads::default(),
             registry,
             seconds,
@@ -176,10 +179,17 @@ impl Service {
             }
             other => Ok(other?),
         };
-        match read(self.broker.newest()) {
+        match read(self.last_known_users().await?) {
             Err(refusal) if refusal.depends_on_catalog() => Box::pin(read_again()).await,
             other => Ok(other?),
         }
+    }
+
+    /// The newest version that the broker has read. The empty one that it starts with says nothing about the users, and
+    /// would pass for that of a cluster without any.
+    async fn last_known_users(&self) -> Result<Arc<Catalog>, ApiError> {
+        let newest = self.broker.newest();
+        Ok(if newest.version > Default::default() { newest } else { Box::pin(self.broker.current()).await? })
     }
 
     /// Authenticates `credential` against a current version, so that every acknowledged revocation is seen.
@@ -190,7 +200,7 @@ impl Service {
     /// Rejects an unknown credential early. A credential that the broker's newest version accepts costs no read of the
     /// catalog's head, so this may accept a user who has just been dropped. [`Self::run`] checks again.
     pub async fn recognise(&self, credential: &Credential) -> Result<(), ApiError> {
-        match self.authenticator.identify(credential, self.broker.newest()) {
+        match self.authenticator.identify(credential, self.last_known_users().await?) {
             Ok(_) => Ok(()),
             Err(_) => self.identify(credential).await.map(drop),
         }
@@ -204,6 +214,7 @@ impl Service {
     pub(crate) async fn require_metrics_right(&self, credential: &Credential) -> Result<(), ApiError> {
         let catalog = match tokio::time::timeout(SCRAPE_CATALOG_TIMEOUT, self.broker.current()).await {
             Ok(Ok(head)) => head,
+            _ if self.authenticator.is_open(&self.broker.newest()) => self.last_known_users().await?,
             _ => self.broker.newest(),
         };
         if self.authenticator.identify(credential, catalog)?.reads_everything() {
@@ -269,9 +280,13 @@ impl Service {
         let quota_in = |catalog| identify(catalog).ok()?.quota();
         let is_admin = identify(self.broker.newest()).is_ok_and(|caller| caller.is_admin());
         let options = QueryOptions { user: query.by.log_tag(), is_admin, trace: span.context(), ..query.options };
-        let answer =
-            Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work), cancelled)
-                .await;
+        let dropped = query.lease.as_ref().and_then(|lease| identify(lease.catalog.clone()).ok());
+        let dropped = OptionFuture::from(dropped.map(|caller| Box::pin(self.until_dropped(caller))));
+        let answer = tokio::select! {
+            biased;
+            answer = Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work), cancelled) => answer,
+            Some(error) = dropped => Ok(Err(error)),
+        };
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
             other => query.advise(other),

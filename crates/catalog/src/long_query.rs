@@ -7,19 +7,25 @@
 //! Another broker may take an asynchronous query over, and run it again on the same version. The first broker is not
 //! fenced: both would give a right answer, and the first end that is committed is final.
 
-use crate::{Catalog, Refusal, commit::require};
-use baton_types::{FileId, Millis, QueryId, Version, format::Since0_3_1};
+use crate::{Catalog, Refusal, UserLimits, commit::require};
+use baton_types::{
+    FileId, Format, Millis, QueryId, Version,
+    format::{Since0_3_1, Since0_4_1},
+};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{cmp::Reverse, collections::BTreeMap, num::NonZero, sync::Arc};
 
 /// Running queries are limited, since each commits a renewal every few seconds and holds a round's rows in its broker.
 const MAX_RUNNING: usize = 64;
 const MAX_RUNNING_PER_OWNER: usize = 16;
+/// All the subjects of one user leave room for another owner.
+const MAX_RUNNING_PER_USER: usize = MAX_RUNNING - MAX_RUNNING_PER_OWNER;
 /// A query that has missed three renewals has probably lost its broker, and must not keep its owner from starting it again.
 const ABANDONED_AFTER_MS: u64 = 6_000;
 /// An owner's further query takes the place of its oldest one that has ended.
 const MAX_RECORDS_PER_OWNER: usize = 100;
-/// The records of all owners are limited, since they are in every snapshot of the catalog.
+/// The records of all owners are limited, since they are in every snapshot of the catalog. A further query takes the
+/// place of the oldest one that has ended, of the user who has the most.
 const MAX_RECORDS: usize = 5_000;
 /// A query is taken over at most this often, since it may be the query itself that kills its brokers.
 const MAX_TAKEOVERS: u8 = 3;
@@ -60,6 +66,12 @@ pub struct QueryOwner {
     pub token: u64,
     /// The hash of the rights that the query ran with.
     pub rights: u64,
+    /// The same for a user and all the subjects of its signed tokens. Zero stands for no user in particular.
+    #[serde(with = "Since0_4_1")]
+    pub user: u64,
+    /// That user's limits when the query began.
+    #[serde(with = "Since0_4_1")]
+    pub limits: UserLimits,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,13 +164,22 @@ impl Catalog {
     pub fn require_room_for_query(&self, owner: QueryOwner, now: Millis) -> Result<(), Refusal> {
         let is_active = |query: &LongQuery| query.is_running() && now.abs_diff(query.changed_at) < ABANDONED_AFTER_MS;
         let running = || self.long_queries.values().filter(|query| is_active(query));
+        let within = |limit: Option<NonZero<u32>>, most: usize| limit.map_or(most, |it| most.min(it.get() as usize));
+        let most = within(owner.limits.queries, MAX_RUNNING_PER_OWNER);
         require!(
-            running().filter(|query| query.owner.token == owner.token).count() < MAX_RUNNING_PER_OWNER,
+            running().filter(|query| query.owner.token == owner.token).count() < most,
             Stale,
-            "you are running {MAX_RUNNING_PER_OWNER} asynchronous queries and exports; try again when one has ended"
+            "you are running {most} asynchronous queries and exports; try again when one has ended"
         );
+        let most = within(owner.limits.total_queries, MAX_RUNNING_PER_USER);
         require!(
-            running().count() < MAX_RUNNING && self.long_queries.len() < MAX_RECORDS,
+            owner.user == 0 || running().filter(|query| query.owner.user == owner.user).count() < most,
+            Stale,
+            "this user's tokens are running {most} asynchronous queries and exports; try again when one has ended"
+        );
+        let can_make_room = || self.format >= Format::V0_4_1 && self.long_queries.values().any(|it| !it.is_running());
+        require!(
+            running().count() < MAX_RUNNING && (self.long_queries.len() < MAX_RECORDS || can_make_room()),
             Stale,
             "the cluster has too many asynchronous queries and exports; try again later"
         );
@@ -172,6 +193,9 @@ impl Catalog {
                 require!(!self.long_queries.contains_key(&id), Invalid, "query {id} has begun already");
                 self.require_room_for_query(owner, self.at)?;
                 self.forget_oldest_if_many(owner);
+                if self.long_queries.len() >= MAX_RECORDS {
+                    self.forget_oldest_of_largest_user();
+                }
                 let state = QueryState::Running(0);
                 let query = LongQuery {
                     owner,
@@ -221,6 +245,49 @@ impl Catalog {
         let oldest = own().filter(|(_, query)| !query.is_running()).min_by_key(|(_, query)| query.changed);
         if let Some(id) = oldest.map(|(id, _)| *id).filter(|_| own().count() >= MAX_RECORDS_PER_OWNER) {
             self.long_queries.remove(&id);
+        }
+    }
+
+    fn forget_oldest_of_largest_user(&mut self) {
+        let ended = || self.long_queries.iter().filter(|(_, query)| !query.is_running());
+        let user_of = |LongQuery { owner, .. }: &LongQuery| if owner.user == 0 { owner.token } else { owner.user };
+        let mut kept = BTreeMap::<u64, usize>::new();
+        ended().for_each(|(_, query)| *kept.entry(user_of(query)).or_default() += 1);
+        if let Some((&id, _)) = ended().min_by_key(|(_, query)| (Reverse(kept[&user_of(query)]), query.changed)) {
+            self.long_queries.remove(&id);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn begin(catalog: &mut Catalog, id: usize, user: u64, token: usize, limits: UserLimits) -> bool {
+        let owner = QueryOwner { token: token as u64, user, limits, ..QueryOwner::default() };
+        catalog.version.0 += 1;
+        catalog.change_long_query(QueryId(id as u64), QueryOp::Begin { owner, pinned: catalog.version }).is_ok()
+    }
+
+    #[test]
+    fn kept_results_make_room_at_the_cost_of_the_user_who_has_the_most() {
+        let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+        for id in 0..MAX_RECORDS + 2 {
+            assert!(begin(&mut catalog, id, if id == 0 { 1 } else { 2 }, id, UserLimits::default()));
+            catalog.change_long_query(QueryId(id as u64), QueryOp::Report(QueryState::failed("", ""))).unwrap();
+        }
+        assert_eq!(catalog.long_queries.len(), MAX_RECORDS);
+        assert_eq!([0, 1, 2, 3].map(|id| catalog.long_queries.contains_key(&QueryId(id))), [true, false, false, true]);
+    }
+
+    #[test]
+    fn a_users_subjects_keep_to_its_limits_and_leave_room_for_others() {
+        for (queries, total_queries, subjects, begun) in [(0, 0, 1, 16), (0, 0, 8, 48), (2, 0, 3, 6), (2, 5, 3, 5)] {
+            let mut catalog = Catalog { format: Format::NEWEST, ..Catalog::default() };
+            let [queries, total_queries] = [queries, total_queries].map(NonZero::new);
+            let limits = UserLimits { queries, total_queries, ..UserLimits::default() };
+            assert_eq!((0..MAX_RUNNING).filter(|id| begin(&mut catalog, *id, 1, id % subjects, limits)).count(), begun);
+            assert!(begin(&mut catalog, MAX_RUNNING, 2, subjects, UserLimits::default()));
         }
     }
 }

@@ -119,9 +119,9 @@ impl User {
     }
 
     /// Ends the user's rights on a table. Just removing the entry could widen them, since the grant on `*` would take
-    /// its place.
-    fn revoke(&mut self, table: &str) {
-        if self.wildcard.is_some() {
+    /// its place, even one that is given later.
+    fn revoke(&mut self, table: &str, format: Format) {
+        if self.wildcard.is_some() || format >= Format::V0_4_1 {
             self.tables.insert(table.into(), Grant::default());
         } else {
             self.tables.remove(table);
@@ -159,8 +159,8 @@ impl Catalog {
         for (name, mut user) in self.users.clone() {
             if has_rights(&user) {
                 let changed = Arc::make_mut(&mut user);
-                changed.revoke(table);
-                if self.format >= Format::V0_4_1 && changed.tables.contains_key(table) {
+                changed.revoke(table, self.format);
+                if self.format >= Format::V0_4_1 {
                     changed.left_over.insert(table.into());
                 }
                 self.users.insert(name, user);
@@ -222,7 +222,7 @@ impl Catalog {
                 user.left_over.remove(table);
                 match grant {
                     Some(grant) => drop(user.tables.insert(table.clone(), grant)),
-                    None => user.revoke(table),
+                    None => user.revoke(table, self.format),
                 }
             }
             UserOp::Inherit(table) => {

@@ -132,9 +132,10 @@ notations! {
 }
 
 /// Declares a role's settings as `flag: Notation = field`. The default of one with `in N` is at most N% of the memory.
+/// A field after `=>` says whether the setting was given.
 macro_rules! role_settings {
     ($name:ident, $heading:literal, $config:ty {
-        $($help:literal $flag:ident: $notation:ty = $($field:ident).+ $(in $share:literal)?,)*
+        $($help:literal $flag:ident: $notation:ty = $($field:ident).+ $(in $share:literal)? $(=> $($is_given:ident).+)?,)*
     }) => {
         #[derive(Clone, Args)]
         #[command(next_help_heading = $heading)]
@@ -161,6 +162,7 @@ macro_rules! role_settings {
                     let field = &mut config.$($field).+;
                     $(*field = (*field).min(Size(_memory / 100 * $share).value());)?
                     *field = self.$flag.map_or(*field, Notation::value);
+                    $(config.$($is_given).+ = self.$flag.is_some();)?
                 )*
                 config
             }
@@ -233,7 +235,7 @@ role_settings!(Broker, "Brokers", baton_broker::Config {
     "For mirrors of busy tables' tails, and the scans of them; 0MiB for none" mirror_memory: Size = mirror_bytes in 15,
     "One query's groups on each server or ingester, in one table; larger group-bys are partitioned" node_memory: Size = node_bytes,
     "Further queries get 429" max_queries: Count = max_queries,
-    "For how long a broker that cannot tell the catalog's head answers queries with allow_stale; 0s for never" max_stale: Span = pin.max_stale,
+    "For how long a broker that cannot tell the catalog's head answers queries with allow_stale; on a cluster with users, never unless you set this" max_stale: Span = pin.max_stale => pin.allows_stale_rights,
     "How long a busy broker's queries may wait to share one look at the catalog's head" pin_linger: Span = pin.linger,
     "For a broker's sample of the scans that it was asked; reading the whole log takes up to four times this" query_log_memory: Size = tuning.log_bytes in 1,
     "How long a scan, with its literals, may stay in the query log" query_log_retention: Span = tuning.log_retention,

@@ -4,7 +4,7 @@
 //! constants, by the second, and by the panels' keys. Its groups are [`crate::Cells`], of which each panel adds up its own.
 //!
 //! The family's scan meets every row, so it must not be able to fail. A scan under a row filter is in no family, since it would
-//! wait for work whose length depends on hidden rows' values. It can only [watch](Panel::watching) whether any of its own rows have come.
+//! wait for work whose length depends on hidden rows' values.
 
 use crate::{
     partial::cells::can_hold,
@@ -128,14 +128,13 @@ impl Panel {
     /// For a scan that can be in no family: a panel that has a cell in each second in which the scan has a row. Most tenants
     /// are small, and have no row in most commits.
     ///
-    /// Under a row filter it counts exactly the rows that the filter shows. So it has nothing that the user wrote, and whether
-    /// it has a cell depends on no hidden row.
+    /// There is none under a row filter. Whether a family is folded depends on others' panels and events, which a refresh's time would show.
     pub fn watching(scan: &Scan) -> Option<(FamilyScan, Self)> {
         let is_list = |it: &&Filter| matches!(it, Filter::In(column, values) if is_selector(column, values));
-        let filter = match scan.filter.as_restricted() {
-            Some((row_filter, _)) => row_filter.clone(),
-            None => Filter::All(scan.filter.conjuncts().into_iter().filter(is_list).cloned().collect()),
-        };
+        if scan.filter.as_restricted().is_some() {
+            return None;
+        }
+        let filter = Filter::All(scan.filter.conjuncts().into_iter().filter(is_list).cloned().collect());
         let (family, panel) = Self::of(&Scan::count(filter))?;
         family.has_selectors().then_some((family, Self { only_watches: true, ..panel }))
     }

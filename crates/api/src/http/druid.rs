@@ -262,7 +262,8 @@ async fn answer(asker: Result<QueryCaller, ApiError>, http: axum::extract::Reque
     let parameters = parameters.map(|(i, typed)| parameter(i, typed, zone)).collect::<Result<Vec<_>, _>>()?;
     let Answer { value: rows, stale, .. } = statements::answer(&service, (parts, &body), &query, &parameters).await?;
     let is_exact = rows.accuracy.estimate().is_none();
-    let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out)).await?;
+    let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out));
+    let body = baton_types::cpu_usage::charged_to(credential.account(), body).await?;
 
     let mut response = with_headers(message::respond(format.content_type(), body), QUERY_ID, &query, is_exact, &stale);
     if format.header {

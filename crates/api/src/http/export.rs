@@ -101,6 +101,7 @@ async fn send_rows(
             send(to_client, frame).await?;
         }
     };
+    let forward = baton_types::cpu_usage::charged_to(by.credential.account(), forward);
     let (stale, rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
     Ok(Frame::End(json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)})))
 }

@@ -96,7 +96,8 @@ pub async fn mark_accepted(mut response: Response) -> Response {
 pub(super) async fn run_to_end(service: &Service, query: &Query<'_>, parameters: &[Parameter]) {
     let id = query.options.id;
     let run = async {
-        let result = sql::write_answer(service.sql(query, parameters).await?, id).await?;
+        let result = sql::write_answer(service.sql(query, parameters).await?, id);
+        let result = baton_types::cpu_usage::charged_to(query.by.account(), result).await?;
         if result.len() > MAX_RESULT_BYTES {
             let limit = MAX_RESULT_BYTES >> 20;
             return Err(Code::TooLarge.because(format!("a kept result may have {limit} MiB; use `baton export`")));

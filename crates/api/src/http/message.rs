@@ -130,6 +130,11 @@ impl UploadShare {
         self.own.total()
     }
 
+    /// `None` unless the share has so many bytes left.
+    pub fn try_reserve(&self, bytes: u64) -> Option<[baton_types::Reservation; 2]> {
+        Some([self.own.try_reserve(bytes)?, self.together.try_reserve(bytes)?])
+    }
+
     /// Waits until a body of this size may arrive. One that is larger than the share takes all of it.
     pub async fn reserve(&self, bytes: u64) -> [baton_types::Reservation; 2] {
         let bytes = bytes.min(self.total());

@@ -110,7 +110,8 @@ pub async fn query(
     let (request, _held) = message::parse::<Request>(&body, QUERY_COPIES)?;
     let query = request.query(&credential);
     let answer = statements::answer(&service, (parts, &body), &query, &request.parameters()?).await?;
-    Ok(message::respond("application/json", write_answer(answer, query.options.id).await?))
+    let reply = baton_types::cpu_usage::charged_to(credential.account(), write_answer(answer, query.options.id));
+    Ok(message::respond("application/json", reply.await?))
 }
 
 /// Encodes the JSON reply of `/v1/sql`.

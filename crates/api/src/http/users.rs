@@ -147,11 +147,7 @@ pub async fn trust(Admin(by): Admin, Name(name): Name, Json(new): Json<NewTrust>
     if issuer.is_empty() || audience.is_empty() {
         return Err(Code::BadRequest.because("give the issuer and the audience, as tokens have them in iss and aud"));
     }
-    let keys = match &jwks {
-        Value::String(url) => keys::fetch(url).await,
-        set => keys::usable(set),
-    };
-    let keys = keys.map_err(|error| Code::BadRequest.because(format!("jwks: {error:#}")))?;
+    let keys = keys::to_trust(&jwks).await.map_err(|error| Code::BadRequest.because(format!("jwks: {error:#}")))?;
     let what = format!("trust in the issuer {issuer:?} for {name}");
     let trust = Trust { issuer: issuer.into(), audience: audience.into(), url: jwks.as_str().map(Into::into), keys };
     by.commit(&what, Op::User(name, UserOp::Trust(Some(trust.into())))).await

@@ -259,7 +259,8 @@ impl Request {
             serde_json::to_writer(&mut *out, &reply)
                 .map_err(|error| out.check().err().unwrap_or_else(|| Code::Overloaded.because(error)))
         };
-        Ok((encode::write_reply(expected_bytes, write).await?, is_exact, answer.stale))
+        let body = baton_types::cpu_usage::charged_to(query.by.account(), encode::write_reply(expected_bytes, write));
+        Ok((body.await?, is_exact, answer.stale))
     }
 }
 

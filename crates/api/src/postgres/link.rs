@@ -79,6 +79,8 @@ pub struct Link {
     /// What the user's long messages may take while they are arriving, and the part of it that this connection's has.
     share: Option<UploadShare>,
     arriving: Option<[baton_types::Reservation; 2]>,
+    /// The writing of rows is charged to this.
+    account: Option<baton_types::AccountId>,
     /// When we last checked whether the client had disconnected.
     probed: Instant,
     /// The text of the last message was not UTF-8, so pgwire has replaced some of its bytes.
@@ -108,6 +110,7 @@ impl Link {
             max_input_bytes: MAX_UNAUTHENTICATED_BYTES,
             held: Reservation::default(),
             share: None,
+            account: None,
             arriving: None,
             probed: Instant::now(),
             is_garbled: false,
@@ -122,6 +125,7 @@ impl Link {
     /// whole take at most half of the memory for requests, so that queries go on however many of them stall.
     pub fn mark_authenticated(&mut self, service: &Service, credential: &Credential) {
         self.max_input_bytes = MAX_MESSAGE_BYTES;
+        self.account = credential.account();
         self.share =
             in_flight::limit().map(|limit| service.message_shares.of(credential.owner().as_ref(), limit as u64 / 2));
     }
@@ -262,20 +266,23 @@ impl Link {
         rows: usize,
         mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<(), ApiError>,
     ) -> Result<(), Failure> {
-        let mut messages = Vec::new();
-        for row in 0..rows {
-            messages.extend_from_slice(&[kind, 0, 0, 0, 0]);
-            let start = messages.len() - size_of::<u32>();
-            write(row, &mut messages)?;
-            let length = (messages.len() - start) as u32;
-            messages[start..][..size_of::<u32>()].copy_from_slice(&length.to_be_bytes());
-            if messages.len() >= FLUSH_BYTES || row + 1 == rows {
-                self.output.extend_from_slice(&messages);
-                messages.clear();
-                self.flush_if_full().await?;
+        let (account, mut messages) = (self.account, Vec::new());
+        let send = async {
+            for row in 0..rows {
+                messages.extend_from_slice(&[kind, 0, 0, 0, 0]);
+                let start = messages.len() - size_of::<u32>();
+                write(row, &mut messages)?;
+                let length = (messages.len() - start) as u32;
+                messages[start..][..size_of::<u32>()].copy_from_slice(&length.to_be_bytes());
+                if messages.len() >= FLUSH_BYTES || row + 1 == rows {
+                    self.output.extend_from_slice(&messages);
+                    messages.clear();
+                    self.flush_if_full().await?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        };
+        baton_types::cpu_usage::charged_to(account, send).await
     }
 
     pub fn fail(&mut self, error: &ApiError, severity: &str) -> io::Result<()> {

@@ -57,6 +57,8 @@ pub struct Statement {
     /// When it was last parsed or bound.
     pub used_at: Instant,
     _held: Arc<Reservation>,
+    /// What it takes of its user's share for prepared statements.
+    pub of_share: Option<Arc<[baton_types::Reservation; 2]>>,
 }
 
 impl Statement {
@@ -75,12 +77,17 @@ impl Statement {
             bytes,
             used_at: Instant::now(),
             _held: held,
+            of_share: None,
         })
     }
 
     /// A copy of a `DECLARE` for its cursor, which is not bound by what was said of an earlier cursor.
     pub fn for_new_cursor(&self) -> Self {
         Self { last_described: Arc::default(), ..self.clone() }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self._held.bytes()
     }
 
     pub fn told(self) -> Self {

@@ -14,6 +14,7 @@ pub const ALGORITHMS: [Algorithm; 3] = [Algorithm::RS256, Algorithm::ES256, Algo
 /// A request whose token has a new key waits for the fetch, so it must be short.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_SET_BYTES: usize = 1 << 20;
+const NO_USABLE_KEY: &str = "it has no public key for RS256 (of 2,048 bits or more), ES256 or EdDSA";
 /// The lengths of the RSA moduli that the library verifies: 2,048 to 8,192 bits.
 const MODULUS_BYTES: std::ops::RangeInclusive<usize> = 256..=1_024;
 
@@ -45,9 +46,27 @@ fn usable_modulus(written: &str) -> Option<String> {
     MODULUS_BYTES.contains(&modulus.len()).then(|| BASE64_URL_SAFE_NO_PAD.encode(modulus))
 }
 
-/// The keys of a set that are for one of the [`ALGORITHMS`], in order. Any private members are left out.
-pub fn usable(set: &Value) -> anyhow::Result<Vec<Arc<str>>> {
+/// Whether `key` is among the `stored` keys, whatever labels it has there.
+pub fn is_among(key: &Arc<str>, stored: &[Arc<str>]) -> bool {
+    let numbers = |text: &str| serde_json::from_str::<Jwk>(text).ok().map(|key| key.algorithm);
+    stored.contains(key) || numbers(key).is_some_and(|own| stored.iter().any(|it| numbers(it).as_ref() == Some(&own)))
+}
+
+/// The keys that a user starts to trust. `jwks` is a set, or its address.
+pub async fn to_trust(jwks: &Value) -> anyhow::Result<Vec<Arc<str>>> {
+    let keys = match jwks {
+        Value::String(url) => fetch(url).await?,
+        set => usable(set)?,
+    };
+    ensure!(!keys.is_empty(), NO_USABLE_KEY);
+    Ok(keys)
+}
+
+/// The keys of a set that are for one of the [`ALGORITHMS`], in order. There may be none. Any private members are left out.
+fn usable(set: &Value) -> anyhow::Result<Vec<Arc<str>>> {
     let listed = set["keys"].as_array().context(r#"it is not a JSON Web Key Set, which is {"keys": [...]}"#)?;
+    // An issuer that works signs with some key, so an empty set is an outage.
+    ensure!(!listed.is_empty(), NO_USABLE_KEY);
     let mut keys = Vec::new();
     for mut key in listed.iter().filter_map(|key| serde_json::from_value::<Jwk>(key.clone()).ok()) {
         key.common.x509_chain = None;
@@ -59,7 +78,6 @@ pub fn usable(set: &Value) -> anyhow::Result<Vec<Arc<str>>> {
             keys.push(serde_json::to_string(&key)?.into());
         }
     }
-    ensure!(!keys.is_empty(), "it has no public key for RS256 (of 2,048 bits or more), ES256 or EdDSA");
     keys.sort();
     Ok(keys)
 }

@@ -157,12 +157,8 @@ impl SignedToken {
         let is_same_user = catalog.users.get(&*self.user).is_some_and(|user| user.mark() == self.user_mark);
         let trust = catalog.trusts.get(&*self.user).filter(|_| is_same_user);
         let trust = trust.filter(|it| it.issuer == self.issuer && it.audience == self.audience);
-        trust
-            .ok_or(BadToken::Untrusted)?
-            .keys
-            .contains(&self.key)
-            .then_some(())
-            .ok_or(BadToken::UnknownKey { renewable_for: None })
+        let has_key = keys::is_among(&self.key, &trust.ok_or(BadToken::Untrusted)?.keys);
+        has_key.then_some(()).ok_or(BadToken::UnknownKey { renewable_for: None })
     }
 
     /// What is the same in all tokens of one subject, and differs for every other subject, issuer and user.

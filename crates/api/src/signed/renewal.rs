@@ -3,6 +3,7 @@
 use super::keys;
 use baton_broker::Broker;
 use baton_catalog::{Op, UserOp};
+use baton_wire::CallError;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -68,7 +69,7 @@ impl Renewals {
                 tracing::warn!(
                     user,
                     error = format!("{error:#}"),
-                    "cannot renew an issuer's keys; the known ones stay"
+                    "cannot renew an issuer's keys; the known ones stay, unless it has withdrawn them"
                 );
             }
             drop(waiting);
@@ -95,10 +96,20 @@ async fn fetch_and_commit(broker: &Broker, user: &str, set_uncommitted: impl Fn(
     if keys == was.keys {
         return Ok(());
     }
-    match broker.propose(Op::User(user.into(), UserOp::RenewKeys { was: was.clone(), keys })).await {
+    let commit = |keys| broker.propose(Op::User(user.into(), UserOp::RenewKeys { was: was.clone(), keys }));
+    match commit(keys.clone()).await {
         Ok(version) => tracing::info!(user, %version, "an issuer's keys have changed"),
         // Another broker was first.
-        Err(_) if trusted().await? != Some(was) => {}
+        Err(_) if trusted().await?.as_ref() != Some(&was) => {}
+        // The catalog will not take the new keys, but those that were withdrawn must end all the same.
+        Err(refusal @ CallError::Refused(_)) => {
+            let kept: Vec<_> = was.keys.iter().filter(|known| keys::is_among(known, &keys)).cloned().collect();
+            if kept != was.keys {
+                commit(kept).await?;
+            }
+            set_uncommitted(false);
+            return Err(refusal.into());
+        }
         Err(error) => return Err(error.into()),
     }
     set_uncommitted(false);

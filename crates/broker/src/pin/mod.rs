@@ -31,12 +31,20 @@ pub struct PinConfig {
     pub linger: Duration,
     /// For how long after its version was last known to be current the broker answers queries that allow a stale answer.
     pub max_stale: Duration,
+    /// Whether it does so on a cluster with users too, where such an answer may honour a grant that has been revoked.
+    /// Only an operator may choose that, by setting `max_stale`.
+    pub allows_stale_rights: bool,
 }
 
 impl Default for PinConfig {
     fn default() -> Self {
         // With the longest query, `max_stale` is within the default `--garbage-grace`, so the version still has its files.
-        Self { is_sequence_remote: false, linger: Duration::from_millis(5), max_stale: Duration::from_secs(300) }
+        Self {
+            is_sequence_remote: false,
+            linger: Duration::from_millis(5),
+            max_stale: Duration::from_secs(300),
+            allows_stale_rights: false,
+        }
     }
 }
 
@@ -101,7 +109,8 @@ impl Broker {
         let overdue_at = self.pins.under_way_since().unwrap_or_else(Instant::now) + STALE_ANSWER_AFTER;
         sleep_until(overdue_at.max(self.pins.started_at + JOINING_TIME)).await;
         let (age, catalog) = (self.pins.last_current_at()?.elapsed(), self.newest());
-        (age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
+        let may_be_stale = self.pins.config.allows_stale_rights || catalog.users.is_empty();
+        (may_be_stale && age < self.pins.config.max_stale && !catalog.needs_migration()).then_some(catalog)
     }
 
     /// Anybody may get this error, even with a wrong token, so only the log names other nodes.

@@ -24,7 +24,7 @@ const RECHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// later hold for the queries that are running by then.
 #[derive(Clone, Copy, Debug)]
 pub struct Quota {
-    pub(crate) account: AccountId,
+    pub account: AccountId,
     limits: UserLimits,
 }
 
@@ -72,7 +72,19 @@ impl Quotas {
 
     /// Returns once a long query of this account may read more.
     pub async fn repaid(&self, account: AccountId) {
-        while self.0.lock().debt(account, Instant::now()) > Debt::WithinBurst {
+        while self.is_overdrawn(account) {
+            sleep(RECHECK_INTERVAL).await;
+        }
+    }
+
+    /// Whether the long queries of this account must pause.
+    pub fn is_overdrawn(&self, account: AccountId) -> bool {
+        self.0.lock().debt(account, Instant::now()) > Debt::WithinBurst
+    }
+
+    /// Returns once they must.
+    pub async fn overdrawn(&self, account: AccountId) {
+        while !self.is_overdrawn(account) {
             sleep(RECHECK_INTERVAL).await;
         }
     }

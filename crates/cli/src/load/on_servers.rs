@@ -34,7 +34,7 @@ const LINE_INTERVAL: Duration = Duration::from_secs(1);
 /// The servers of a cluster that can run a load, as one command sees them.
 pub struct Servers {
     lender: S3Lender,
-    /// The same for each run of the same command.
+    /// The same for each run of the same command on the same store.
     command: String,
     cores: usize,
     /// The id of the load that an earlier run of the command has left running.
@@ -54,9 +54,12 @@ impl Servers {
             Err(Failure::Refused(_)) => return Ok(None),
             reply => reply?,
         };
+        // To attach is to lend keys, and the same address means other objects in another store.
+        let lender = S3Lender::of_environment()?;
+        let command = format!("{command}{:016x}", xxhash_rust::xxh3::xxh3_64(lender.store().as_bytes()));
         let running = items(&reply["loads"]).find(|it| it["command"] == command).map(|it| terminal::cell(&it["load"]));
         let cores = reply["cores"].as_u64().unwrap_or(0).max(1) as usize;
-        Ok(Some(Self { lender: S3Lender::of_environment()?, command: command.into(), cores, running }))
+        Ok(Some(Self { lender, command, cores, running }))
     }
 
     /// The body that has them run the load, without the access to the bucket.

@@ -60,17 +60,15 @@ fn panels_agree_with_the_reference() {
 }
 
 #[test]
-fn a_scan_under_a_row_filter_watches_exactly_the_rows_that_it_may_see() {
+fn a_scan_under_a_row_filter_shares_no_work_with_others() {
     let row_filter = is_one_of("tenant", &["t1"]).and(Filter::Not(Box::new(is_one_of("tag", &["hidden"]))));
-    let (of_own_rows, _) = Panel::of(&Scan::count(row_filter.clone())).unwrap();
+    assert!(Panel::watching(&Scan::count(row_filter.clone())).is_some_and(|(_, panel)| panel.only_watches));
     for_each_seed(|seed| {
         let mut draw = Draw::new(seed);
         draw.table();
         let asked = draw.scan(&[]);
         let scan = Scan { filter: Filter::restricted(row_filter.clone(), asked.filter.clone()), ..asked };
-        let (family, panel) = Panel::watching(&scan).unwrap();
-        assert!(family == of_own_rows && panel.only_watches, "{family:?}");
-        assert!(panel.selected_values().eq([(0, &Value::String("t1".into()))]), "{panel:?}");
+        assert!(Panel::of(&scan).is_none() && Panel::watching(&scan).is_none(), "{scan:?}");
     });
 }
 

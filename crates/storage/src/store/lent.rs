@@ -97,6 +97,12 @@ impl S3Lender {
         Ok(Self { access, signer: signs.then(|| builder.build()).transpose().map_err(no_credentials)? })
     }
 
+    /// The store that its keys are for: an endpoint, or a region of Amazon's.
+    pub fn store(&self) -> &str {
+        let S3Access { endpoint, region, .. } = &self.access;
+        endpoint.as_ref().or(region.as_ref()).map_or("", |it| it.trim_end_matches('/'))
+    }
+
     /// Its access, with the keys that are valid now.
     pub async fn lend(&self) -> Result<S3Access, StoreError> {
         let Some(signer) = &self.signer else { return Ok(self.access.clone()) };

@@ -89,8 +89,9 @@ impl ServerLoads {
     }
 }
 
+/// Even an admin asks only about its own loads, since whoever follows a load lends it keys.
 fn question(access: &TableWriter, keys: Option<(LoadId, LentSecret)>) -> WatchLoads {
-    WatchLoads { table: access.table.id, owners: access.caller.oversees(), keys }
+    WatchLoads { table: access.table.id, owners: access.credential.as_sole_owner(), keys }
 }
 
 async fn watch_elsewhere(access: &TableWriter, question: WatchLoads) -> Vec<(LoadId, LoadProgress)> {
@@ -140,6 +141,9 @@ pub async fn run(access: TableWriter, load: Name, body: Body) -> Reply {
     });
     match service.server_loads.0.lock().entry(id) {
         Entry::Vacant(entry) if access.table.loads.contains_key(&id) => entry.insert(watched.clone()),
+        Entry::Occupied(entry) if !entry.get().owner.is_among(&access.credential.as_sole_owner()) => {
+            return Err(Code::Conflict.because("this load is being run with another token"));
+        }
         _ => return Ok(json!({}).into()),
     };
     tokio::spawn(async move {
@@ -154,7 +158,10 @@ pub async fn run(access: TableWriter, load: Name, body: Body) -> Reply {
 /// Says how far a load has come, and passes fresh keys on to its driver.
 pub async fn watch(access: TableWriter, load: Name, Json(FreshKeys { keys }): Json<FreshKeys>) -> Reply {
     let id = loads::id(&access, load)?;
-    let question = question(&access, keys.map(|keys| (id, LentSecret(json!(keys).to_string()))));
+    let question = match keys {
+        Some(keys) => question(&access, Some((id, LentSecret(json!(keys).to_string())))),
+        None => WatchLoads { owners: access.caller.oversees(), ..question(&access, None) },
+    };
     let this_one = |loads: Vec<_>| loads.into_iter().find_map(|(it, progress)| (it == id).then_some(progress));
     let driven = match this_one(access.service.server_loads.watch_here(&question)) {
         None => this_one(watch_elsewhere(&access, question).await),

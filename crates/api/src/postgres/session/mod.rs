@@ -41,6 +41,10 @@ use transaction::{State, Transaction};
 const MAX_STATEMENTS: usize = 1_000;
 /// The limit on the total size of a session's prepared statements.
 const MAX_STATEMENT_BYTES: usize = 16 << 20;
+/// So much of them is outside the user's share, so that no other session can keep this one from preparing a few.
+const OWN_STATEMENT_BYTES: usize = 16 << 10;
+/// The users' shares are parts of the memory for requests divided by this.
+const STATEMENTS_IN_MEMORY: usize = 3;
 /// The limit on a session's open portals. It is low because each portal may hold a whole result.
 const MAX_PORTALS: usize = 8;
 
@@ -241,7 +245,7 @@ impl Session {
                     Some(schema) => link.send(values::describe(schema, &[]))?,
                     None => link.send(NoData::new())?,
                 }
-                self.statements.insert(it.name, statement);
+                self.keep(it.name, statement)?;
             }
             Front::Describe(it) => {
                 let mut portal = self.take_portal(&it.name)?;
@@ -307,6 +311,21 @@ impl Session {
         }
         let statement = Statement::new(&query, types, bytes)?;
         self.admit(&statement.command)?;
+        Ok(self.keep(name, statement)?)
+    }
+
+    /// Small reservations may take the last of the memory for requests, so the statements of all a user's sessions have a share.
+    fn keep(&mut self, name: Name, mut statement: Statement) -> Result<(), ApiError> {
+        let bytes = statement.held_bytes();
+        if let Some(limit) = in_flight::limit().filter(|_| bytes <= in_flight::SMALL_BYTES)
+            && let others = self.statements.values().take_while(|_| name.is_some()).map(Statement::held_bytes)
+            && bytes + others.sum::<usize>() > OWN_STATEMENT_BYTES
+        {
+            let Runner { service, client, .. } = &self.runner;
+            let share = service.statement_shares.of(client.credential.name(), (limit / STATEMENTS_IN_MEMORY) as u64);
+            let full = || Code::Overloaded.because("sessions hold too many prepared statements; close some of yours");
+            statement.of_share = Some(share.try_reserve(bytes as u64).ok_or_else(full)?.into());
+        }
         self.statements.insert(name, statement);
         Ok(())
     }
@@ -408,7 +427,7 @@ impl Session {
             let told = (promised.clone(), quantities.clone());
             let mut resolved = self.resolve(name, may_change).await?;
             (resolved.promised, resolved.quantities) = told;
-            self.statements.insert(name.clone(), resolved);
+            self.keep(name.clone(), resolved)?;
         }
         let (statement, zone) = (self.statements[name].clone(), self.runner.zone());
         // Drivers send a list of strings as text without a type, such as `{a,b}`. Functions of arrays also take a string,
