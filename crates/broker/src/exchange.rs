@@ -16,8 +16,8 @@ use arrow_array::RecordBatch;
 use baton_catalog::Role;
 use baton_scan::partitioned::{ExchangePlan, PARTITIONS};
 use baton_types::{
-    EnvExt, Format, Intervals, NodeId, QueryError,
-    scan::{ChunkForm, Grouping, Priority, Scan},
+    ColumnType, EnvExt, Format, Intervals, NodeId, QueryError,
+    scan::{ChunkForm, Function, Grouping, Output, Priority, Scan},
     shuffle::Split,
 };
 use baton_wire::{CallError, KeepRuns, Produced, Reduce, RunsId, Span};
@@ -170,8 +170,9 @@ impl GroupBy<'_> {
     }
 
     /// Sends the result a few partitions at a time, until all is sent or the receiver has gone. The last stage must have no top.
-    pub async fn stream(&self, to: &Sender<RecordBatch>, has_later_groups: bool) -> Result<(), QueryError> {
+    pub async fn stream(&self, to: &Sender<RecordBatch>, later_stages: &[Arc<Scan>]) -> Result<(), QueryError> {
         let (mut attempts, mut unsent) = (0, 0..PARTITIONS);
+        let may_differ = may_group_by_inexact(self.reader.scan, later_stages);
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -182,7 +183,7 @@ impl GroupBy<'_> {
                 Ok(()) => return Ok(()),
                 // A later stage can group by a sum of doubles. Its last bits may differ in a second attempt, which
                 // could move a group into or out of a partition that has been sent already.
-                Err(Failure::Lost(why)) if has_later_groups && unsent.start > 0 => return Err(lost(&why)),
+                Err(Failure::Lost(why)) if may_differ && unsent.start > 0 => return Err(lost(&why)),
                 Err(failure) => self.check_restart(failure, &mut attempts)?,
             }
         }
@@ -370,6 +371,22 @@ impl GroupBy<'_> {
         });
         known
     }
+}
+
+/// Whether a later stage groups rows that may come out otherwise in a second attempt.
+fn may_group_by_inexact(first: &Arc<Scan>, later_stages: &[Arc<Scan>]) -> bool {
+    let is_exact = |function: &Function| match function {
+        Function::Rows | Function::Count(_) | Function::CountDistinct(..) => true,
+        Function::Sum(value) | Function::Min(value) | Function::Max(value) => value.kind() != ColumnType::Double,
+        _ => false,
+    };
+    let is_repeatable = |scan: &&Arc<Scan>| match &scan.output {
+        _ if scan.top.is_some() => false,
+        Output::Groups { aggregates, .. } => aggregates.iter().all(|it| is_exact(&it.function)),
+        Output::Rows(_) => true,
+    };
+    let mut after_inexact = std::iter::once(first).chain(later_stages).skip_while(is_repeatable).skip(1);
+    after_inexact.any(|stage| matches!(stage.output, Output::Groups { .. }))
 }
 
 fn lost(why: &str) -> QueryError {

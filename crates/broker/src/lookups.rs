@@ -112,7 +112,9 @@ impl ClassCache {
         let key_bytes = || (ENTRY_BYTES + format::memory_bytes(dimension)) as u64;
         let new =
             || Ok::<_, Infallible>(Entry { history: Arc::default(), finding: Arc::default(), bytes: key_bytes() });
-        let Ok(entry) = self.0.get_or_insert_with(&key, new);
+        // A long query may pause for hours while it reads, so it must hold no lock that others need.
+        let is_shared = !reader.options.is_long;
+        let Ok(entry) = if is_shared { self.0.get_or_insert_with(&key, new) } else { new() };
         if demand == Demand::IfRepeated && entry.finding.try_read().is_err() {
             return Ok(Classified::NotNow);
         }
@@ -155,7 +157,7 @@ impl ClassCache {
             other => other?,
         };
         known.classified = classified.clone();
-        if let (Classified::Found(classes), true) = (&classified, is_kept) {
+        if let (Classified::Found(classes), true) = (&classified, is_kept && is_shared) {
             if table.replace(classes.about.table).is_some_and(|before| before != classes.about.table) {
                 *changes = [Some(Instant::now()), changes[0]];
             }

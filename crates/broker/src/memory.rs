@@ -1,6 +1,6 @@
 //! The broker's memory for the partials that queries are merging, and for the results that are made from them.
 
-use baton_types::QueryError;
+use baton_types::{QueryError, QueryId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -14,6 +14,9 @@ use std::{
 /// so that large scans never crowd them out.
 const SMALL_BYTES: u64 = 4 << 20;
 
+/// A scan that holds less than this is left out of its query's sum, so that most scans take no lock.
+const LISTED_BYTES: u64 = 256 << 10;
+
 /// The memory that all of a broker's scans share.
 pub(crate) struct MergeMemory {
     limit: u64,
@@ -21,6 +24,8 @@ pub(crate) struct MergeMemory {
     /// The long scans that wait for memory, each with the bytes that it needs in all.
     waiting: Mutex<BTreeMap<Waiter, u64>>,
     waiters_so_far: AtomicU64,
+    /// What the listed scans of each ordinary query hold together.
+    by_query: Mutex<BTreeMap<QueryId, u64>>,
 }
 
 /// A long scan that waits for memory: the bytes that it holds meanwhile, and a number of its own.
@@ -32,8 +37,8 @@ pub(crate) struct Waiter {
 
 impl MergeMemory {
     pub fn new(limit: u64) -> Arc<Self> {
-        let (used, waiting, waiters_so_far) = Default::default();
-        Arc::new(Self { limit, used, waiting, waiters_so_far })
+        let (used, waiting, waiters_so_far, by_query) = Default::default();
+        Arc::new(Self { limit, used, waiting, waiters_so_far, by_query })
     }
 
     pub fn limit(&self) -> u64 {
@@ -100,6 +105,9 @@ impl Drop for Wait<'_> {
 pub(crate) struct Reservation {
     memory: Arc<MergeMemory>,
     bytes: AtomicU64,
+    /// Its query, and how many of its bytes count in [`MergeMemory::by_query`].
+    query: Option<QueryId>,
+    listed: AtomicU64,
     /// The largest size to which it could not grow because the memory was taken, or zero.
     refused: AtomicU64,
     is_cancelled: AtomicBool,
@@ -130,11 +138,28 @@ impl Reservation {
         let available = if may_use_all { limit } else { self.memory.for_large_scans() };
         let take = |used: u64| Some(used + bytes).filter(|used| *used <= available);
         if self.memory.used.fetch_update(Relaxed, Relaxed, take).is_err() {
+            // Asking again would not help a query whose own scans take all but what small ones may have.
+            let of_query = self.query.and_then(|query| self.memory.by_query.lock().get(&query).copied());
+            if of_query.unwrap_or(0) + bytes > available - available / 8 {
+                return Err(too_large(limit / 2));
+            }
             self.refused.fetch_max(mine, Relaxed);
             return Err(QueryError::Overloaded("other large queries have this broker's memory; try again".into()));
         }
         self.bytes.fetch_add(bytes, Relaxed);
+        self.list();
         Ok(())
+    }
+
+    /// Brings this scan's part of its query's sum up to date.
+    fn list(&self) {
+        let is_listed = self.bytes.load(Relaxed) >= LISTED_BYTES || self.listed.load(Relaxed) > 0;
+        let Some(query) = self.query.filter(|_| is_listed) else { return };
+        let (mut by_query, bytes) = (self.memory.by_query.lock(), self.bytes.load(Relaxed));
+        let sum = by_query.remove(&query).unwrap_or(0) + bytes - self.listed.swap(bytes, Relaxed);
+        if sum > 0 {
+            by_query.insert(query, sum);
+        }
     }
 
     pub fn temporary(&self) -> Temporary<'_> {
@@ -162,13 +187,15 @@ impl Drop for Temporary<'_> {
         if bytes > 0 {
             self.whole.bytes.fetch_sub(bytes, Relaxed);
             self.whole.memory.used.fetch_sub(bytes, Relaxed);
+            self.whole.list();
         }
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.memory.used.fetch_sub(*self.bytes.get_mut(), Relaxed);
+        self.memory.used.fetch_sub(std::mem::take(self.bytes.get_mut()), Relaxed);
+        self.list();
     }
 }
 
@@ -177,8 +204,21 @@ pub(crate) struct OwnedReservation(pub Arc<Reservation>);
 
 impl OwnedReservation {
     pub fn new(memory: &Arc<MergeMemory>) -> Self {
-        let (bytes, refused, is_cancelled, is_protected) = Default::default();
-        Self(Arc::new(Reservation { memory: memory.clone(), bytes, refused, is_cancelled, is_protected }))
+        Self::of_query(memory, None)
+    }
+
+    /// For a scan that is too large if the other scans of its `query` leave it no room. Those of a long query wait instead.
+    pub fn of_query(memory: &Arc<MergeMemory>, query: Option<QueryId>) -> Self {
+        let (bytes, listed, refused, is_cancelled, is_protected) = Default::default();
+        Self(Arc::new(Reservation {
+            memory: memory.clone(),
+            bytes,
+            query,
+            listed,
+            refused,
+            is_cancelled,
+            is_protected,
+        }))
     }
 }
 
@@ -214,6 +254,17 @@ mod tests {
         assert!(second.0.grow(1).is_err());
         drop(merging);
         second.0.grow(20 * MIB).unwrap();
+    }
+
+    #[test]
+    fn a_querys_own_scans_are_no_overload() {
+        let memory = MergeMemory::new(100 << 20);
+        let [first, second, other] = [1, 1, 2].map(|query| OwnedReservation::of_query(&memory, Some(QueryId(query))));
+        first.0.grow(45 * MIB).unwrap();
+        assert!(matches!(second.0.grow(40 * MIB), Err(QueryError::TooLarge(_))));
+        assert!(matches!(other.0.grow(40 * MIB), Err(QueryError::Overloaded(_))));
+        drop(first);
+        assert!(memory.by_query.lock().is_empty());
     }
 
     #[test]

@@ -41,6 +41,7 @@ pub(crate) struct AdmissionControl {
     /// The number of overdue reads for each [`rank`]: light ones, then heavy ones.
     overdue: [[AtomicUsize; 2]; 4],
     shedding: [Mutex<Shedding>; SIZE_CLASSES],
+    pub in_stages: std::sync::Arc<crate::stages::Places>,
 }
 
 /// The state of load shedding for the new reads of one size class.

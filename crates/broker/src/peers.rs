@@ -95,18 +95,19 @@ impl Peers {
 
     /// Makes a call on behalf of a query, and notes whether the node could be reached.
     pub async fn call<C: Call>(&self, peer: &Peer, call: C) -> Result<C::Reply, CallError> {
-        self.call_admitting(peer, call, &|_| Ok(())).await
+        self.call_admitting(peer, call, QueryOptions::LONGEST, &|_| Ok(())).await
     }
 
-    /// As [`Self::call`], but `admit` may refuse a large reply before it is received.
+    /// As [`Self::call`], but it may take `timeout`, and `admit` may refuse a large reply before it is received.
     pub async fn call_admitting<C: Call>(
         &self,
         peer: &Peer,
         call: C,
+        timeout: Duration,
         admit: AdmitReply<'_>,
     ) -> Result<C::Reply, CallError> {
         let _until_answered = Outstanding::new(&peer.outstanding);
-        let reply = self.transport.call_admitting(&peer.address, call, QueryOptions::LONGEST, admit).await;
+        let reply = self.transport.call_admitting(&peer.address, call, timeout, admit).await;
         if matches!(reply, Err(CallError::Unreachable(_))) {
             peer.health.lock().failed = true;
         } else {

@@ -19,7 +19,7 @@ use baton_types::{
     DimensionClasses, EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId,
     TableScan, TableSpec, in_flight,
     sample::{Need, Sampling},
-    scan::{Classified, Demand, Dimension, Output, Scan},
+    scan::{Classified, Demand, Dimension, Scan},
     shuffle::{PartnerFilter, Split, StageRows, Stages},
 };
 use baton_wire::Span;
@@ -380,8 +380,7 @@ impl Snapshot for Pinned {
         }
         let plan = ExchangePlan::new(&scan.scan, &scan.stages).filter(|_| scan.is_divisible());
         let plan = plan.ok_or_else(|| QueryError::Internal("the scan cannot be read in shares".into()))?;
-        let has_later_groups = scan.stages.iter().any(|stage| matches!(stage.output, Output::Groups { .. }));
-        GroupBy { reader: &reader, intervals: &intervals, plan }.stream(&to, has_later_groups).await?;
+        GroupBy { reader: &reader, intervals: &intervals, plan }.stream(&to, &scan.stages).await?;
         self.finished.lock().push((scan.clone(), reader.trace.into_inner()));
         Ok(())
     }

@@ -30,8 +30,10 @@ use tokio::{
 /// The most pieces in a round, for each server. Cold files are fetched from deep storage, so a round of many small ones
 /// is slow too.
 const MAX_ROUND_PIECES: usize = 64;
-/// The rounds of an export of rows are sized to give about this many bytes each.
-const TARGET_ROUND_BYTES: u64 = 32 << 20;
+/// The rounds of an export of rows are sized to give about the memory for merging divided by this, so that all the exports
+/// that may run fit side by side, within these bounds on their bytes.
+const ROUNDS_IN_MEMORY: u64 = 64;
+const ROUND_BYTES: Range<u64> = 4 << 20..32 << 20;
 /// The first round of an export reads the most rows divided by this, since the size of a row is not yet known.
 const FIRST_ROUND_SHARE: u64 = 256;
 /// Fewer rows of a file are cut by time, which can narrow them further than to a block.
@@ -113,7 +115,7 @@ impl<'a> Slice<'a> {
     }
 
     /// Keeps the earlier half of its time and returns the later, unless it has just one millisecond. Keys are
-    /// halved by their share instead, and a large file by its blocks.
+    /// halved by their share instead, and a large file or one millisecond of a file by its blocks.
     /// Only for a scan of rows: a summary's buckets cannot be cut.
     fn split_off_later(&mut self) -> Option<Self> {
         if let SlicePiece::Keys(keys) = &mut self.source {
@@ -124,7 +126,9 @@ impl<'a> Slice<'a> {
             self.rows = (self.rows / 2).max(1);
             return Some(later);
         }
-        if self.blocks.len() * BLOCK >= MIN_ROWS_CUT_BY_BLOCKS {
+        let wanted = self.intervals().clone();
+        let filled = wanted.intersect(&self.spans).hull();
+        if self.blocks.len() * BLOCK >= MIN_ROWS_CUT_BY_BLOCKS || self.blocks.len() > 1 && filled.length() < 2 {
             let Range { start, end } = self.blocks;
             self.rows = self.rows.div_ceil(2);
             let mut later = self.clone();
@@ -132,8 +136,6 @@ impl<'a> Slice<'a> {
             self.keep_blocks(start..start.midpoint(end));
             return Some(later);
         }
-        let wanted = self.intervals().clone();
-        let filled = wanted.intersect(&self.spans).hull();
         if filled.length() < 2 {
             return None;
         }
@@ -292,7 +294,10 @@ impl<'a> Rounds<'a> {
     /// Sends the result of a scan of rows without a top, until all is sent or the receiver has gone.
     pub async fn stream(&mut self, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
         let mut max_rows = (self.broker.round_rows / FIRST_ROUND_SHARE).max(1);
+        let round_bytes = (self.broker.merging.limit() / ROUNDS_IN_MEMORY).clamp(ROUND_BYTES.start, ROUND_BYTES.end);
         loop {
+            // The receiver may stay idle for minutes, so no memory for merging is taken before it has room.
+            let Ok(room) = to.reserve().await else { return Ok(()) };
             let mut round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES, true);
             let read = with_retries(|| async {
                 let (partial, memory) = self.read(&round, OwnedReservation::new(&self.broker.merging)).await?;
@@ -300,11 +305,10 @@ impl<'a> Rounds<'a> {
             });
             match read.await {
                 Ok((batch, _its_memory)) => {
-                    let fitting =
-                        rows(&round).saturating_mul(TARGET_ROUND_BYTES) / (batch.get_array_memory_size() as u64 + 1);
+                    let fitting = rows(&round).saturating_mul(round_bytes) / (batch.get_array_memory_size() as u64 + 1);
                     max_rows = fitting.clamp(1, self.broker.round_rows.min(max_rows * 2));
-                    if batch.num_rows() > 0 && to.send(batch).await.is_err() {
-                        return Ok(());
+                    if batch.num_rows() > 0 {
+                        room.send(batch);
                     }
                     self.lease.note_read(rows(&round));
                 }

@@ -253,6 +253,7 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
+            Request::PauseTasks(request) => answer::<baton_wire::PauseTasks>(self.pause_tasks(request).await?),
             Request::RunFragment(request) => answer::<RunFragment>(Box::pin(self.run_fragment(request)).await?),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),
             Request::Hold(Hold { turn, epoch, files }) => {

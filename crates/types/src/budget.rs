@@ -12,6 +12,8 @@ const UNIT_BYTES: u64 = 1 << 10;
 pub struct Budget {
     free: Arc<Semaphore>,
     units: u32,
+    /// Each caller that waits holds a weak reference to this.
+    waiters: Arc<()>,
 }
 
 /// Bytes that are taken from a [`Budget`] until this is dropped. Move it into the work that uses them, which may
@@ -23,7 +25,7 @@ pub struct Reservation(OwnedSemaphorePermit);
 impl Budget {
     pub fn new(bytes: u64) -> Self {
         let units = (bytes / UNIT_BYTES).clamp(1, u32::MAX.into()) as u32;
-        Self { free: Arc::new(Semaphore::new(units as usize)), units }
+        Self { free: Arc::new(Semaphore::new(units as usize)), units, waiters: Arc::default() }
     }
 
     pub fn total(&self) -> u64 {
@@ -34,9 +36,15 @@ impl Budget {
         self.free.available_permits() as u64 * UNIT_BYTES
     }
 
+    /// How many callers are waiting in [`Self::reserve`].
+    pub fn waiters(&self) -> usize {
+        Arc::weak_count(&self.waiters)
+    }
+
     /// Waits until the bytes are free. Work that needs more than the whole budget gets all of it, and so runs alone.
     /// Whoever holds a reservation must not wait for a second from the same budget.
     pub async fn reserve(&self, bytes: u64) -> Reservation {
+        let _waiting = Arc::downgrade(&self.waiters);
         Reservation(self.free.clone().acquire_many_owned(self.units_for(bytes)).await.expect("it is never closed"))
     }
 

@@ -121,8 +121,18 @@ pub trait Stages: Send + Sync {
     /// The rows as pages, which `baton_scan::shuffle` reads. Those of a stage that was run once and has no keys are in order.
     async fn fetch(&self, rows: &StageRows) -> Result<Vec<Bytes>, QueryError>;
 
-    /// As [`Self::fetch`], a page at a time. Rows that are lost meanwhile are not made again, since some have been given out.
-    fn stream(&self, rows: &StageRows) -> BoxStream<'_, Result<Bytes, QueryError>>;
+    /// As [`Self::fetch`], a page at a time. The nodes drop the rows once all have been read.
+    fn stream<'a>(&'a self, rows: &'a StageRows) -> BoxStream<'a, Result<Streamed, QueryError>>;
+
+    /// Whether this is a long query that must pause, since its user is ahead of its share of the CPU.
+    fn is_overdrawn(&self) -> bool;
+}
+
+/// One step of [`Stages::stream`].
+pub enum Streamed {
+    Page(Bytes),
+    /// A node was lost, so the pages so far are void, and all rows come anew. Whoever cannot take them back has this error.
+    StartOver(QueryError),
 }
 
 /// One run of a fragment, over some partitions.
@@ -133,6 +143,8 @@ pub struct Task {
     pub input_rows: Vec<u64>,
     pub split: Split,
     pub memory_bytes: u64,
+    /// What all of the server's tasks may have together. A task gets the same share of the disk as of that.
+    pub memory_bytes_of_all: u64,
     /// Whether operators write to disk what does not fit.
     pub spills: bool,
 }
@@ -160,4 +172,38 @@ pub trait TaskIo: Send {
 pub trait FragmentWorkers: Send + Sync + std::fmt::Debug {
     /// Returns the CPU time that the task took. Dropping the future kills its process.
     async fn run(&self, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError>;
+
+    /// As [`Self::run`], by workers that may be able to pause.
+    async fn run_at(&self, _pace: &TaskPace, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
+        self.run(task, io).await
+    }
+}
+
+/// Whether a task's process runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    Running,
+    Paused,
+    /// It is to move its memory to disk. Its workers answer with [`Self::SwappedOut`], or else with [`Self::Running`].
+    SwappingOut,
+    SwappedOut,
+}
+
+/// The [`Pace`] of one run of a task, which its server and its workers share. There is none until the task can pause.
+#[derive(Default)]
+pub struct TaskPace(parking_lot::Mutex<Option<Pace>>);
+
+impl TaskPace {
+    pub fn get(&self) -> Option<Pace> {
+        *self.0.lock()
+    }
+
+    pub fn allow_pauses(&self) {
+        self.0.lock().get_or_insert(Pace::Running);
+    }
+
+    /// Does nothing to a task that cannot pause.
+    pub fn set(&self, pace: Pace) {
+        self.0.lock().iter_mut().for_each(|it| *it = pace);
+    }
 }

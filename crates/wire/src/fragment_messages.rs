@@ -28,6 +28,13 @@ pub struct RunFragment {
     pub origin: Origin,
 }
 
+/// Pauses a long query's tasks on a server until this call is cancelled, or for `at_most`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PauseTasks {
+    pub query: QueryId,
+    pub at_most: std::time::Duration,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FragmentInput {
     /// One page, which every task gets.

@@ -1,7 +1,8 @@
 //! Every request that one node can send to another.
 
 use crate::{
-    AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, RunFragment, SummariseKeys, WatchTailChanges,
+    AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, PauseTasks, RunFragment, SummariseKeys,
+    WatchTailChanges,
 };
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
@@ -131,6 +132,8 @@ requests! {
     GetLoadParts -> LoadParts;
     // To brokers
     IsServing -> bool;
+    // To servers
+    PauseTasks -> ();
 }
 
 impl Request {

@@ -101,7 +101,7 @@ impl<'a> Reader<'a> {
         scan: &'a Arc<Scan>,
         options: QueryOptions,
     ) -> Self {
-        let reserved = OwnedReservation::new(&broker.merging);
+        let reserved = OwnedReservation::of_query(&broker.merging, (!options.is_long).then_some(options.id));
         let (priority, shape, trace, busy, longest_request) = Default::default();
         Self {
             broker,
@@ -155,7 +155,7 @@ impl<'a> Reader<'a> {
         let arriving = self.reserved.0.temporary();
         // The reply's bytes, and the copy that decoding it makes.
         let admit = |bytes: usize| Ok(arriving.grow(bytes.saturating_mul(2))?);
-        self.broker.peers.call_admitting(peer, call, &admit).await
+        self.broker.peers.call_admitting(peer, call, self.options.longest_call(), &admit).await
     }
 
     pub fn reservation(&self) -> Arc<Reservation> {

@@ -45,10 +45,16 @@ use schedule::{Schedule, SharedWindow};
 use std::{
     convert::Infallible,
     hash::{Hash, Hasher},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering::Relaxed},
+    },
     time::Duration,
 };
-use tokio::{sync::OwnedMutexGuard, time::Instant};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, sleep},
+};
 use update::Update;
 use window::{EDGE, Keeping, Outcome, RECENT, SETTLED, Window};
 
@@ -62,6 +68,9 @@ const LARGEST_SHARE: u64 = 8;
 /// No entry is used for longer than this. That ends a wrong partial which no checksum can find, such as one that a
 /// fault of memory has changed.
 const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
+
+/// A query waits this long for another whose window ends over a minute later, and then reads for itself.
+const LONGEST_NEEDLESS_WAIT: Duration = Duration::from_millis(200);
 
 /// A window's recent part is its last quarter, but at most this long. Few events come later than that.
 const LONGEST_RECENT: Millis = 7 * DAY;
@@ -99,7 +108,33 @@ impl WindowKey {
 #[derive(Clone)]
 struct Entry {
     window: SharedWindow,
+    /// The end of the time that a query has last had to read for it, which others can tell without the lock.
+    read_until: Arc<AtomicI64>,
     bytes: u64,
+}
+
+impl Entry {
+    fn new(key: &WindowKey) -> Self {
+        let window = Window::new(key);
+        Self { bytes: window.weight, window: Arc::new(window.into()), read_until: Arc::new(Millis::MIN.into()) }
+    }
+
+    /// Locks the window, and empties it if it is too old.
+    async fn lock(&self) -> Locked {
+        let mut window = self.window.clone().lock_owned().await;
+        if window.created.elapsed() >= MAX_AGE {
+            window.clear();
+        }
+        window
+    }
+
+    /// Returns once a query that ends at `to` has waited for long for one that reads later time too.
+    async fn held_for_later_time(&self, to: Millis) {
+        sleep(LONGEST_NEEDLESS_WAIT).await;
+        while self.read_until.load(Relaxed) <= to.saturating_add(MINUTE) {
+            sleep(LONGEST_NEEDLESS_WAIT).await;
+        }
+    }
 }
 
 type Locked = OwnedMutexGuard<Window>;
@@ -248,7 +283,15 @@ impl WindowCache {
         let former = || self.cache.peek(&WindowKey { anchor: former_anchor?, ..key.clone() });
         let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
         let borrowed = if may_borrow { Box::pin(self.borrow(reader, &key)).await.map(Box::new) } else { None };
-        let mut window = self.lock(&key).await;
+        let entry = self.entry(&key);
+        let mut window = tokio::select! {
+            biased;
+            window = entry.lock() => window,
+            () = entry.held_for_later_time(wanted.to) => {
+                let own = Entry::new(&key).lock().await;
+                return Ok(Box::pin(self.update(reader, &feed, own, (wanted, now), true)).await?.1);
+            }
+        };
         let result = window.result(wanted, reader, &feed.history.read()).and_then(T::of_result);
         let moved = |window: &Window| Motion::after(window.motion.as_ref(), wanted, now, reader.options, reader.shape);
         if let Some(rows) = result {
@@ -272,6 +315,7 @@ impl WindowCache {
         if window.membership.is_none() && motion.is_watched() {
             window.membership = Some(self.feeds.join(&feed, reader.table.id, reader.scan));
         }
+        entry.read_until.store(wanted.to.min(now), Relaxed);
         let (mut window, rows) = self.update(reader, &feed, window, (wanted, now), true).await?;
         window.motion = Some(motion);
         self.renew(&mut window);
@@ -282,15 +326,12 @@ impl WindowCache {
 
     /// Locks the key's window, which is empty if it had none or one that was too old.
     async fn lock(&self, key: &WindowKey) -> Locked {
-        let Ok(entry) = self.cache.get_or_insert_with(key, || {
-            let window = Window::new(key);
-            Ok::<_, Infallible>(Entry { bytes: window.weight, window: Arc::new(window.into()) })
-        });
-        let mut window = entry.window.lock_owned().await;
-        if window.created.elapsed() >= MAX_AGE {
-            window.clear();
-        }
-        window
+        self.entry(key).lock().await
+    }
+
+    fn entry(&self, key: &WindowKey) -> Entry {
+        let Ok(entry) = self.cache.get_or_insert_with(key, || Ok::<_, Infallible>(Entry::new(key)));
+        entry
     }
 
     /// Brings the window's parts to `wanted` and to the reader's version, and gives their result. `is_awaited` says that a
@@ -362,8 +403,11 @@ impl WindowCache {
         let bytes = window.bytes() as u64;
         if bytes > window.weight || bytes < window.weight / 2 {
             window.weight = bytes + bytes / 8;
-            let (key, entry) =
-                (window.key.clone(), Entry { window: Locked::mutex(&window).clone(), bytes: window.weight });
+            let read_until = self.cache.peek(&window.key).map(|entry| entry.read_until).unwrap_or_default();
+            let (key, entry) = (
+                window.key.clone(),
+                Entry { window: Locked::mutex(&window).clone(), read_until, bytes: window.weight },
+            );
             drop(window);
             _ = self.cache.replace(key, entry, true);
         }

@@ -7,9 +7,13 @@
 //! must not read some partitions of the old ones and some of the new. So it starts afresh, unless they [are sure to be](Output::is_repeatable).
 
 mod output;
+mod places;
 mod tasks;
 
+pub(crate) use places::Places;
+
 use crate::{
+    QueryOptions,
     exchange::{GroupBy, KeptRuns},
     peers::{DOWN_PENALTY, Peer},
     pinned::Pinned,
@@ -25,12 +29,15 @@ use baton_scan::{
     shuffle::{KeySummariser, RowBuffer},
 };
 use baton_types::{
-    NodeId, QueryError, TableScan,
+    Format, NodeId, QueryError, TableScan,
     in_flight::Reservation,
     scan::Grouping,
-    shuffle::{KeyQuestion, KeySummary, PartnerFilter, Split, Stage, StageRows, Stages},
+    shuffle::{KeyQuestion, KeySummary, PartnerFilter, Split, Stage, StageRows, Stages, Streamed},
 };
-use baton_wire::{Call, CallError, FetchRuns, FragmentDone, FragmentTask, RowsRead, RunFragment, Span, SummariseKeys};
+use baton_wire::{
+    Call, CallError, FetchRuns, FragmentDone, FragmentTask, PauseTasks, Ping, RowsRead, RunFragment, Span,
+    SummariseKeys,
+};
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -40,25 +47,41 @@ use futures::{
 use output::{Output, Part, Recipe};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
+use tokio::time::{Instant, sleep};
 
 /// A query fails once this many of its steps have.
 const MAX_FAILURES: usize = 8;
 /// A node is given up once it has been silent for this long. Making its rows again takes about as long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server has all but stopped if so many pings in a row each take this long. They are as far apart.
+const SLOW_PINGS: (usize, Duration) = (8, Duration::from_millis(100));
+/// A server that cannot be told to pause a query's tasks is told again after this long.
+const PAUSE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Each node sends a whole Bloom filter, so with very many nodes it is smaller. This is for all of them together.
 const MAX_BLOOM_WORDS: u32 = 4 << 20;
 /// What a value is taken to need in a run, where nodes do not count the rows.
 const USUAL_VALUE_BYTES: u64 = 3;
 
-/// What has gone wrong in one query's stages.
+/// One query's place on the servers, and what has gone wrong in its stages.
 #[derive(Default)]
 pub(crate) struct Failures {
     count: usize,
     /// The servers that failed a stage although its inputs were there, as when a disk is full.
     unfit: BTreeSet<NodeId>,
+    /// Only one server is given up for being slow. If more seem so, the broker or the whole cluster is.
+    slow: Option<NodeId>,
+    place: Option<places::Place>,
+}
+
+impl QueryOptions {
+    /// The longest that a node may work on one request of this query.
+    pub(crate) fn longest_call(&self) -> Duration {
+        if self.is_long { self.timeout.clamp(Self::LONGEST, Self::LONGEST_LEASED) } else { Self::LONGEST }
+    }
 }
 
 /// Why a step gave no result.
@@ -74,6 +97,8 @@ impl From<QueryError> for Failure {
     }
 }
 
+type Pages<'a> = BoxStream<'a, Result<Bytes, Failure>>;
+
 fn lost(why: &str) -> QueryError {
     QueryError::Unavailable(format!("nodes failed while they worked on the query's rows ({why}); try again"))
 }
@@ -86,10 +111,21 @@ impl Pinned {
         partners: Vec<PartnerFilter>,
         split: Split,
     ) -> Result<StageRows, QueryError> {
+        self.take_place().await?;
         let part = self.split_scan(scan, &partners, split).await?;
         let output = Output::new(Recipe::Scan { scan: scan.clone(), partners, split });
         output.parts.lock().push(part);
         Ok(output.into_rows())
+    }
+
+    /// Long queries need no place, since they give way on the servers.
+    async fn take_place(&self) -> Result<(), QueryError> {
+        if !self.options.is_long && self.stage_failures.lock().place.is_none() {
+            let time = self.options.timeout.min(QueryOptions::LONGEST);
+            let place = self.broker.admission.in_stages.enter(self.options.user, time).await?;
+            self.stage_failures.lock().place = Some(place);
+        }
+        Ok(())
     }
 
     async fn split_scan(
@@ -215,12 +251,43 @@ impl Pinned {
             biased;
             done = self.ask(node, &peer, request) => done?,
             (silent, ..) = select_all(silences) => return Err(silent),
+            Some(slow) = self.slowness(node, &peer) => return Err(slow),
+            Some(never) = self.pause_while_overdrawn(&peer) => match never {},
         };
         if let Some((_, trace)) = self.finished.lock().last_mut() {
             trace.answered(node, RowsRead { cpu_us, ..RowsRead::default() });
         }
         let runs = KeptRuns::of_rows(&self.broker, self.options.timeout, (node, &peer), produced)?;
         Ok(Part { from, rows, runs: Vec::from_iter(runs) })
+    }
+
+    /// Has a server pause this query's tasks whenever its user is ahead of its share of the CPU.
+    async fn pause_while_overdrawn(&self, peer: &Peer) -> Option<Infallible> {
+        let account = self.options.account.filter(|_| self.options.is_long && self.catalog.format >= Format::V0_4_1)?;
+        let (query, at_most) = (self.options.id, self.options.longest_call());
+        loop {
+            self.broker.quotas.overdrawn(account).await;
+            tokio::select! {
+                biased;
+                () = self.broker.quotas.repaid(account) => {}
+                () = self.broker.peers.hold(peer, PauseTasks { query, at_most }, at_most) => sleep(PAUSE_RETRY_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Returns once a server has all but stopped, with a failure if others can run its tasks.
+    async fn slowness(&self, node: NodeId, peer: &Peer) -> Option<Failure> {
+        let ((most_slow, interval), mut slow) = (SLOW_PINGS, 0);
+        while slow < most_slow {
+            sleep(interval).await;
+            let asked_at = Instant::now();
+            _ = self.broker.peers.call(peer, Ping).await;
+            slow = if asked_at.elapsed() > interval { slow + 1 } else { 0 };
+        }
+        let has_others = self.servers().ok()?.iter().any(|(other, _)| *other != node);
+        let mut so_far = self.stage_failures.lock();
+        let is_given_up = has_others && so_far.count < MAX_FAILURES && so_far.slow.is_none();
+        is_given_up.then(|| Failure::Node(*so_far.slow.insert(node), format!("{}: it has all but stopped", peer.name)))
     }
 
     async fn silence(&self, node: NodeId, peer: &Arc<Peer>) -> Failure {
@@ -231,7 +298,7 @@ impl Pinned {
     async fn ask<C: Call>(&self, node: NodeId, peer: &Arc<Peer>, call: C) -> Result<C::Reply, Failure> {
         tokio::select! {
             biased;
-            reply = self.broker.peers.call(peer, call) => reply.map_err(|error| match error {
+            reply = self.broker.peers.call_admitting(peer, call, self.options.longest_call(), &|_| Ok(())) => reply.map_err(|error| match error {
                 CallError::Query(error) => Failure::Query(error),
                 error => Failure::Node(node, format!("{}: {error}", peer.name)),
             }),
@@ -241,7 +308,7 @@ impl Pinned {
 
     /// The servers that seem fit for a stage, in an order of the query's own.
     fn servers(&self) -> Result<Vec<(NodeId, Arc<Peer>)>, QueryError> {
-        let (catalog, peers, now) = (self.broker.newest(), &self.broker.peers, tokio::time::Instant::now());
+        let (catalog, peers, now) = (self.broker.newest(), &self.broker.peers, Instant::now());
         let unfit = &self.stage_failures.lock().unfit;
         let servers = catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server);
         let mut servers: Vec<_> = servers.filter_map(|(&id, _)| Some((id, peers.get(&catalog, id)?))).collect();
@@ -308,7 +375,31 @@ impl Pinned {
         self.broker.work(work_bytes, merge).await.map_err(|error| QueryError::Internal(error.to_string()))
     }
 
-    fn pages(&self, runs: &KeptRuns) -> BoxStream<'_, Result<Bytes, Failure>> {
+    /// The next step of [`Stages::stream`], and the pages that are `unread` after it. Without any, it begins at the first.
+    async fn stream_next<'a>(
+        &'a self,
+        output: &Output,
+        unread: Option<Pages<'a>>,
+    ) -> Result<Option<(Streamed, Option<Pages<'a>>)>, QueryError> {
+        self.complete(output).await?;
+        let mut unread = unread.unwrap_or_else(|| {
+            let all: Vec<_> = output.parts().iter().flat_map(|part| &part.runs).map(|runs| self.pages(runs)).collect();
+            stream::iter(all).flatten().boxed()
+        });
+        match unread.next().await {
+            Some(Ok(page)) => Ok(Some((Streamed::Page(page), Some(unread)))),
+            Some(Err(failure)) => {
+                self.recover(vec![failure], vec![output]).await?;
+                Ok(Some((Streamed::StartOver(lost("the broker's disk could not hold the result")), None)))
+            }
+            None => {
+                output.parts.lock().clear();
+                Ok(None)
+            }
+        }
+    }
+
+    fn pages(&self, runs: &KeptRuns) -> Pages<'_> {
         let (node, peer, id) = (runs.node, runs.peer.clone(), runs.id);
         let page = move |next_run: Option<u32>| {
             let peer = peer.clone();
@@ -376,17 +467,13 @@ impl Stages for Pinned {
         Ok(self.read_all(output, |runs| self.pages(runs).try_collect::<Vec<_>>().boxed()).await?.concat())
     }
 
-    fn stream(&self, rows: &StageRows) -> BoxStream<'_, Result<Bytes, QueryError>> {
+    fn stream<'a>(&'a self, rows: &'a StageRows) -> BoxStream<'a, Result<Streamed, QueryError>> {
         let output = Output::of(rows);
-        assert!(
-            matches!(output.recipe, Recipe::Stage(_)) && !output.missing().contains(&true),
-            "rows would be missing"
-        );
-        let all: Vec<_> = output.parts().iter().flat_map(|part| &part.runs).map(|runs| self.pages(runs)).collect();
-        let error = |failure| match failure {
-            Failure::Node(_, why) => lost(&why),
-            Failure::Query(error) => error,
-        };
-        stream::iter(all).flatten().map_err(error).boxed()
+        assert!(matches!(output.recipe, Recipe::Stage(_)), "rows would be missing");
+        stream::try_unfold(None, move |unread| self.stream_next(output, unread)).boxed()
+    }
+
+    fn is_overdrawn(&self) -> bool {
+        self.options.is_long && self.options.account.is_some_and(|account| self.broker.quotas.is_overdrawn(account))
     }
 }

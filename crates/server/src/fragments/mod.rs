@@ -1,6 +1,6 @@
 //! Runs this server's tasks of one stage of a large join or window, each in a worker process. See [`baton_types::shuffle`].
 //!
-//! A task's rows count only once it has ended. So one that runs out of memory, or must give way, simply starts again.
+//! A task's rows count only once it has ended. So one that runs out of memory, or must give way and cannot pause, simply starts again.
 
 mod io;
 mod turns;
@@ -9,9 +9,9 @@ use crate::Server;
 use baton_scan::partitioned::{PARTITIONS, Runs};
 use baton_types::{
     Budget, QueryError,
-    shuffle::{FragmentWorkers, Task, TaskError},
+    shuffle::{FragmentWorkers, Task, TaskError, TaskPace},
 };
-use baton_wire::{CallError, FragmentDone, FragmentTask, RunFragment};
+use baton_wire::{CallError, FragmentDone, FragmentTask, PauseTasks, RunFragment};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use io::{Input, Io};
 use std::{sync::Arc, time::Duration};
@@ -49,13 +49,23 @@ struct Made {
 impl Fragments {
     pub fn new(config: FragmentConfig, job_memory: &Budget, threads: usize) -> Self {
         let memory = config.memory_bytes.map_or_else(|| job_memory.clone(), Budget::new);
-        Self { workers: config.workers, turns: Turns::new(memory), threads }
+        Self { workers: config.workers, turns: Turns::new(memory, threads), threads }
     }
 }
 
 impl Server {
+    fn fragments(&self) -> Result<&Fragments, CallError> {
+        self.fragments.as_ref().ok_or_else(|| CallError::Failed("it runs no SQL".into()))
+    }
+
+    pub(crate) async fn pause_tasks(&self, PauseTasks { query, at_most }: PauseTasks) -> Result<(), CallError> {
+        let _paused = self.fragments()?.turns.pause(query);
+        tokio::time::sleep(at_most).await;
+        Ok(())
+    }
+
     pub(crate) async fn run_fragment(&self, request: RunFragment) -> Result<FragmentDone, CallError> {
-        let fragments = self.fragments.as_ref().ok_or_else(|| CallError::Failed("it runs no SQL".into()))?;
+        let fragments = self.fragments()?;
         let inputs = try_join_all(request.inputs.iter().map(|input| Input::open(&self.exchange, input))).await?;
         let tasks: Vec<_> =
             request.tasks.iter().map(|task| self.run_task(fragments, &request, &inputs, task)).collect();
@@ -85,12 +95,15 @@ impl Server {
             input_rows: input_rows.clone(),
             split: request.split,
             memory_bytes,
+            memory_bytes_of_all: all_bytes,
             spills: memory_bytes < expected_bytes,
         };
-        let mut turn = turns.first(request.query, request.is_long);
+        let mut turn = turns.first(request.query, request.origin.account, request.is_long);
         loop {
             let mut io = Io::new(self, inputs, partitions.clone(), request.most_bytes);
-            let Some(ended) = turn.take(task.memory_bytes, workers.run(&task, &mut io)).await else { continue };
+            let pace = TaskPace::default();
+            let run = workers.run_at(&pace, &task, &mut io);
+            let Some(ended) = turn.take(task.memory_bytes, &pace, run).await else { continue };
             match ended {
                 Ok(cpu) => {
                     metrics::counter!("baton_server_fragment_tasks_total").increment(1);

@@ -8,6 +8,7 @@ pub mod execute;
 pub mod partitioned;
 pub mod process;
 pub mod refusal;
+mod room;
 mod shares;
 pub mod stream;
 mod windows;

@@ -10,7 +10,11 @@ use baton_types::{
     scan::{Function, Output},
     shuffle::result_too_large,
 };
-use datafusion::{arrow::array::RecordBatch, common::tree_node::TreeNodeRecursion, logical_expr::LogicalPlan};
+use datafusion::{
+    arrow::array::RecordBatch,
+    common::tree_node::TreeNodeRecursion,
+    logical_expr::{LogicalPlan, SkipType},
+};
 use std::sync::Arc;
 use tokio::sync::Notify;
 
@@ -36,10 +40,13 @@ pub struct Known {
 
 /// Whether the plan has operators whose work or memory the servers could take over.
 pub fn can_be_shared(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{Aggregate, Filter, Join, Sort, Window};
+    use LogicalPlan::{Aggregate, Filter, Join, Limit, Sort, Subquery, Union, Window};
     let mut found = false;
     _ = plan.apply_with_subqueries(|node| {
         found |= matches!(node, Join(_) | Aggregate(_) | Filter(_) | Window(_) | Sort(_));
+        // A broker cannot stream the rows of these.
+        found |= matches!(node, Union(_) | Subquery(_))
+            || matches!(node, Limit(it) if !matches!(it.get_skip_type(), Ok(SkipType::Literal(0))));
         Ok(TreeNodeRecursion::Continue)
     });
     found

@@ -68,7 +68,8 @@ impl Engine {
         to: &Sender<RecordBatch>,
     ) -> Result<(), QueryError> {
         let gate = Gate::open_with(Known { is_exact: true, ..Known::default() });
-        let sent = self.run_partitioned(statement, snapshot, &gate, false, Delivery::Stream(to)).await?;
+        let folder = self.processes.as_ref().ok_or_else(result_too_large)?.folder();
+        let sent = self.run_partitioned(statement, snapshot, &gate, false, Delivery::Stream(to, folder)).await?;
         sent.map(drop).ok_or_else(result_too_large)
     }
 

@@ -16,6 +16,16 @@ use tokio::{
 /// A larger frame is decoded away from the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
 
+/// A paused worker is looked at less often, since even that is charged to its user.
+pub const PAUSE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+impl super::Pool {
+    /// Where the broker may keep files without a name, as its workers do.
+    pub fn folder(&self) -> &std::path::Path {
+        &self.config.swap_folder
+    }
+}
+
 /// Why an exchange with a worker failed.
 pub enum Failure {
     /// The process has gone, or is about to.
@@ -98,6 +108,11 @@ impl Paused {
         let paused = Self { pid, resume: libc::SIGCONT };
         paused.signal(libc::SIGSTOP);
         paused
+    }
+
+    /// Leaves the process as it is, since another guard has taken it over.
+    pub fn disown(mut self) {
+        self.pid = None;
     }
 
     /// Has the process keep its heap on disk for the rest of the pause. Its memory shows how far it has come.

@@ -4,8 +4,8 @@
 //! broker's workers, with pages and runs in the place of rows.
 
 use super::{
-    Config, MEMORY_CHECK_INTERVAL,
-    child::{Child, Pipes},
+    Config, MAX_IDLE_BYTES, MEMORY_CHECK_INTERVAL, SWAP_STALL_TIMEOUT,
+    child::{Child, MemoryGauge, PAUSE_CHECK_INTERVAL, Paused, Pipes},
     protocol, resident_limit,
     worker::{self, Link},
 };
@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use baton_scan::partitioned::{Slice, Spill};
 use baton_types::{
     ThreadUsage,
-    shuffle::{FragmentWorkers, Task, TaskError, TaskIo},
+    shuffle::{FragmentWorkers, Pace, Task, TaskError, TaskIo, TaskPace},
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -37,6 +37,8 @@ use tokio::time::{Instant, sleep};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A worker that is between two tasks of one stage is idle for less than this, and is kept whatever it holds.
 const BETWEEN_TASKS: Duration = Duration::from_millis(100);
+/// A task counts as swapped out once it holds its memory divided by this, beside what an idle worker may.
+const LEFT_IN_MEMORY: usize = 32;
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +96,8 @@ impl FragmentPool {
     /// The folder of `spill` is for these workers alone. Whatever it has is deleted.
     pub fn start(config: Config, spill: Spill) -> Arc<Self> {
         _ = std::fs::remove_dir_all(&spill.folder);
+        _ = std::fs::create_dir_all(&spill.folder);
+        let config = Config { swap_folder: spill.folder.clone(), ..config };
         let pool = Arc::new(Self { config, spill, idle: Mutex::default(), task_bytes: AtomicUsize::new(0) });
         tokio::spawn(Self::keep_tidying(Arc::downgrade(&pool)));
         pool
@@ -132,10 +136,14 @@ async fn serve_task(
     pipes: &mut Pipes,
     task: (&Task, Option<SpillFolder>),
     io: &mut dyn TaskIo,
+    pace: &TaskPace,
 ) -> io::Result<Result<Duration, TaskError>> {
     pipes.send_bytes(&task, &[]).await?;
     loop {
-        let served = match pipes.receive_bytes().await? {
+        let request = pipes.receive_bytes().await?;
+        // A new process would die of the signals before it has set their handler.
+        pace.allow_pauses();
+        let served = match request {
             (TaskRequest::Done(ended), _) => return Ok(ended),
             (TaskRequest::Write { rows, chunk_bytes }, chunks) => io.write(rows, chunk_bytes, chunks.into()).await,
             (TaskRequest::Read { input, reader }, _) => match io.read(input, reader).await {
@@ -151,27 +159,61 @@ async fn serve_task(
     }
 }
 
+/// Has a worker swap out until it holds at most `most_bytes`. Returns `None`, and lets it run on, if it does not get so far.
+async fn swap_out(pid: Option<u32>, memory: &MemoryGauge, most_bytes: usize) -> Option<Paused> {
+    #[cfg(target_os = "linux")]
+    super::until_swapped_in(pid).await;
+    let (mut paused, mut least, mut fell_at) = (Paused::new(pid), usize::MAX, Instant::now());
+    paused.swap_out();
+    while least > most_bytes && fell_at.elapsed() < SWAP_STALL_TIMEOUT {
+        sleep(MEMORY_CHECK_INTERVAL).await;
+        if let Some(held) = memory.private_bytes().filter(|held| *held < least) {
+            (least, fell_at) = (held, Instant::now());
+        }
+    }
+    (least <= most_bytes).then_some(paused)
+}
+
 #[async_trait]
 impl FragmentWorkers for FragmentPool {
     async fn run(&self, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
+        self.run_at(&TaskPace::default(), task, io).await
+    }
+
+    async fn run_at(&self, pace: &TaskPace, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
         let make_folder =
             || std::fs::create_dir_all(&self.spill.folder).and_then(|()| tempfile::tempdir_in(&self.spill.folder));
         let folder = task.spills.then(make_folder).transpose().map_err(node_failed)?;
-        let spill = folder.as_ref().map(|it| SpillFolder { path: it.path().into(), bytes: self.spill.bytes });
+        // A task that fills its share starts again with more memory, and so with more of the disk.
+        let share = task.memory_bytes as f64 / task.memory_bytes_of_all.max(task.memory_bytes) as f64;
+        let bytes = (self.spill.bytes as f64 * share) as u64;
+        let spill = folder.as_ref().map(|it| SpillFolder { path: it.path().into(), bytes });
         let mut child = self.idle_or_new(task.memory_bytes as usize)?;
         self.task_bytes.fetch_add(task.memory_bytes as usize, Relaxed);
         let _running = Running(&self.task_bytes, task.memory_bytes as usize);
         self.tidy();
-        let mut cpu = child.cpu_meter();
+        let (mut cpu, pid) = (child.cpu_meter(), child.pid());
         let is_too_large = async {
+            let mut paused = None;
             while child.memory.private_bytes().unwrap_or(0) <= resident_limit(task.memory_bytes as usize) {
-                sleep(MEMORY_CHECK_INTERVAL).await;
+                sleep(if paused.is_some() { PAUSE_CHECK_INTERVAL } else { MEMORY_CHECK_INTERVAL }).await;
                 cpu.iter_mut().for_each(|cpu| cpu.charge());
+                match pace.get() {
+                    None | Some(Pace::Running) => paused = None,
+                    Some(Pace::Paused | Pace::SwappedOut) => paused = paused.or_else(|| Some(Paused::new(pid))),
+                    Some(Pace::SwappingOut) => {
+                        drop(paused);
+                        paused =
+                            swap_out(pid, &child.memory, MAX_IDLE_BYTES + task.memory_bytes as usize / LEFT_IN_MEMORY)
+                                .await;
+                        pace.set(if paused.is_some() { Pace::SwappedOut } else { Pace::Running });
+                    }
+                }
             }
         };
         let ended = tokio::select! {
             biased;
-            ended = serve_task(&mut child.pipes, (task, spill), io) => ended,
+            ended = serve_task(&mut child.pipes, (task, spill), io, pace) => ended,
             () = is_too_large => Ok(Err(TaskError::OutOfMemory)),
         };
         drop(cpu);
@@ -202,8 +244,16 @@ impl Server for Mutex<Link> {
 
 /// As [`super::serve`], for a server's worker.
 pub fn serve_fragments(limit_memory: fn(usize)) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    super::swap::block_signals();
     worker::until_parent_goes(move || {
-        let runtime = baton_types::threads::local_runtime().build()?;
+        let mut runtime = baton_types::threads::local_runtime();
+        #[cfg(target_os = "linux")]
+        {
+            runtime.on_thread_start(super::swap::block_signals).thread_keep_alive(super::swap::HELPER_IDLE_TIME);
+            super::swap::enable(std::env::var_os(protocol::SWAP_FOLDER).unwrap_or_default().as_ref());
+        }
+        let runtime = runtime.build()?;
         let link = Arc::new(Mutex::new(Link::new()?));
         let engine = Engine::with_plan_cache(Limits { threads: 0, ..Limits::default() }, 0);
         let mut runner = TaskRunner::new(&engine);

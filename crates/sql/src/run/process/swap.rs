@@ -1,7 +1,7 @@
 //! Swaps a paused worker's heap out to disk, so that another job can use the memory. See journal/bugs/broker_dashboard_waits_for_large_job.md.
 //!
 //! A job can be at any instruction, so this is a signal handler on the job's own thread, which is the only one that uses the
-//! heap. The handler does not return before the heap is back, and the process exits if that is not exactly as it was. It may
+//! heap once those that it has started have ended. The handler does not return before the heap is back, and the process exits if that is not exactly as it was. It may
 //! neither allocate nor read the heap, except to copy it.
 
 use libc::{c_int, c_void};
@@ -21,6 +21,7 @@ use std::{
     path::Path,
     ptr::null_mut,
     sync::OnceLock,
+    time::Duration,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -31,8 +32,28 @@ const PAGES_AT_ONCE: usize = 512;
 /// In the file, each run of pages follows its address and its length.
 const HEADER_BYTES: usize = 16;
 
-/// The folder for the file, and the size of a page.
-static SETUP: OnceLock<(CString, usize)> = OnceLock::new();
+/// A thread that a job has started, to read what it has spilled, ends once it has been idle for this long.
+pub const HELPER_IDLE_TIME: Duration = Duration::from_millis(20);
+/// The handler waits for so many times as long, and then leaves the heap where it is.
+const HELPER_WAITS: usize = 25;
+
+/// The folder for the file, the size of a page, and the [`thread_count`] without any threads of a job's.
+static SETUP: OnceLock<(CString, usize, Option<u64>)> = OnceLock::new();
+
+/// A number that grows by one with each thread of this process.
+fn thread_count() -> Option<u64> {
+    Some(open(c"/proc/self/task", libc::O_RDONLY).ok()?.metadata().ok()?.nlink())
+}
+
+/// Whether the threads that the job has started are gone, or go soon. Any of them would read zeros from a freed page.
+fn helpers_have_ended(count_without: Option<u64>) -> bool {
+    let wait_if_running = |_| {
+        let are_running = count_without.is_none() || thread_count() != count_without;
+        std::thread::sleep(HELPER_IDLE_TIME * u32::from(are_running));
+        are_running
+    };
+    !(0..HELPER_WAITS).all(wait_if_running)
+}
 
 /// The signals to swap out, and to swap in. Real-time signals are queued, so each of the first meets its second.
 pub fn signals() -> [c_int; 2] {
@@ -66,7 +87,9 @@ pub fn enable(folder: &Path) {
     // SAFETY: the action and the set are plain data, and outlive the calls. The signal is unblocked only once `SETUP` is set.
     unsafe {
         let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
-        SETUP.get_or_init(|| (CString::new(folder.as_os_str().as_bytes()).unwrap_or_default(), page_bytes));
+        SETUP.get_or_init(|| {
+            (CString::new(folder.as_os_str().as_bytes()).unwrap_or_default(), page_bytes, thread_count())
+        });
         let sa_sigaction = swap_out_and_in as extern "C" fn(c_int) as usize;
         let action = libc::sigaction { sa_sigaction, sa_flags: libc::SA_RESTART, ..zeroed() };
         libc::sigaction(signals()[0], &action, null_mut());
@@ -75,12 +98,13 @@ pub fn enable(folder: &Path) {
 }
 
 extern "C" fn swap_out_and_in(_: c_int) {
-    let ([_, back_in], Some((folder, page_bytes))) = (signals(), SETUP.get()) else { return };
+    let ([_, back_in], Some((folder, page_bytes, threads))) = (signals(), SETUP.get()) else { return };
     // SAFETY: these calls take plain data, and `errno` is this thread's own.
     unsafe {
         let errno = *libc::__errno_location();
         let file = open(folder, libc::O_TMPFILE | libc::O_RDWR);
-        let mut swapped = file.ok().map(|file| Swapped { file, bytes: 0, checksum: 0 });
+        let mut swapped =
+            file.ok().filter(|_| helpers_have_ended(*threads)).map(|file| Swapped { file, bytes: 0, checksum: 0 });
         // What a full disk does not take stays in memory, which the broker sees.
         _ = swapped.as_mut().map(|swapped| swapped.take_heap(*page_bytes));
         while libc::sigwaitinfo(&set_of(&[back_in]), null_mut()) != back_in {}

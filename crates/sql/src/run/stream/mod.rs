@@ -10,9 +10,12 @@ pub use plan::StreamPlan;
 
 use crate::{
     Engine, Options, Parameter, Rows, Statement,
-    run::{execute, refusal},
+    run::{
+        execute, refusal,
+        room::{despite_overload, wait_for_room},
+    },
 };
-use baton_types::{QueryError, Snapshot, in_flight::Reservation, shuffle::result_too_large};
+use baton_types::{QueryError, Snapshot, shuffle::result_too_large};
 use datafusion::arrow::array::RecordBatch;
 use futures::future::try_join;
 use share::OneShare;
@@ -30,7 +33,7 @@ fn batches(rows: &RecordBatch) -> Vec<RecordBatch> {
 
 /// Sends at least one batch, so that the receiver learns the schema.
 async fn send(rows: Rows, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
-    let _held = Reservation::new(rows.bytes())?;
+    let _held = wait_for_room(rows.bytes()).await?;
     let empty = (rows.count() == 0).then(|| RecordBatch::new_empty(rows.schema.clone()));
     let all: Vec<_> = rows.batches.iter().flat_map(batches).chain(empty).collect();
     for batch in all {
@@ -107,7 +110,7 @@ impl Engine {
     ) -> Result<(), QueryError> {
         let compute = async |rows| {
             let share = Arc::new(OneShare { whole: snapshot.clone(), scan: plan.scan.clone(), rows });
-            send(self.run(sql, parameters, *options, share).await?, to).await
+            send(despite_overload(|| self.run(sql, parameters, *options, share.clone())).await?, to).await
         };
         compute(RecordBatch::new_empty(plan.scan.last().schema().into())).await?;
 
@@ -116,7 +119,7 @@ impl Engine {
             while wanted > 0
                 && let Some(share) = arriving.recv().await
             {
-                let _held = Reservation::new(execute::bytes(&share))?;
+                let _held = wait_for_room(execute::bytes(&share)).await?;
                 let share = share.slice(0, wanted.min(share.num_rows()));
                 wanted -= share.num_rows();
                 for rows in batches(&share) {

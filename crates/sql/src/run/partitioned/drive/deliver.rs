@@ -1,27 +1,30 @@
 //! Brings the rows of the last stage to the broker.
 
-use super::{Driver, Result, damaged};
-use crate::{Rows, error, run::execute};
+use super::{Driver, Result, damaged, spool::Spool};
+use crate::{
+    Rows, error,
+    run::{execute, room::wait_for_room},
+};
 use baton_scan::shuffle::PageReader;
 use baton_types::{
     QueryError,
     in_flight::Reservation,
-    shuffle::{StageRows, result_too_large},
+    shuffle::{StageRows, Streamed, result_too_large},
 };
 use datafusion::arrow::{
     array::RecordBatch,
     datatypes::{Schema, SchemaRef},
 };
 use futures::TryStreamExt;
-use std::sync::Arc;
+use std::{path::Path, sync::Arc};
 use tokio::sync::mpsc::Sender;
 
 #[derive(Clone, Copy)]
 pub enum Delivery<'a> {
     /// The rows are returned, and may take so many bytes.
     Whole(usize),
-    /// They are sent, after an empty batch, and none are returned.
-    Stream(&'a Sender<RecordBatch>),
+    /// They are sent, after an empty batch, and none are returned. They go through a [`Spool`] in this folder.
+    Stream(&'a Sender<RecordBatch>, &'a Path),
 }
 
 impl Delivery<'_> {
@@ -44,38 +47,72 @@ impl Driver<'_> {
         let batches = match delivery {
             _ if result.bytes > delivery.most_bytes() => return Err(result_too_large()),
             Delivery::Whole(bytes) => self.fetch(result, &schema, bytes).await?,
-            Delivery::Stream(to) => self.stream(result, &schema, to).await.map(|()| Vec::new())?,
+            Delivery::Stream(to, folder) => self.stream(result, &schema, to, folder).await.map(|()| Vec::new())?,
         };
         Ok(Rows::exact(schema, batches))
     }
 
     async fn fetch(&self, result: &StageRows, schema: &SchemaRef, most_bytes: usize) -> Result<Vec<RecordBatch>> {
-        let _encoded = Reservation::new(result.bytes as usize)?;
-        let (mut batches, mut decoded) = (Vec::new(), Reservation::default());
-        for page in self.stages.fetch(result).await? {
-            let mut page = PageReader::new(&page);
+        // One reservation has the pages and their rows, so that neither is taken for another request's.
+        let refusal = |error| if matches!(error, QueryError::TooLarge(_)) { result_too_large() } else { error };
+        let (mut batches, mut decoded, mut held) =
+            (Vec::new(), 0, Reservation::new(result.bytes as usize).map_err(refusal)?);
+        for encoded in self.stages.fetch(result).await? {
+            let mut page = PageReader::new(&encoded);
             while let Some(batch) = next_batch(&mut page, schema)? {
-                decoded.grow(execute::bytes(&batch))?;
-                if decoded.bytes() > most_bytes {
+                decoded += execute::bytes(&batch);
+                if decoded > most_bytes {
                     return Err(result_too_large());
                 }
+                held.grow(execute::bytes(&batch)).map_err(refusal)?;
                 batches.push(batch);
                 tokio::task::yield_now().await;
             }
+            held.shrink_to(held.bytes().saturating_sub(encoded.len()));
         }
         Ok(batches)
     }
 
-    async fn stream(&self, result: &StageRows, schema: &SchemaRef, to: &Sender<RecordBatch>) -> Result<()> {
-        let send = async |batch| to.send(batch).await.map_err(|_| QueryError::Cancelled);
-        send(RecordBatch::new_empty(schema.clone())).await?;
-        let mut pages = self.stages.stream(result);
-        while let Some(page) = pages.try_next().await? {
-            let (_held, mut page) = (Reservation::new(2 * page.len())?, PageReader::new(&page));
-            while let Some(batch) = next_batch(&mut page, schema)? {
-                send(batch).await?;
+    async fn stream(
+        &self,
+        result: &StageRows,
+        schema: &SchemaRef,
+        to: &Sender<RecordBatch>,
+        folder: &Path,
+    ) -> Result<()> {
+        to.send(RecordBatch::new_empty(schema.clone())).await.map_err(|_| QueryError::Cancelled)?;
+        // Once the disk takes no more, the rest is sent as it comes.
+        let (mut pages, mut unsent) = (self.stages.stream(result), Spool::new(folder.into()).await.ok());
+        while let Some(next) = pages.try_next().await? {
+            match next {
+                Streamed::StartOver(error) => unsent.as_mut().ok_or(error)?.clear(),
+                Streamed::Page(page) => {
+                    if let Some(spool) = &mut unsent
+                        && spool.push(page.clone()).await.is_ok()
+                    {
+                        continue;
+                    }
+                    send_spooled(unsent.take(), schema, to).await?;
+                    send_page(&page, schema, to).await?;
+                }
             }
         }
-        Ok(())
+        send_spooled(unsent, schema, to).await
     }
+}
+
+async fn send_spooled(spool: Option<Spool>, schema: &SchemaRef, to: &Sender<RecordBatch>) -> Result<()> {
+    let Some(mut spool) = spool else { return Ok(()) };
+    while let Some(page) = spool.pop().await? {
+        send_page(&page, schema, to).await?;
+    }
+    Ok(())
+}
+
+async fn send_page(page: &[u8], schema: &SchemaRef, to: &Sender<RecordBatch>) -> Result<()> {
+    let (_held, mut page) = (wait_for_room(2 * page.len()).await?, PageReader::new(page));
+    while let Some(batch) = next_batch(&mut page, schema)? {
+        to.send(batch).await.map_err(|_| QueryError::Cancelled)?;
+    }
+    Ok(())
 }

@@ -9,6 +9,7 @@ mod flow;
 mod join;
 mod narrow;
 mod scan;
+mod spool;
 
 pub use deliver::Delivery;
 

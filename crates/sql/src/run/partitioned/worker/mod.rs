@@ -116,6 +116,7 @@ impl TaskRunner {
         })?;
         let state = &self.states[usize::from(replaces_windows)];
         let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, state).await?;
+        let physical = if spill.is_some() { operators::with_spilling_sorts(physical)? } else { physical };
         let memory = task.memory_bytes as usize;
         let mut stream = execute_stream(physical, Self::context(state, memory, numbered.row_bytes, spill)?)?;
 

@@ -15,10 +15,15 @@ use datafusion::{
         aggregates::AggregateExec,
         filter::FilterExec,
         joins::{CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode},
+        limit::LocalLimitExec,
+        sorts::sort::SortExec,
         union::UnionExec,
     },
 };
 use std::sync::Arc;
+
+/// So many rows fit in the memory of any task, unless they are very wide.
+const MAX_TOP_ROWS: usize = 10_000;
 
 type Node = Arc<dyn ExecutionPlan>;
 
@@ -52,6 +57,20 @@ fn swapped(node: &Node) -> Result<Option<Node>> {
         node.downcast_ref::<CrossJoinExec>().map(CrossJoinExec::swap_inputs)
     }
     .transpose()
+}
+
+/// Turns each large top-N, which cannot spill, into a whole sort and a limit.
+pub fn with_spilling_sorts(plan: Node) -> Result<Node> {
+    let split = |node: Node| {
+        let sort = node.downcast_ref::<SortExec>();
+        Ok(match sort.zip(sort.and_then(SortExec::fetch).filter(|rows| *rows > MAX_TOP_ROWS)) {
+            Some((sort, rows)) => {
+                Transformed::yes(Arc::new(LocalLimitExec::new(Arc::new(sort.with_fetch(None)), rows)) as Node)
+            }
+            None => Transformed::no(node),
+        })
+    };
+    plan.transform_up(split).data()
 }
 
 impl PhysicalOptimizerRule for ChooseOperators {

@@ -1,0 +1,140 @@
+//! Limits how many of a broker's ordinary queries run in stages at once. They share the servers, so beyond some number all would
+//! pass their deadlines together. That number depends on the queries and the cluster, and so follows how long they take.
+
+use baton_types::QueryError;
+use parking_lot::Mutex;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+/// An idle broker has at least this many places.
+const FIRST_PLACES: usize = 4;
+/// Places beyond the limit, so that a quick query waits neither for a few slow ones nor for another tenant's flood.
+const SPARE_PLACES: usize = 4;
+/// How often a waiting query looks whether it is to be refused.
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Places {
+    state: Mutex<State>,
+    freed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    limit: usize,
+    arrivals: u64,
+    /// Both are by the number of arrival, with the query's tenant and since when it has been there.
+    waiting: BTreeMap<u64, (u64, Instant)>,
+    running: BTreeMap<u64, (u64, Instant)>,
+}
+
+/// A query's place, first in the queue and then on the servers, until this is dropped.
+pub(super) struct Place {
+    places: Arc<Places>,
+    number: u64,
+    deadline: Instant,
+}
+
+impl State {
+    fn try_start(&mut self, number: u64, tenant: u64) -> bool {
+        let is_first = self.waiting.keys().next() == Some(&number);
+        let may_take_spare = self.waiting.len() == 1 || self.running.values().all(|(other, _)| *other != tenant);
+        let places = if may_take_spare { self.limit + SPARE_PLACES } else { self.limit * usize::from(is_first) };
+        let starts = self.running.len() < places;
+        if starts {
+            self.waiting.remove(&number);
+            self.running.insert(number, (tenant, Instant::now()));
+        }
+        starts
+    }
+}
+
+impl Places {
+    /// Waits for up to half of the query's time. A tenant whose backlog has stood for a quarter of that time is refused at once.
+    pub(super) async fn enter(self: &Arc<Self>, tenant: u64, time: Duration) -> Result<Place, QueryError> {
+        let refusal = || QueryError::Overloaded("too many large joins and windows are running; try again".into());
+        let arrived = Instant::now();
+        let number = {
+            let mut state = self.state.lock();
+            if state.waiting.values().any(|(other, since)| *other == tenant && arrived - *since > time / 4) {
+                return Err(refusal());
+            }
+            if state.running.is_empty() && state.waiting.is_empty() {
+                state.limit = state.limit.max(FIRST_PLACES);
+            }
+            let number = state.arrivals;
+            state.arrivals += 1;
+            state.waiting.insert(number, (tenant, arrived));
+            number
+        };
+        let place = Place { places: self.clone(), number, deadline: arrived + time };
+        while arrived.elapsed() <= time / 2 {
+            let freed = self.freed.notified();
+            if self.state.lock().try_start(number, tenant) {
+                self.freed.notify_waiters();
+                return Ok(place);
+            }
+            _ = timeout(CHECK_INTERVAL, freed).await;
+        }
+        Err(refusal())
+    }
+}
+
+impl Drop for Place {
+    /// While all places are taken, a query that took over half of its time halves them, and one that took under a quarter adds one.
+    fn drop(&mut self) {
+        let mut state = self.places.state.lock();
+        state.waiting.remove(&self.number);
+        let was_full = state.running.len() >= state.limit;
+        if let Some((_, since)) = state.running.remove(&self.number).filter(|_| was_full) {
+            let (took, had) = (since.elapsed(), self.deadline - since);
+            state.limit =
+                if took > had / 2 { state.limit.div_ceil(2) } else { state.limit + usize::from(took < had / 4) };
+        }
+        self.places.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+    use tokio::time::sleep;
+
+    const TIME: Duration = Duration::from_secs(30);
+
+    /// Whether a query is answered that arrives `after` so long, and would take `length` if it had the servers to itself.
+    async fn is_answered(places: &Arc<Places>, tenant: u64, after: Duration, mut length: Duration) -> bool {
+        sleep(after).await;
+        let query = async {
+            let _place = places.enter(tenant, TIME).await.ok()?;
+            while !length.is_zero() {
+                sleep(CHECK_INTERVAL).await;
+                length = length.saturating_sub(CHECK_INTERVAL / places.state.lock().running.len() as u32);
+            }
+            Some(())
+        };
+        timeout(TIME, query).await == Ok(Some(()))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_leaves_the_servers_useful_and_other_tenants_served() {
+        for length in [500, 2_000, 6_000].map(Duration::from_millis) {
+            let places = Arc::default();
+            let flood = join_all((0..800).map(|nth| is_answered(&places, 1, length / 4 * nth, length)));
+            let (flood, other) = tokio::join!(flood, is_answered(&places, 2, 150 * length, CHECK_INTERVAL));
+            let answered = flood.into_iter().filter(|it| *it).count();
+            assert!(answered > 100 && other, "{answered} queries of {length:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_that_drains_in_time_is_not_refused() {
+        let places = Arc::default();
+        let burst = join_all((0..40).map(|_| is_answered(&places, 1, Duration::ZERO, 3 * CHECK_INTERVAL)));
+        assert!(!burst.await.contains(&false));
+    }
+}
