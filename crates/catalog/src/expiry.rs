@@ -296,9 +296,17 @@ impl Table {
     pub(crate) fn tick(&mut self, tick: Tick, step: &mut Step) -> Result<(), Refusal> {
         let is_current = self.expiry.clock.is_some() && self.expiry.revision == tick.revision;
         require!(is_current, Stale, "the table's retention or clock has changed meanwhile");
+        let elapsed = tick.clock.measured().saturating_sub(self.expiry.clock.map_or(0, PacedClock::measured));
         if step.format >= Format::V0_3_1 {
-            let measured_before = self.expiry.clock.map_or(0, PacedClock::measured);
-            self.age_rejects(tick.clock.measured().saturating_sub(measured_before), step);
+            self.age_rejects(elapsed, step);
+        }
+        if step.format >= Format::V0_4_1 {
+            let before = std::mem::take(&mut self.replacement_ages);
+            for replacement in self.tombstones.iter().filter(|it| it.is_restorable()) {
+                let mut age = before.get(&replacement.version).copied().unwrap_or_default();
+                age.add(elapsed);
+                self.replacement_ages.insert(replacement.version, age);
+            }
         }
         self.closing = Arc::new(self.closing_after_tick(tick.clock, tick.undo, step.version));
         self.set_expiry(self.expiry.after(tick, self.expiry_rules()), step)

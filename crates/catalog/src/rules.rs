@@ -40,6 +40,12 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Invalid,
             "a long or a double can have a format only after `baton upgrade finish`"
         );
+        require!(
+            catalog.format >= Format::V0_4
+                || !spec.source.credentials.reveal().keys().any(|name| name.starts_with("sasl.oauthbearer.")),
+            Invalid,
+            "credentials can use OAuth only after `baton upgrade finish`"
+        );
         // A table of an earlier release may have such a column, and can keep it.
         let is_known = |name| catalog.table(&spec.name).is_some_and(|it| it.spec.columns.find(name).is_some());
         require!(

@@ -78,6 +78,9 @@ pub struct Table {
     /// After the time of every rejection so far, by whichever clock. It is 0 before format 8.
     #[serde(with = "Since0_3_1")]
     pub(crate) rejected_until: Millis,
+    /// For how long leaders together have watched each replacement that can be undone, as of the last tick.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub replacement_ages: std::collections::BTreeMap<Version, crate::Age>,
     /// The deletions and replacements that came after some of those records, oldest first.
     #[serde(with = "Since0_3_1")]
     pub(crate) removals: Vector<Removal>,
@@ -167,6 +170,7 @@ impl Table {
             rejects: Vector::new(),
             record_files: Vector::new(),
             rejected_until: 0,
+            replacement_ages: Default::default(),
             removals: Vector::new(),
             former_readings: Vec::new(),
             fine_quantiles_from: Version::default(),

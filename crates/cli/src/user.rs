@@ -103,8 +103,9 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
         }
         Command::Distrust { user } => client.change(client.request(Method::DELETE, &["users", &user, "trust"])).await?,
         Command::Limit { user, queries, cores, total_queries, total_cores } => {
-            let limits =
+            let mut limits =
                 json!({"queries": queries, "cores": cores, "total_queries": total_queries, "total_cores": total_cores});
+            limits.as_object_mut().expect("it is an object").retain(|_, limit| !limit.is_null());
             client.post_change(&["users", &user, "limits"], &limits).await?
         }
         Command::Drop { user } => client.change(client.request(Method::DELETE, &["users", &user])).await?,

@@ -29,6 +29,8 @@ const MAX_PAUSE: Duration = Duration::from_secs(10);
 const MAX_MEASUREMENT: Duration = Duration::from_secs(15);
 /// All tables' clocks are committed together this often, which bounds the measured time that a change of leader loses.
 const RECORD_CLOCKS_EVERY: Millis = MINUTE;
+/// A table's clock is also committed so many times in a short rollback window.
+const RECORDS_PER_WINDOW: Millis = 8;
 /// Status names a table whose expiry is this far behind the wall clock. Elections alone never leave it so.
 const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// A new row confirms the wall clock if its time is this close to the reading.
@@ -217,8 +219,19 @@ impl Timers {
         Some(table.expiry.tick(current, undo.as_millis() as Millis))
     }
 
+    /// The measured time that a change of leader would lose.
+    fn unrecorded(&self) -> Millis {
+        self.clock.map_or(0, |it| it.current.measured() - it.committed.measured())
+    }
+
     fn has_time_to_record(&self) -> bool {
-        self.clock.is_some_and(|it| it.current.measured() - it.committed.measured() >= RECORD_CLOCKS_EVERY)
+        self.unrecorded() >= RECORD_CLOCKS_EVERY
+    }
+
+    /// Whether a rollback window is open, of which the next leader would have to wait out too much again.
+    fn has_window_to_record(&self, window: Duration) -> bool {
+        let every = (window.as_millis() as Millis / RECORDS_PER_WINDOW).clamp(SECOND, RECORD_CLOCKS_EVERY);
+        !self.replacements.is_empty() && self.unrecorded() >= every
     }
 
     /// Whether the clock has been turned back, which the next leader must not miss.
@@ -231,7 +244,9 @@ impl Timers {
         let restorable = table.tombstones.iter().filter(|tombstone| tombstone.is_restorable());
         let first_seen = |version| self.replacements.get(&version).copied().unwrap_or(now);
         self.replacements = restorable.map(|tombstone| (tombstone.version, first_seen(tombstone.version))).collect();
-        let ended = self.replacements.iter().filter(|(_, seen)| now - **seen >= window);
+        let recorded = |version| table.replacement_ages.get(version).map_or(0, |age| age.millis() as u64);
+        let watched = |version, seen: Instant| (now - seen).max(Duration::from_millis(recorded(version)));
+        let ended = self.replacements.iter().filter(|(version, seen)| watched(*version, **seen) >= window);
         ended.map(|(version, _)| TableOp::Finalise(*version)).collect()
     }
 
@@ -309,7 +324,9 @@ pub(crate) async fn expire(term: Arc<Term>) {
         let has_ageing_rows =
             catalog.tables.values().any(|table| table.spec.needs_clock() || table.has_rejects_before(Millis::MAX));
         let is_recording = (has_ageing_rows || !is_idle) && timers.values().any(Timers::has_time_to_record);
-        ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick) || timers[&table.id].has_turned_back());
+        let is_urgent =
+            |timers: &Timers| timers.has_turned_back() || timers.has_window_to_record(term.config.rollback_window);
+        ticks.retain(|(table, tick)| is_recording || table.is_changed_by(*tick) || is_urgent(&timers[&table.id]));
         changes.extend(ticks.into_iter().map(|(table, tick)| (table.id, vec![TableOp::Tick(tick)])));
         let pause = (4 * started.elapsed()).clamp(PAUSE, MAX_PAUSE);
         // A change that is refused is looked at again in the next round.

@@ -225,9 +225,7 @@ fn rows_of(table: &Table, log: &[LoggedScan], to_admin: bool) -> Vec<Row> {
     }
     for kept in &physical.summaries {
         let definition = if to_admin || !table.is_confidential(&kept.definition) {
-            let declared = table.spec.columns.declared_summary(&kept.definition);
-            serde_json::to_string(&DeclaredSummary::of(declared.as_ref().unwrap_or(&kept.definition)))
-                .expect("plain data")
+            serde_json::to_string(&DeclaredSummary::of(&table.as_declared(&kept.definition))).expect("plain data")
         } else {
             HIDDEN.into()
         };
