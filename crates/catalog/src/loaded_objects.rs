@@ -1,13 +1,14 @@
 //! Which objects of buckets a table has loaded, so that no load appends one of them again.
 //!
-//! A load is *in force* until all the time of its rows has been replaced or dropped. Expiry alone does not end that, or a
-//! folder that is loaded every day would begin to fail for its oldest objects. See docs/guides/lake.md.
+//! A load is *in force* until the table is emptied or replaced whole, or, without a key, until all the time of its rows has
+//! been deleted. Expiry alone does not end that, or a folder that is loaded every day would begin to fail for its oldest
+//! objects. See docs/guides/lake.md.
 
 use crate::{
-    Load, Refusal, Table, Tombstone,
+    Cause, Load, Refusal, Table, Tombstone,
     commit::{Step, require},
 };
-use baton_types::{Intervals, LoadId, Version};
+use baton_types::{Interval, Intervals, LoadId, Version, shaping::Decoding};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
@@ -47,7 +48,7 @@ pub(crate) struct LoadedObjects {
     objects: Arc<Vec<(ObjectName, ObjectTag)>>,
 }
 
-/// How an object compares with those of its name in the loads that are in force.
+/// How an object compares with the latest of its name in the loads that are in force.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Loaded {
     Same,
@@ -65,20 +66,30 @@ impl LoadedObjects {
 }
 
 impl Table {
+    /// Whether objects may be loaded again once this tombstone covers their time. The objects of a corrected interval may
+    /// not, since their rows would stand beside the corrections. With a key, they would win over newer rows of another time.
+    fn frees_objects(&self, tombstone: &Tombstone) -> bool {
+        let is_replacement = matches!(tombstone.cause, Cause::Restorable { .. } | Cause::Replaced);
+        tombstone.interval == Interval::ALL || !(is_replacement || self.spec.has_key())
+    }
+
+    /// Whether nodes of 0.4.0 may still replay the table's commits. The catalog gives each table its format's decoding.
+    fn forgets_as_0_4_0(&self) -> bool {
+        self.spec.decoding < Decoding::V0_4_1
+    }
+
     /// Those of the objects whose names are in a load that is in force.
     pub fn loaded_among(&self, asked: &ObjectTags) -> BTreeMap<ObjectName, Loaded> {
         let mut found = BTreeMap::new();
         for load in &self.loaded_objects {
             let shared = load.shared_with(asked);
-            if shared.is_empty() || Tombstone::time_left(&load.time, load.version, &self.tombstones).is_empty() {
+            let freeing = self.tombstones.iter().filter(|it| self.frees_objects(it));
+            if shared.is_empty() || Tombstone::time_left(&load.time, load.version, freeing).is_empty() {
                 continue;
             }
             for (name, tag) in shared {
                 let verdict = if asked.0[&name] == tag { Loaded::Same } else { Loaded::Changed };
-                // Rows that were loaded once stay loaded. Of a marker, only the latest state counts.
-                if tag.is_marker || found.get(&name) != Some(&Loaded::Same) {
-                    found.insert(name, verdict);
-                }
+                found.insert(name, verdict);
             }
         }
         found
@@ -115,6 +126,17 @@ impl Table {
             "objects whose rows it replaced have been loaded again since, and would count twice; load the rows that you \
              want with --replace"
         );
+        // A later load was checked against the replacement's markers, and would go on vouching for the rows that come back.
+        let later = self.loaded_objects.iter().filter(|it| it.version > replacement).flat_map(|it| it.objects.iter());
+        let markers = ObjectTags(later.filter(|(_, tag)| tag.is_marker).copied().collect());
+        require!(
+            loads(Ordering::Less)
+                .flat_map(|load| load.shared_with(&markers))
+                .all(|(name, tag)| markers.0[&name] == tag),
+            Stale,
+            "appends to an Iceberg table have been loaded on top of it, and do not fit the rows that it replaced; load the \
+             snapshot that you want with --replace"
+        );
         Ok(())
     }
 
@@ -130,8 +152,14 @@ impl Table {
     }
 
     pub(crate) fn add_loaded_objects(&mut self, load: &Load, version: Version) {
-        if !load.objects.0.is_empty() && !load.files.is_empty() {
-            let time = Intervals::from_iter(load.files.values().flat_map(|file| file.spans.iter())).coarsen(MAX_SPANS);
+        let mut time = Intervals::from_iter(load.files.values().flat_map(|file| file.spans.iter())).coarsen(MAX_SPANS);
+        // The earlier versions of its objects stay in force, so a replacement must outrank them even if it has no rows.
+        if let Some(interval) =
+            load.replace.filter(|it| time.is_empty() && *it != Interval::ALL && !self.forgets_as_0_4_0())
+        {
+            time = interval.into();
+        }
+        if !load.objects.0.is_empty() && !time.is_empty() {
             let objects = Arc::new(load.objects.0.clone().into_iter().collect());
             self.loaded_objects.push_back(LoadedObjects { version, time, objects });
         }
@@ -143,7 +171,9 @@ impl Table {
 
     /// Takes out the time that is hidden for good, which must happen before its tombstones go.
     pub(crate) fn tidy_loaded_objects(&mut self) {
-        let is_total = |it: &&Arc<Tombstone>| !it.is_restorable() && it.filter.is_true();
+        let is_total = |it: &&Arc<Tombstone>| {
+            !it.is_restorable() && it.filter.is_true() && (self.frees_objects(it) || self.forgets_as_0_4_0())
+        };
         let total: Vec<_> = self.tombstones.iter().filter(is_total).cloned().collect();
         if !total.is_empty() {
             for load in self.loaded_objects.iter_mut() {

@@ -96,12 +96,13 @@ pub async fn run(Args { files, name, reading, hints, topic, connection }: Args) 
         table
     } else {
         let listing = input::find_all(&files).await?;
+        listing.require_files()?;
         let folder = listing.snapshots.first().and_then(|it| it.metadata_file.rsplit('/').nth(2));
         let (inputs, mut nulls) = (input::open_all(listing.files, &reading).await?, reading.null_markers());
         let table =
             from_files(&table_name(folder.unwrap_or(&inputs[0].name), true), &inputs, &nulls, &hints).await?.table;
         let spec: TableSpec = serde_json::from_value(table.clone())?;
-        tokio::task::spawn_blocking(move || nulls.learn(&inputs, &spec)).await?.iter().for_each(|it| note(it));
+        tokio::task::spawn_blocking(move || nulls.learn(&inputs, &spec)).await??.iter().for_each(|it| note(it));
         table
     };
     if let Some(name) = name {

@@ -16,6 +16,8 @@ use tokio::{
 /// A request is sent when it has this much, or when its first line has waited for `LINGER`.
 const BATCH_BYTES: usize = 4 << 20;
 const LINGER: Duration = Duration::from_millis(50);
+/// An append may have this many events.
+const BATCH_LINES: usize = 500_000;
 const MAX_LINE_BYTES: usize = 8 << 20;
 
 #[derive(clap::Args)]
@@ -95,17 +97,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             ended = read.context("cannot read standard input")? == 0;
         }
         let whole = buffer.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
-        let lines = buffer.split_to(if ended { buffer.len() } else { whole }).freeze();
-        let count = lines.iter().filter(|&&byte| byte == b'\n').count();
-        if !lines.trim_ascii().is_empty() {
-            let in_batch = count + usize::from(!lines.ends_with(b"\n"));
-            events += producer.send(lines).await.map_err(|error| {
-                let progress =
-                    progress(lines_sent, in_batch, matches!(error.downcast_ref(), Some(Failure::Unknown(_))));
-                error.context(progress)
-            })?;
+        let mut unsent = buffer.split_to(if ended { buffer.len() } else { whole }).freeze();
+        if let Some(text) = unsent.strip_prefix("\u{feff}".as_bytes()).filter(|_| lines_sent == 0) {
+            unsent = unsent.slice_ref(text);
         }
-        lines_sent += count;
+        while !unsent.is_empty() {
+            let lengths = unsent.split_inclusive(|&byte| byte == b'\n').take(BATCH_LINES).map(<[u8]>::len);
+            let (count, bytes) = lengths.fold((0, 0), |(count, bytes), length| (count + 1, bytes + length));
+            let lines = unsent.split_to(bytes);
+            if !lines.trim_ascii().is_empty() {
+                events += producer.send(lines).await.map_err(|error| {
+                    let progress =
+                        progress(lines_sent, count, matches!(error.downcast_ref(), Some(Failure::Unknown(_))));
+                    error.context(progress)
+                })?;
+            }
+            lines_sent += count;
+        }
         ensure!(
             buffer.len() <= MAX_LINE_BYTES,
             "line {} is far too long for an event; write one JSON object a line. The lines before it were appended",

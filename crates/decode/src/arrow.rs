@@ -2,6 +2,8 @@
 
 use crate::{
     MAX_RECORD_BYTES,
+    annotation::{Annotation, julian_shift},
+    avro::uuid,
     numbers::double_of_float,
     rejection::{Rejection, Result},
     selection::{FieldPlaces, Place},
@@ -12,9 +14,10 @@ use arrow_array::{
     Array, ArrayRef, BooleanArray, Float64Array, Int64Array, LargeBinaryArray, LargeStringArray, RecordBatch,
     StructArray, cast::AsArray, types::Float32Type,
 };
-use arrow_cast::{CastOptions, cast_with_options};
-use arrow_schema::{ArrowError, DataType};
-use baton_types::convert::TimeUnit;
+use arrow_cast::{CastOptions, cast_with_options, display::array_value_to_string};
+use arrow_schema::{ArrowError, DataType, Field};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use baton_types::{convert::TimeUnit, time::DAY};
 
 /// The size that an Arrow row counts as for its `Allowance`. A row has no payload to measure, so it may grow as much as
 /// the largest record.
@@ -30,6 +33,7 @@ struct Column {
     /// The whole array, which is kept only to tell which values are null.
     array: ArrayRef,
     values: Values,
+    annotation: Option<Annotation>,
 }
 
 /// A column's values, cast to one Arrow type for each kind of [`Value`].
@@ -45,6 +49,8 @@ enum Values {
     Dates(Int64Array),
     /// Arrow reads only a part of each of Parquet's intervals: its months, or all but them.
     Intervals,
+    /// See [`Annotation::Encoded`].
+    Encoded,
     Struct(Vec<(String, Column)>),
     /// The offsets at which each row's items start and end, and the items. `Map` has offsets, keys and values.
     List(Vec<usize>, Box<Column>),
@@ -62,6 +68,25 @@ impl BatchReader {
 }
 
 impl Column {
+    fn of(field: &Field, array: &dyn Array) -> std::result::Result<Self, ArrowError> {
+        let (column, annotation) = (Self::new(array)?, Annotation::of(field));
+        let values = if annotation == Some(Annotation::Encoded) { Values::Encoded } else { column.values };
+        Ok(Self { array: column.array, values, annotation })
+    }
+
+    /// The values as names of an object's members. Bytes that are no text are in Base64, as they are in JSON's values.
+    fn as_names(&self) -> std::result::Result<LargeStringArray, ArrowError> {
+        let of_bytes = |bytes: &[u8]| match self.annotation {
+            Some(Annotation::Uuid) if let Ok(text) = uuid(bytes) => text,
+            _ => String::from_utf8(bytes.into()).unwrap_or_else(|_| BASE64_STANDARD.encode(bytes)),
+        };
+        match &self.values {
+            Values::Strings(strings) => Ok(strings.clone()),
+            Values::Bytes(bytes) => Ok(bytes.iter().map(|it| it.map(of_bytes)).collect()),
+            _ => (0..self.array.len()).map(|row| array_value_to_string(&self.array, row).map(Some)).collect(),
+        }
+    }
+
     fn new(array: &dyn Array) -> std::result::Result<Self, ArrowError> {
         use {DataType::*, arrow_schema::TimeUnit as ArrowUnit};
         // By default, a value that cannot be cast would become null.
@@ -91,23 +116,34 @@ impl Column {
             Timestamp(ArrowUnit::Nanosecond, _) => Values::Times(longs()?, TimeUnit::Nano),
             Date32 => Values::Dates(longs()?),
             Interval(_) => Values::Intervals,
+            Struct(fields) if fields.iter().any(|it| Annotation::of(it) == Some(Annotation::PartOfEncoded)) => {
+                Values::Encoded
+            }
             Struct(fields) => {
                 let columns = fields.iter().zip(array.as_struct().columns());
-                let named = columns.map(|(field, array)| Ok((field.name().clone(), Self::new(array)?)));
+                let named = columns.map(|(field, array)| Ok((field.name().clone(), Self::of(field, array)?)));
                 Values::Struct(named.collect::<std::result::Result<_, ArrowError>>()?)
             }
-            LargeList(_) => {
+            LargeList(item) => {
                 let list = array.as_list::<i64>();
-                Values::List(list.offsets().iter().map(|it| *it as usize).collect(), Self::new(list.values())?.into())
+                Values::List(
+                    list.offsets().iter().map(|it| *it as usize).collect(),
+                    Self::of(item, list.values())?.into(),
+                )
             }
             Map(..) => {
                 let map = array.as_map();
                 let starts = map.offsets().iter().map(|it| *it as usize).collect();
-                Values::Map(starts, strings(map.keys())?, Self::new(map.values())?.into())
+                let fields = map.entries().fields();
+                Values::Map(
+                    starts,
+                    Self::of(&fields[0], map.keys())?.as_names()?,
+                    Self::of(&fields[1], map.values())?.into(),
+                )
             }
             _ => Values::Strings(strings(array)?),
         };
-        Ok(Self { array: array.slice(0, array.len()), values })
+        Ok(Self { array: array.slice(0, array.len()), values, annotation: None })
     }
 
     fn read(&self, row: usize, place: Place, places: &mut FieldPlaces, to: &mut Writer) -> Result<()> {
@@ -126,6 +162,26 @@ impl Column {
                 return Err(Rejection::new(
                     "Parquet's INTERVAL cannot be read; write it as a number or as text, or leave it out",
                 ));
+            }
+            Values::Encoded => {
+                return Err(Rejection::new(
+                    "Parquet's VARIANT, BSON and unknown logical types cannot be read; write it as JSON, or leave it out",
+                ));
+            }
+            // A column with the format `hex` or `base64` asks for the bytes.
+            Values::Bytes(values)
+                if self.annotation == Some(Annotation::Uuid)
+                    && to.selection.node(place.node).inputs.iter().all(|it| to.inputs[*it].format.is_none()) =>
+            {
+                Value::String(to.copy(uuid(values.value(row))?.as_bytes())?)
+            }
+            Values::Times(values, unit) if self.annotation == Some(Annotation::Julian) => {
+                let count = values.value(row);
+                let per_day = DAY * 1_000_000 / unit.millis(1_000_000);
+                Value::Time(count.saturating_add(julian_shift(count.div_euclid(per_day)) * per_day), *unit)
+            }
+            Values::Dates(values) if self.annotation == Some(Annotation::Julian) => {
+                Value::Date((values.value(row) + julian_shift(values.value(row))) as i32)
             }
             Values::Bytes(values) => Value::Bytes(to.copy(values.value(row))?),
             Values::Times(values, unit) => Value::Time(values.value(row), *unit),

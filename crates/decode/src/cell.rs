@@ -1,7 +1,7 @@
 //! Converts a record's values to the types of the columns that take them.
 
 use crate::{
-    numbers::{MAX_EXACT_WHOLE, is_changed_as_double, is_rounded_as_double, needs_no_time_format},
+    numbers::{MAX_EXACT_WHOLE, is_changed_amount, is_changed_as_double, is_rounded_as_double, needs_no_time_format},
     rejection::{Rejection, Result},
     value::{Text, Value, children, time_text, write_json},
 };
@@ -148,7 +148,8 @@ impl Input {
         let mut quoted = Cow::Borrowed(tokens);
         for (at, token) in tokens.iter().enumerate().filter(|_| self.decoding >= Decoding::V0_4) {
             if let Value::Decimal(digits) = *token
-                && json::is_long_number(&text_of(*token, record, scratch))
+                && let text = text_of(*token, record, scratch)
+                && (json::is_long_number(&text) || self.decoding >= Decoding::V0_4_1 && is_changed_amount(&text))
             {
                 quoted.to_mut()[at] = Value::String(digits);
             }

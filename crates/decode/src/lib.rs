@@ -11,6 +11,7 @@
 //! gives the same rows, whichever records come with it. A checkpoint can therefore be rebuilt from the log. The one exception is
 //! a record without a value, which also goes by [`KeyEvidence`].
 
+mod annotation;
 mod arrow;
 mod avro;
 mod binary;
@@ -33,12 +34,15 @@ mod stage;
 mod value;
 mod writer;
 
+pub use annotation::Annotation;
+pub use avro::with_any_avro_names;
 pub use ids::{EachId, RowGate};
 pub use json::is_meant_as_json;
 pub use kafka_key::{Doubt, KeyEvidence, UnclearKey, keys_that_name_schemas};
 pub use key_values::Wrapper;
 pub use numbers::{
-    MAX_EXACT_WHOLE, double_of_float, is_changed_as_double, loses_digits_as_double, needs_no_time_format,
+    MAX_EXACT_WHOLE, double_of_float, is_changed_amount, is_changed_as_double, loses_digits_as_double,
+    needs_no_time_format,
 };
 pub use registry::{Registry, RegistryError};
 pub use rejection::Rejection;

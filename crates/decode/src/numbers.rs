@@ -56,6 +56,16 @@ pub fn is_changed_as_double(decimal: &str) -> bool {
     digits.len() > f64::DIGITS as usize && digits.parse().is_ok_and(|double: f64| double.to_string() != digits)
 }
 
+/// Whether this is an amount, with few places, whose digits a double would change. It may still be some rounding of that double,
+/// as both 89418634543489.12 and 89418634543489.13 are.
+pub fn is_changed_amount(text: &str) -> bool {
+    const MOST_PLACES: usize = 6;
+    let has_few_places = |(_, places): (&str, &str)| {
+        places.trim_end_matches('0').len() <= MOST_PLACES && places.bytes().all(|it| it.is_ascii_digit())
+    };
+    text.len() > f64::DIGITS as usize && text.split_once('.').is_some_and(has_few_places) && is_changed_as_double(text)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -53,6 +53,15 @@ pub enum Schema {
 }
 
 impl Schema {
+    /// Whether earlier releases could not compile it.
+    fn needs_0_4_1(&self) -> bool {
+        match self {
+            Self::Avro(schema) => schema.has_unusual_names,
+            Self::Protobuf(schema) => schema.has_undeclared_options,
+            Self::ByDecoding(_) => false,
+        }
+    }
+
     pub fn parse(format: RecordFormat, text: &SchemaText) -> Result<Self, String> {
         if text.imports.len() > MAX_IMPORTS {
             return Err(format!("it refers to over {MAX_IMPORTS} other schemas"));
@@ -146,6 +155,9 @@ impl ByRegistry {
                 other => other,
             };
             match (format, schema) {
+                (_, Some(Ok(schema))) if schema.needs_0_4_1() && decoding < Decoding::V0_4_1 => {
+                    Err(Rejection::new(format_args!("its schema {id} can be used only after `baton upgrade finish`")))
+                }
                 (RecordFormat::Avro, Some(Ok(Schema::Avro(schema)))) => Ok(Box::new(AvroDecoder::new(schema))),
                 (RecordFormat::Protobuf, Some(Ok(Schema::Protobuf(schema)))) => {
                     if schema.lacks_common_types && decoding < Decoding::V0_3_1 {

@@ -7,7 +7,7 @@ use crate::{
     stage::{Scope, Stage},
     value::{Allowance, Text, VALUE_BYTES, Value},
 };
-use baton_types::shaping::MAX_NESTING;
+use baton_types::shaping::{Decoding, MAX_NESTING};
 
 /// Receives one record's values from a decoder, and adds their cells to the stage.
 pub struct Writer<'a> {
@@ -37,6 +37,18 @@ impl Writer<'_> {
             Some((input, cell)) if !place.keeps_all => self.stage.cells.push((input.into(), cell)),
             _ => self.other_scalar(place, value),
         }
+    }
+
+    /// Whether only scalar columns take the value at `place`, so that a record which stands for a number or a date should
+    /// give that. Releases before 0.4.1 rejected it there.
+    pub fn wants_scalar(&self, place: Place) -> bool {
+        let node = self.selection.node(place.node);
+        self.selection.decoding >= Decoding::V0_4_1 && !place.keeps_all && !node.has_parts() && !node.inputs.is_empty()
+    }
+
+    /// Whether the record is read for people or for inference, and not for a table.
+    pub fn shows_whole_record(&self) -> bool {
+        self.inputs.is_empty()
     }
 
     fn other_scalar(&mut self, place: Place, value: Value) {

@@ -88,7 +88,7 @@ impl Sample {
                 unless_cut_off(read, *is_whole, profile.records() > 0)?;
                 let mut proposal = propose(name, &profile, Value::Null, hints)?;
                 let spec = serde_json::from_value(proposal.table.clone())?;
-                proposal.notes.extend(nulls.clone().learn(std::slice::from_ref(input), &spec));
+                proposal.notes.extend(nulls.clone().learn(std::slice::from_ref(input), &spec)?);
                 if !is_whole {
                     let records = profile.records();
                     proposal
@@ -176,7 +176,7 @@ impl Sample {
             Self::File { input, is_whole, nulls } => {
                 let (mut shaper, mut nulls) =
                     (Shaper::for_loads(spec, &rows, baton_types::Format::NEWEST)?, nulls.clone());
-                nulls.learn(std::slice::from_ref(input), spec);
+                nulls.learn(std::slice::from_ref(input), spec)?;
                 let read = input.read_events(0..u64::MAX, spec, &nulls, &mut |event| {
                     let goes_on = tally.add(shaper.push(&mut rows, Record::of(event))) && rows.memory() < TRIED_BYTES;
                     Ok(if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })

@@ -253,3 +253,32 @@ async fn a_folder_gives_its_files_unless_a_log_says_which_count() {
         }
     }
 }
+
+#[test]
+fn parquets_logical_types_give_their_values_or_a_refusal() {
+    use parquet::{data_type::*, file::writer::SerializedFileWriter, schema::parser::parse_message_type};
+    let file = |declared: &str| {
+        let schema = parse_message_type(&format!("message m {{ required int64 __time; {declared} }}")).unwrap();
+        let mut writer = SerializedFileWriter::new(Vec::new(), schema.into(), Default::default()).unwrap();
+        let mut group = writer.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<Int64Type>().write_batch(&[0], None, None).unwrap();
+        column.close().unwrap();
+        let (mut column, bytes) = (group.next_column().unwrap().unwrap(), vec![0xab; 16]);
+        if declared.contains("binary") {
+            column.typed::<ByteArrayType>().write_batch(&[bytes.into()], None, None).unwrap();
+        } else {
+            column.typed::<FixedLenByteArrayType>().write_batch(&[bytes.into()], None, None).unwrap();
+        }
+        column.close().unwrap();
+        group.close().unwrap();
+        sample("shop=1/a.parquet", writer.into_inner().unwrap())
+    };
+    let (uuid, text) = ("required fixed_len_byte_array(16) x (UUID);", "abababab-abab-abab-abab-abababababab");
+    assert_eq!(stored(&file(uuid), "x string"), text);
+    assert_eq!(stored(&file(uuid), "x string hex"), text.replace('-', ""));
+    assert_eq!(stored(&file(&format!("required group s {{ {uuid} }}")), "s json"), json!({"x": text}).to_string());
+    let bson = file("required binary x (BSON);");
+    assert!(stored(&bson, "x string hex").starts_with("x: Parquet's VARIANT, BSON"));
+    assert_eq!(stored(&bson, "shop long"), "1");
+}

@@ -2,9 +2,23 @@
 
 use std::collections::BTreeSet;
 
-/// Whether a folder's load leaves out a file or a folder of this name, as Spark does. It is a marker such as `_SUCCESS`.
+/// Whether a folder's load leaves out a file or a folder of this name, as Spark does. It is a marker such as `_SUCCESS`,
+/// or is still being written.
 pub fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('=')) || is_unfinished(name)
+}
+
+/// The endings by which Hadoop, Flume, Flink, browsers and programs for copying mark a file until they rename it.
+const UNFINISHED_ENDINGS: [&str; 7] =
+    ["._COPYING_", ".tmp", ".inprogress", ".part", ".partial", ".filepart", ".crdownload"];
+
+pub fn is_unfinished(name: &str) -> bool {
+    UNFINISHED_ENDINGS.iter().any(|ending| name.ends_with(ending))
+}
+
+/// The note for a file that a folder's load leaves out as [unfinished](is_unfinished).
+pub fn unfinished_note(name: impl std::fmt::Display) -> String {
+    format!("files such as {name} are left out, since their names say that they are unfinished")
 }
 
 /// A format whose log says which files and rows of a table count. Its folder also has those that were deleted or replaced.
@@ -63,6 +77,15 @@ impl PossibleLog {
     /// Whether a file of this name in the folder shows that it is a log.
     pub fn is_shown_by(&self, name: &str) -> bool {
         name.contains(self.format.entry)
+    }
+
+    /// What to tell the owner of these files if the folder may not be listed. Such tables keep their rows in Parquet.
+    pub fn forbidden_note<'a>(mut files: impl Iterator<Item = &'a str>) -> Option<String> {
+        files.any(|it| it.ends_with(".parquet")).then(|| {
+            "there is no right to look for a log above these files; if they belong to a Delta, Iceberg or Hudi table, its \
+             deleted rows are loaded too"
+                .into()
+        })
     }
 
     /// Why the files cannot be loaded, if it is a log.

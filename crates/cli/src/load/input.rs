@@ -36,15 +36,30 @@ pub async fn blocking<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.context("a file could not be read; it may be damaged")?
 }
 
-/// Finds the files at all the places. An object that several of them stand for is given once.
+/// Finds the files at all the places. A file that several of them stand for is given once.
 pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
     let (buckets, mut all, mut seen) = (ForeignBuckets::of_environment(), Listing::default(), BTreeSet::new());
     for place in places {
-        let Listing { files, snapshots } = input::find(place, &buckets).await?;
-        all.files.extend(
-            files.into_iter().filter(|it| it.source.object_version().is_none() || seen.insert(it.name.clone())),
-        );
+        let Listing { files, snapshots, notes } = input::find(place, &buckets).await?;
+        for file in files {
+            let is_local = file.source.object_version().is_none();
+            let identity = if is_local {
+                std::fs::canonicalize(&file.name).context(file.name.clone())?
+            } else {
+                file.name.clone().into()
+            };
+            if seen.insert(identity) {
+                all.files.push(file);
+            }
+        }
         all.snapshots.extend(snapshots);
+        all.notes.extend(notes);
+    }
+    BTreeSet::from_iter(&all.notes).into_iter().for_each(|note| infer::note(note));
+    let mut facts = std::collections::BTreeMap::new();
+    for fact in all.snapshots.iter().flat_map(|it| &it.facts) {
+        let agrees = *facts.entry(&fact.name).or_insert(&fact.value) == &fact.value;
+        anyhow::ensure!(agrees, "two of the places are versions or copies of one Iceberg table; name only one");
     }
     for snapshot in &all.snapshots {
         infer::note(&format!("reading snapshot {} of {}", snapshot.id, snapshot.metadata_file));
@@ -70,6 +85,8 @@ pub async fn refuse_blank_replacement(inputs: &[Input]) -> anyhow::Result<()> {
         }
     }
     let files = match inputs {
+        // An Iceberg table says so by a snapshot without files.
+        [] => return Ok(()),
         [only] => format!("{} is", only.name),
         _ => format!("all {} files are", inputs.len()),
     };
@@ -101,7 +118,7 @@ pub async fn survey(
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(files_at_once());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;
     let (inputs, spec) = (inputs.to_vec(), spec.clone());
-    let (of_nulls, nulls) = blocking(move || Ok((nulls.learn(&inputs, &spec), nulls))).await?;
+    let (of_nulls, nulls) = blocking(move || Ok((nulls.learn(&inputs, &spec)?, nulls))).await?;
     BTreeSet::from_iter(notes.into_iter().flatten().chain(of_nulls)).iter().for_each(|note| infer::note(note));
     Ok((slices.concat(), nulls))
 }

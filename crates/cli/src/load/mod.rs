@@ -120,13 +120,14 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
 
     let has_attached = run.attach().await?;
     if run.args.replace.is_none() {
+        listing.require_files()?;
         // Objects may have come since the load that was attached to began.
         let note = run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing)).await?;
         note.filter(|_| !has_attached).inspect(|note| infer::note(note));
     } else if has_attached {
         return Ok(());
     }
-    if listing.files.is_empty() {
+    if listing.files.is_empty() && run.args.replace.is_none() {
         if !has_attached {
             terminal::report(&format!("loaded 0 rows into {}, which has all these objects already\n", run.args.table));
         }
@@ -155,7 +156,8 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
 /// A hash of all that decides which rows a command loads, if the servers can run it.
 fn name_for_servers(args: &Args, listing: &Listing) -> Option<String> {
     let Args { files, replace, sampled_one_in, sampled_time, holds, reading, on_client, .. } = args;
-    let can_run = listing.files.iter().all(|file| file.source.object_version().is_some_and(is_for_servers));
+    let can_run = !listing.files.is_empty()
+        && listing.files.iter().all(|file| file.source.object_version().is_some_and(is_for_servers));
     // An append goes on to load what a running load lacks, but a replacement is the same only with the same objects.
     let objects = replace.as_ref().map(|_| json!(objects::of(listing)).to_string());
     let asked = format!("{:?}", (files, replace, sampled_one_in, sampled_time, holds, reading, objects));
@@ -198,11 +200,18 @@ impl Run {
         }
     }
 
-    async fn survey(&self, inputs: Vec<Input>) -> anyhow::Result<Surveyed> {
+    async fn survey(&self, mut inputs: Vec<Input>) -> anyhow::Result<Surveyed> {
         let Self { client, args, .. } = self;
         let declared: TableSpec = serde_json::from_value(client.send(definition_request(client, &args.table)).await?)?;
         let spec = if args.holds == Some(Holds::Rows) { declared.for_own_rows() } else { declared.clone() };
         let spec = Arc::new(with_stored_formulas(client, spec).await?);
+        if args.holds == Some(Holds::Rows) {
+            inputs.iter_mut().for_each(Input::set_exported);
+        }
+        // Only a key needs the order of the commits. That of the paths keeps a partition's files together.
+        if !spec.has_key() && inputs.iter().all(Input::is_of_iceberg) {
+            inputs.sort_by(|a, b| a.name.cmp(&b.name));
+        }
         let (slices, nulls) = input::survey(&inputs, &spec, args.holds, args.reading.null_markers()).await?;
         Ok(Surveyed { declared, spec, inputs, slices, nulls })
     }

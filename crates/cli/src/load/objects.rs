@@ -22,48 +22,59 @@ pub struct ListedObject {
     etag: String,
     /// Whether it stands for an Iceberg table, and has no rows of its own.
     marker: bool,
+    /// For a marker: what it means if its ETag has changed.
+    #[serde(skip)]
+    change: String,
 }
 
-/// The objects in buckets among the files, and a marker for each Iceberg table. Local files are not remembered.
+/// Markers for each Iceberg table, and the files that are remembered: objects in buckets, and all files of Iceberg tables.
 pub fn of(listing: &Listing) -> Vec<ListedObject> {
     let of_file = |file: &Found| {
-        let version = file.source.object_version()?;
-        let etag = version.bare_etag().map_or_else(|| version.bytes.to_string(), String::from);
-        Some(ListedObject { name: file.name.clone(), etag, marker: false })
+        let version = file.source.object_version();
+        let etag = version.and_then(|it| it.bare_etag()).map_or_else(|| file.source.bytes().to_string(), String::from);
+        let object = ListedObject { name: file.name.clone(), etag, marker: false, change: String::new() };
+        (version.is_some() || file.iceberg.is_some()).then_some(object)
     };
-    let files: Vec<_> = listing.files.iter().filter_map(of_file).collect();
-    let snapshots = if files.is_empty() { &[] } else { &listing.snapshots[..] };
-    let markers =
-        snapshots.iter().map(|it| ListedObject { name: it.table.clone(), etag: it.lineage.clone(), marker: true });
-    markers.chain(files).collect()
+    let markers = listing.snapshots.iter().flat_map(|it| &it.facts).map(|fact| ListedObject {
+        name: fact.name.clone(),
+        etag: fact.value.clone(),
+        marker: true,
+        change: fact.change.clone(),
+    });
+    markers.chain(listing.files.iter().filter_map(of_file)).collect()
 }
 
 /// Takes the objects that are loaded already out of the listing, and returns a note on them. It fails if one has
 /// changed since it was loaded.
 pub async fn leave_out_loaded(client: &Client, table: &str, listing: &mut Listing) -> anyhow::Result<Option<String>> {
-    let mut loaded = BTreeSet::new();
+    let (mut loaded, mut knows_a_table) = (BTreeSet::new(), false);
     for objects in of(listing).chunks(OBJECTS_PER_REQUEST) {
         let reply = match client.post(&["tables", table, "loads", "look-up"], &json!({"objects": objects})).await {
             // There is no such table yet. Should there be another reason, the load's commit checks again.
             Err(Failure::Refused(_)) => return Ok(None),
             reply => reply?,
         };
-        for (ListedObject { name, marker, .. }, state) in objects.iter().zip(items(&reply["objects"])) {
+        for (ListedObject { name, marker, change, .. }, state) in objects.iter().zip(items(&reply["objects"])) {
             if state == "changed" {
                 ensure!(
                     !marker,
-                    "the Iceberg table has changed since it was loaded, and maybe by more than appends, so its new files \
-                     could repeat loaded rows; load it with --replace"
+                    "since it was loaded, the Iceberg table {change}, so its files may not fit the loaded rows; load it \
+                     with --replace"
                 );
                 bail!(
                     "{name} has changed since it was loaded; put its rows in the place of the old ones with --replace"
                 );
             }
+            knows_a_table |= state == "loaded" && *marker;
             if state == "loaded" && !marker {
                 loaded.insert(name.clone());
             }
         }
     }
+    ensure!(
+        !knows_a_table || listing.files.iter().any(|file| file.iceberg.is_some() && loaded.contains(&file.name)),
+        "the Iceberg table was loaded before, but from none of its present files; load it with --replace"
+    );
     listing.files.retain(|file| !loaded.contains(&file.name));
     let objects = terminal::count(loaded.len() as u64, "object");
     Ok(loaded.first().map(|first| format!("left out {objects} already loaded, such as {first}")))

@@ -3,6 +3,7 @@
 //! Each column gets the name that Druid's queries use, so a metric is named after its output and read from its input.
 
 use super::{expression, is_set, lost, part, source::Fields, take, take_list, take_text};
+use baton_decode::MAX_EXACT_WHOLE;
 use baton_types::{ColumnType, TIME};
 use serde::Serialize;
 use serde_json::Value;
@@ -99,7 +100,8 @@ pub fn convert(schema: &mut Value, fields: Fields, notes: &mut Vec<String>) -> (
     let guessed = table.columns.iter().filter(|it| !it.stored && it.sql.is_none());
     notes.extend(guessed.map(|ConvertedColumn { name, kind, .. }| match kind {
         ColumnType::Double => format!(
-            "make {name} a long if its values are whole, since Druid then divides and prints them without a fraction"
+            "make {name} a long if its values are whole, since Druid then divides and prints them without a fraction, and a \
+             double keeps only 15 digits"
         ),
         _ => format!("a spec has no types for inputs, so check that {name} is a {kind}"),
     }));
@@ -171,18 +173,16 @@ impl Columns {
             "nano" => Some("epoch_ns".into()),
             _ => Some(format),
         });
-        let from = self.fields.path_of(&field).inspect_err(|why| notes.push(lost("timestampSpec", why))).ok();
-        let format = format.filter(|_| from.as_deref() != Some("$kafka.timestamp"));
-        let (name, kind, from) = (TIME.into(), ColumnType::Timestamp, from.filter(|from| from != TIME));
-        self.columns.push(ConvertedColumn {
-            name,
-            kind,
-            from,
-            format,
-            sql: None,
-            stored: true,
-            field: Some(TIME.into()),
+        let mut time = self.reading(TIME, ColumnType::Timestamp, &field, format.clone()).unwrap_or_else(|why| {
+            notes.push(lost("timestampSpec", &why));
+            ConvertedColumn {
+                sql: None,
+                format,
+                ..ConvertedColumn::computed(TIME, ColumnType::Timestamp, String::new())
+            }
         });
+        (time.stored, time.field) = (true, Some(TIME.into()));
+        self.columns.push(time);
         if self.transforms.remove(TIME).is_some() {
             notes
                 .push(lost("the transform of __time", "give that column the from, the format or the as that it needs"));
@@ -193,25 +193,57 @@ impl Columns {
     fn add(&mut self, name: &str, kind: ColumnType, input: &str) -> Result<(), String> {
         let column = match self.transforms.get(input).cloned() {
             Some(text) => {
-                ConvertedColumn::computed(name, kind, self.translate(&text, Some(kind), Self::field)?.cast_to(kind)?)
+                let sql = self.translate(&text, Some(kind), Self::field)?.cast_to(kind)?;
+                ConvertedColumn::computed(
+                    name,
+                    kind,
+                    if kind == ColumnType::Long { self.unless_rounded(sql) } else { sql },
+                )
             }
-            None => self.reading(name, kind, input)?,
+            None => self.reading(name, kind, input, None)?,
         };
         self.columns.push(ConvertedColumn { stored: true, ..column });
         Ok(())
     }
 
-    fn reading(&self, name: &str, kind: ColumnType, field: &str) -> Result<ConvertedColumn, String> {
-        let from = Some(self.fields.path_of(field)?).filter(|from| from != name);
-        Ok(ConvertedColumn {
+    /// Has a long's formula reject an event if an input that was guessed to be a double may have lost digits.
+    fn unless_rounded(&self, sql: String) -> String {
+        let is_guessed = |it: &&ConvertedColumn| !it.stored && it.kind == ColumnType::Double;
+        let inputs = self.columns.iter().filter(is_guessed).map(|it| format!("\"{}\"", it.name));
+        let refusal = |input| {
+            format!(
+                "WHEN ABS({input}) >= {MAX_EXACT_WHOLE} THEN CAST('rounded as a double: ' || CAST({input} AS VARCHAR) AS BIGINT) "
+            )
+        };
+        let refusals: String = inputs.filter(|input| sql.contains(input)).map(refusal).collect();
+        if refusals.is_empty() { sql } else { format!("CASE {refusals}ELSE {sql} END") }
+    }
+
+    /// A column that reads a field. If Kafka's envelope has one of that name too, a helper column reads that one.
+    fn reading(
+        &mut self,
+        name: &str,
+        kind: ColumnType,
+        field: &str,
+        format: Option<String>,
+    ) -> Result<ConvertedColumn, String> {
+        let at = |name: &str, path: String| ConvertedColumn {
             name: name.into(),
             kind,
-            from,
-            format: None,
+            format: format.clone().filter(|_| path != "$kafka.timestamp"),
+            from: Some(path).filter(|from| from != name),
             sql: None,
             stored: false,
-            field: Some(field.into()),
-        })
+            field: None,
+        };
+        let (path, fallback) = self.fields.paths_of(field)?;
+        let mut column = ConvertedColumn { field: Some(field.into()), ..at(name, path) };
+        if let Some(path) = fallback {
+            let helper = self.free_name(&format!("{field}_of_kafka"));
+            column.sql = Some(format!("COALESCE(\"{name}\", \"{helper}\")"));
+            self.columns.push(at(&helper, path));
+        }
+        Ok(column)
     }
 
     fn translate(&mut self, text: &str, hint: Option<ColumnType>, find: Find) -> Result<expression::Typed, String> {
@@ -229,7 +261,8 @@ impl Columns {
             return Ok((column.name.clone(), column.kind));
         }
         let (name, kind) = (self.free_name(field), if wants_number { ColumnType::Double } else { ColumnType::String });
-        self.columns.push(self.reading(&name, kind, field)?);
+        let column = self.reading(&name, kind, field, None)?;
+        self.columns.push(column);
         Ok((name, kind))
     }
 

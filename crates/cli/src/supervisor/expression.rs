@@ -51,11 +51,17 @@ impl Typed {
         let Self { sql, kind: from } = self;
         Ok(match (from, kind) {
             _ if from == kind || sql == "NULL" => sql,
+            // Some casts repeat their operand, which doubles it at each level.
+            _ if sql.len() > 16 * MAX_BYTES => return Err("its expression has too many casts within each other".into()),
             (Boolean, _) => {
                 Self { sql: format!("CASE WHEN {sql} THEN 1 WHEN NOT {sql} THEN 0 END"), kind: Long }.cast_to(kind)?
             }
             (Long | Double, Text) => format!("CAST({sql} AS VARCHAR)"),
-            (Double | Text, Long) => format!("TRY_CAST({sql} AS BIGINT)"),
+            (Double, Long) => format!("TRY_CAST({sql} AS BIGINT)"),
+            // Druid drops a fraction. Whole numbers must not pass through a double, which would round long ones.
+            (Text, Long) => {
+                format!("COALESCE(TRY_CAST({sql} AS BIGINT), TRY_CAST(TRY_CAST({sql} AS DOUBLE) AS BIGINT))")
+            }
             (Long | Text, Double) => format!("TRY_CAST({sql} AS DOUBLE)"),
             _ => return Err(format!("its expression takes a {from} for a {kind}")),
         })
@@ -80,6 +86,8 @@ enum Node {
 pub fn translate(text: &str, hint: Option<ColumnType>, find: Find) -> Result<Typed> {
     let mut parser = Parser(text);
     let node = (text.len() <= MAX_BYTES).then(|| parser.operation(0)).flatten().filter(|_| parser.0.trim().is_empty());
+    // A field that is only copied is read as text, which keeps all the digits of a long.
+    let hint = hint.filter(|it| *it != Long || !matches!(node, Some(Node::Field(_))));
     node.ok_or_else(|| format!("its expression {text:?} has no translation"))?.sql(hint, find)
 }
 

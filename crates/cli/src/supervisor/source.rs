@@ -22,20 +22,31 @@ const JAAS_OPTIONS: [(&str, &str); 5] = [
 pub struct Fields {
     /// Each one's `from`, or `None` if it has no such path.
     paths: BTreeMap<String, Option<String>>,
+    /// The same for what Kafka keeps beside a record.
+    envelope: BTreeMap<String, &'static str>,
     header_prefix: Option<String>,
 }
 
 impl Fields {
-    /// The `from` that reads a field.
-    pub fn path_of(&self, field: &str) -> Result<String, String> {
-        if let Some(path) = self.paths.get(field) {
-            return path.clone().ok_or_else(|| format!("the flattenSpec of {field} is more than a plain path"));
+    /// The `from` that reads a field, and the one that stands in where the record lacks it.
+    pub fn paths_of(&self, field: &str) -> Result<(String, Option<String>), String> {
+        let header = self.header_prefix.as_ref().and_then(|prefix| field.strip_prefix(prefix));
+        let beside =
+            self.envelope.get(field).map(|it| it.to_string()).or(header.map(|it| format!("$kafka.headers.{it}")));
+        match beside {
+            // Druid chose its default names so that no record has them.
+            Some(path) if field.starts_with("kafka.") && !self.paths.contains_key(field) => Ok((path, None)),
+            beside => Ok((self.path_of(field)?, beside)),
         }
-        Ok(match self.header_prefix.as_ref().and_then(|prefix| field.strip_prefix(prefix)) {
-            Some(header) => format!("$kafka.headers.{header}"),
-            None if field.chars().all(|it| it.is_ascii_alphanumeric() || it == '_') => field.into(),
-            None => format!("${}", member(field)),
-        })
+    }
+
+    /// The path of a field in the record itself.
+    fn path_of(&self, field: &str) -> Result<String, String> {
+        match self.paths.get(field) {
+            Some(path) => path.clone().ok_or_else(|| format!("the flattenSpec of {field} is more than a plain path")),
+            None if field.chars().all(|it| it.is_ascii_alphanumeric() || it == '_') => Ok(field.into()),
+            None => Ok(format!("${}", member(field))),
+        }
     }
 
     fn add_flattened(&mut self, mut flatten: Value) {
@@ -58,9 +69,9 @@ impl Fields {
 
     fn add_envelope(&mut self, format: &mut Value) {
         let mut name = |setting, default: &str| take_text(format, setting).unwrap_or(default.into());
-        self.paths.insert(name("timestampColumnName", "kafka.timestamp"), Some("$kafka.timestamp".into()));
-        self.paths.insert(name("topicColumnName", "kafka.topic"), Some("$kafka.topic".into()));
-        self.paths.insert(name("keyColumnName", "kafka.key"), Some("$kafka.key".into()));
+        self.envelope.insert(name("timestampColumnName", "kafka.timestamp"), "$kafka.timestamp");
+        self.envelope.insert(name("topicColumnName", "kafka.topic"), "$kafka.topic");
+        self.envelope.insert(name("keyColumnName", "kafka.key"), "$kafka.key");
         self.header_prefix = Some(name("headerColumnPrefix", "kafka.header."));
         take(format, "headerFormat");
     }

@@ -1,8 +1,10 @@
 //! Reads Avro's binary encoding by the schema that the record was written with. Columns go by the fields' names, so a
 //! producer can add, remove and reorder fields.
 
+mod names;
 mod schema;
 
+pub use names::with_any_avro_names;
 pub use schema::{AvroSchema, folded};
 
 use crate::{
@@ -15,7 +17,7 @@ use crate::{
     value::{Text, Value},
     writer::{Writer, deeper},
 };
-use baton_types::shaping::Decoding;
+use baton_types::{ColumnType, shaping::Decoding};
 use schema::{Type, TypeId};
 use std::{ops::Range, sync::Arc};
 
@@ -82,7 +84,14 @@ impl Walk<'_, '_> {
     /// Reads a value of a rare or nested type. These are kept out of [`Self::value`], which is inlined.
     fn other(&mut self, id: TypeId, place: Place, depth: usize) -> Result<()> {
         let value = match &self.types[id] {
-            Type::Record(fields) => return self.record(id, fields, place, deeper(depth)?),
+            Type::VariableDecimal(_) if self.to.wants_scalar(place) || self.to.shows_whole_record() => {
+                let scale = self.from.zigzag()?;
+                let text = scaled_decimal(&self.to.record[self.bytes(None)?], scale)?;
+                Value::Decimal(self.to.copy(text.as_bytes())?)
+            }
+            Type::Record(fields) | Type::VariableDecimal(fields) => {
+                return self.record(id, fields, place, deeper(depth)?);
+            }
             Type::Array(items) => return self.array(*items, place, deeper(depth)?),
             Type::Map(values) => return self.map(*values, place, deeper(depth)?),
             Type::Float => float_value(f32::from_le_bytes(self.from.array()?), self.to.selection.decoding),
@@ -91,6 +100,18 @@ impl Walk<'_, '_> {
                 Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?)
             }
             Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
+            Type::ConnectTime(unit) => {
+                // A column of any other type has always got the number, and goes on to.
+                let takes_times = |input: &usize| {
+                    let column = &self.to.inputs[*input];
+                    column.kind.stored() == ColumnType::Timestamp
+                        || column.kind == ColumnType::Long && column.format.is_some()
+                };
+                let is_time = self.to.selection.decoding >= Decoding::V0_4_1
+                    && self.to.selection.node(place.node).inputs.iter().any(takes_times);
+                let count = self.from.zigzag()?;
+                if is_time { Value::Time(count, *unit) } else { Value::Long(count) }
+            }
             Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
             Type::Decimal { size, earlier_scale: None, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {
                 Value::Bytes(Text::in_record(self.bytes(*size)?))
@@ -196,13 +217,18 @@ impl Walk<'_, '_> {
     }
 }
 
-/// Formats a `big-decimal`, whose bytes are those of a decimal and then its scale. A negative scale adds zeros.
+/// Formats a `big-decimal`, whose bytes are those of a decimal and then its scale.
 fn big_decimal(bytes: &[u8]) -> Result<String> {
     let mut from = Reader { bytes, at: 0 };
     let length = from.zigzag()? as u64;
     let unscaled = &bytes[from.take(length)?];
-    match from.zigzag()? {
-        _ if !from.is_done() => Err(Rejection::expected("a big-decimal")),
+    let scale = from.zigzag()?;
+    if from.is_done() { scaled_decimal(unscaled, scale) } else { Err(Rejection::expected("a big-decimal")) }
+}
+
+/// As [`decimal`], but a negative scale adds zeros.
+pub fn scaled_decimal(unscaled: &[u8], scale: i64) -> Result<String> {
+    match scale {
         scale @ -38..0 => Ok(match decimal(unscaled, 0)? {
             zero if zero == "0" => zero,
             digits => digits + &"0".repeat(scale.unsigned_abs() as usize),
@@ -231,7 +257,7 @@ fn decimal(mut bytes: &[u8], scale: usize) -> Result<String> {
     Ok(text)
 }
 
-fn uuid(bytes: &[u8]) -> Result<String> {
+pub fn uuid(bytes: &[u8]) -> Result<String> {
     if bytes.len() != 16 {
         return Err(Rejection::expected("a UUID of 16 bytes"));
     }

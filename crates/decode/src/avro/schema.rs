@@ -26,6 +26,14 @@ const MISPLACED_TYPE: &str = "baton.logicalType";
 /// The values of `connect.name` by which Kafka Connect and Debezium declare a count of days.
 const CONNECT_DATES: [&str; 2] = ["org.apache.kafka.connect.data.Date", "io.debezium.time.Date"];
 
+/// The same for a count since 1970, with its unit.
+const CONNECT_TIMES: [(&str, TimeUnit); 4] = [
+    ("org.apache.kafka.connect.data.Timestamp", TimeUnit::Milli),
+    ("io.debezium.time.Timestamp", TimeUnit::Milli),
+    ("io.debezium.time.MicroTimestamp", TimeUnit::Micro),
+    ("io.debezium.time.NanoTimestamp", TimeUnit::Nano),
+];
+
 /// A position in [`AvroSchema::types`].
 pub type TypeId = usize;
 
@@ -33,6 +41,8 @@ pub type TypeId = usize;
 pub struct AvroSchema {
     pub types: Vec<Type>,
     pub root: TypeId,
+    /// Whether it has a name that Avro's specification forbids, and that releases before 0.4.1 refused.
+    pub has_unusual_names: bool,
 }
 
 #[derive(Clone)]
@@ -61,6 +71,10 @@ pub enum Type {
     MendedDate,
     /// A local time counts as UTC, as a text without a zone does.
     Time(TimeUnit),
+    /// A time that is declared only in Kafka Connect's way. Releases before 0.4.1 read a plain number.
+    ConnectTime(TimeUnit),
+    /// Debezium's record of a scale and a decimal's bytes, with those fields.
+    VariableDecimal(Vec<(String, TypeId)>),
     Enum(Vec<String>),
     Array(TypeId),
     Map(TypeId),
@@ -77,13 +91,14 @@ impl AvroSchema {
         if copied > MAX_COPIED_BYTES {
             return Err("it is too large for how deeply its records are nested".into());
         }
-        let (root, imported) = Schema::parse_str_with_list(&main, imports).map_err(|error| error.to_string())?;
+        let (parsed, has_unusual_names) = super::with_any_avro_names(|| Schema::parse_str_with_list(&main, imports));
+        let (root, imported) = parsed.map_err(|error| error.to_string())?;
         let mut builder = Builder::default();
         // Twice, since a field of one import may give a logical type to a type that a later one defines.
         imported.iter().chain(&imported).for_each(|schema| _ = builder.add(schema));
         let root = builder.add(&root);
         let types = builder.types.into_iter().collect::<Option<Vec<_>>>().ok_or("it names a type that it lacks")?;
-        Ok(Self { types, root })
+        Ok(Self { types, root, has_unusual_names })
     }
 
     /// The schema of a record of the fields at these paths, none of which may be null. Fields of one name count as one.
@@ -93,7 +108,7 @@ impl AvroSchema {
         let mut names = HashSet::new();
         let distinct = fields.into_iter().filter(|(_, name, _)| names.insert(*name));
         let record = Type::Record(distinct.map(|(_, name, id)| (name.into(), id)).collect());
-        Self { types: self.types.iter().cloned().chain([record]).collect(), root: self.types.len() }
+        Self { types: self.types.iter().cloned().chain([record]).collect(), root: self.types.len(), ..*self }
     }
 
     /// The positions of the fields along a path, and the last one's name and type.
@@ -236,7 +251,8 @@ fn misplaced_type(around: &[&Map<String, Value>]) -> Value {
         let declared = ["decimal", "big-decimal", "date"]
             .into_iter()
             .find(|name| it.get("logicalType").is_some_and(|it| it == name));
-        declared.or(is_date.then_some("date")).or(is_only_connects_decimal(it).then_some("decimal"))
+        let time = CONNECT_TIMES.iter().map(|it| it.0).find(|name| it.get("connect.name").is_some_and(|it| it == name));
+        declared.or(time).or(is_date.then_some("date")).or(is_only_connects_decimal(it).then_some("decimal"))
     });
     let scales = around.iter().flat_map(|it| it.get("scale").cloned().into_iter().chain(connect_scale(it)));
     let scale =
@@ -306,6 +322,9 @@ impl<'a> Builder<'a> {
             (Some(Type::Bytes(None)), _, Some("big-decimal")) => Type::BigDecimal,
             // Avro defines a date only for an `int`. A `long` that is called one mostly has milliseconds.
             (_, Schema::Int, Some("date")) => Type::MendedDate,
+            (_, Schema::Long, Some(name)) if let Some(time) = CONNECT_TIMES.iter().find(|it| it.0 == name) => {
+                Type::ConnectTime(time.1)
+            }
             _ => return id,
         };
         self.types.push(Some(made));
@@ -356,7 +375,10 @@ impl<'a> Builder<'a> {
             Schema::Map(it) => Type::Map(self.add(&it.types)),
             Schema::Union(it) => Type::Union(it.variants().iter().map(|variant| self.add(variant)).collect()),
             Schema::Record(it) => {
-                Type::Record(it.fields.iter().map(|field| (field.name.clone(), self.add_field(field))).collect())
+                let is_decimal = it.name.fullname(None) == "io.debezium.data.VariableScaleDecimal"
+                    && it.fields.iter().map(|field| &field.schema).eq(&[Schema::Int, Schema::Bytes]);
+                let fields = it.fields.iter().map(|field| (field.name.clone(), self.add_field(field))).collect();
+                if is_decimal { Type::VariableDecimal(fields) } else { Type::Record(fields) }
             }
         });
         id

@@ -3,6 +3,7 @@
 //! A message's fields may come in any order and more than once. So each message is first split into *entries*, one for each
 //! time that a field occurs, and these are then read field by field.
 
+mod scalars;
 mod schema;
 mod versions;
 
@@ -272,6 +273,20 @@ impl Walk<'_, '_> {
         let (message, depth) = (&self.schema.messages[id], deeper(depth)?);
         let first = self.split(message, parts, depth)?;
         match message.meaning {
+            Meaning::Object if let Some(scalar) = message.scalar.filter(|_| self.to.wants_scalar(place)) => {
+                let parts = [1, 2, 3].map(|number| {
+                    let is_it = |it: &&Entry| message.fields[it.field as usize].number == number;
+                    self.entries[first..].iter().rfind(is_it).copied().unwrap_or(Entry::DEFAULT)
+                });
+                let Writer { record, selection, inputs, .. } = *self.to;
+                for &input in &selection.node(place.node).inputs {
+                    let (column, scratch) = (&inputs[input], &mut self.to.stage.scratch);
+                    let value =
+                        scalar.value(column.kind, parts.map(|it| it.bits as i64), &record[parts[0].range()], scratch);
+                    let cell = value.and_then(|value| column.convert(&[value], record, scratch));
+                    self.to.add_cell(input, cell);
+                }
+            }
             Meaning::Object => self.object(id, first, place, depth)?,
             Meaning::Timestamp => {
                 let part = |field| self.entries[first..].iter().rfind(|it| it.field == field).map_or(0, |it| it.bits);

@@ -1,5 +1,6 @@
 //! A Protobuf schema, as `protox` has compiled it, in a form that is quick to walk.
 
+use super::scalars::Scalar;
 use crate::{SchemaText, schema::MAX_NAME_BYTES};
 use prost_reflect::{
     DynamicMessage, EnumDescriptor, ExtensionDescriptor, FieldDescriptor, FileDescriptor, Kind, MessageDescriptor,
@@ -31,6 +32,8 @@ pub struct ProtobufSchema {
     pub enums: Vec<Vec<(i32, Option<String>)>>,
     /// Whether it imports a [`common_type`] that did not come with it.
     pub lacks_common_types: bool,
+    /// Whether it compiles only without its custom options. Kafka Connect uses some without importing them.
+    pub has_undeclared_options: bool,
     file: FileDescriptor,
     /// Whether the main file declares its maps' entries as messages. A registry writes a schema so if it was given a
     /// compiled descriptor, and the entries then count among the positions by which records name their message.
@@ -47,6 +50,8 @@ pub struct Message {
     /// The position in `fields` for each field number below [`DENSE_NUMBERS`].
     dense: Vec<Option<u16>>,
     pub meaning: Meaning,
+    /// What a scalar column gets of it, although it is an object elsewhere.
+    pub scalar: Option<Scalar>,
     /// How many of the fields are extensions, which releases before 0.3.1 skipped.
     pub extensions: usize,
     /// Where the versions of its file disagree.
@@ -239,11 +244,14 @@ fn common_messages(file: &str) -> Option<&'static str> {
     })
 }
 
-struct Texts(SchemaText);
+struct Texts {
+    text: SchemaText,
+    drops_custom_options: bool,
+}
 
 impl FileResolver for Texts {
     fn open_file(&self, name: &str) -> Result<File, protox::Error> {
-        let text = if name == MAIN_FILE { Some(&self.0.main) } else { self.0.imports.get(name) };
+        let text = if name == MAIN_FILE { Some(&self.text.main) } else { self.text.imports.get(name) };
         let common = common_type(name);
         let text = text.map(String::as_str).or_else(|| implied_import(name)).or(common.as_deref());
         let text = text.ok_or_else(|| protox::Error::file_not_found(name))?;
@@ -254,7 +262,30 @@ impl FileResolver for Texts {
             file = File::from_file_descriptor_proto(descriptor);
         }
         check_bounds(&file.file_descriptor_proto().transcode_to_dynamic(), 0).map_err(protox::Error::new)?;
+        if self.drops_custom_options {
+            let mut descriptor = file.file_descriptor_proto().transcode_to_dynamic();
+            drop_custom_options(&mut descriptor);
+            file = File::from_file_descriptor_proto(descriptor.transcode_to().map_err(protox::Error::new)?);
+        }
         Ok(file)
+    }
+}
+
+/// Removes the options whose names are in brackets. None of them matters to reading.
+fn drop_custom_options(declaration: &mut DynamicMessage) {
+    let is_custom = |option: &Value| {
+        let name = option.as_message()?.get_field_by_name("name")?;
+        name.as_list()?.first()?.as_message()?.get_field_by_name("is_extension")?.as_bool()
+    };
+    for (field, value) in declaration.fields_mut() {
+        match value {
+            Value::List(options) if field.name() == "uninterpreted_option" => {
+                options.retain(|it| is_custom(it) != Some(true))
+            }
+            Value::List(parts) => parts.iter_mut().filter_map(Value::as_message_mut).for_each(drop_custom_options),
+            Value::Message(part) => drop_custom_options(part),
+            _ => {}
+        }
     }
 }
 
@@ -289,9 +320,13 @@ pub fn imports_of(text: &str) -> Result<Vec<String>, String> {
 
 impl ProtobufSchema {
     pub fn parse(text: &SchemaText) -> Result<Self, String> {
+        Self::compile(text, false).or_else(|why| Self::compile(text, true).map_err(|_| why))
+    }
+
+    fn compile(text: &SchemaText, drops_custom_options: bool) -> Result<Self, String> {
         let mut files = ChainFileResolver::new();
         files.add(GoogleFileResolver::new());
-        files.add(Texts(text.clone()));
+        files.add(Texts { text: text.clone(), drops_custom_options });
         let mut compiler = Compiler::with_file_resolver(files);
         // Only the debug form says in which line the error is.
         let pool = compiler.open_file(MAIN_FILE).map_err(|error| format!("{error:?}"))?.descriptor_pool();
@@ -306,6 +341,7 @@ impl ProtobufSchema {
             messages,
             enums: pool.all_enums().map(|it| symbols(&it)).collect(),
             lacks_common_types,
+            has_undeclared_options: drops_custom_options,
             file,
             declares_map_entries,
             ids,
@@ -352,8 +388,14 @@ fn message(descriptor: &MessageDescriptor, ids: &Ids, enum_ids: &Ids) -> Message
         "google/protobuf/wrappers.proto" | "google/protobuf/struct.proto" => Meaning::Wrapper,
         _ => Meaning::Object,
     };
-    let mut message =
-        Message { dense: Vec::new(), fields, meaning, extensions: extended.len(), other_names: Vec::new() };
+    let mut message = Message {
+        dense: Vec::new(),
+        fields,
+        meaning,
+        scalar: Scalar::named(descriptor.full_name()),
+        extensions: extended.len(),
+        other_names: Vec::new(),
+    };
     message.index();
     message
 }

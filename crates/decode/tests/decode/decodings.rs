@@ -201,3 +201,39 @@ fn a_number_that_could_count_seconds_is_no_longer_taken_for_milliseconds() {
         assert_eq!(read("v timestamp", number), [&*number.to_string(); 2]);
     }
 }
+
+#[test]
+fn the_types_of_kafka_connect_give_their_values_where_a_column_asks_for_them() {
+    let avro = |kind: Value| {
+        let fields = json!([{"name": "t", "type": "long"}, {"name": "v", "type": kind}]);
+        (RecordFormat::Avro, json!({"type": "record", "name": "R", "fields": fields}).to_string())
+    };
+    let protobuf = |import: &str, field: &str| {
+        let text = format!("syntax = 'proto3'; import '{import}.proto'; message M {{ int64 t = 1; {field}; }}");
+        (RecordFormat::Protobuf, text)
+    };
+    let micros = json!(["null", {"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}]);
+    let micros = (avro(micros), vec![0, 2, 0xa0, 0x1f]);
+    let duration = protobuf("google/protobuf/duration", "google.protobuf.Duration v = 2");
+    let duration = (duration, vec![0, 0x12, 4, 0x08, 30, 0x10, 100]);
+    let decimal = protobuf("confluent/type/decimal", "confluent.type.Decimal v = 2 [(any.option) = {a: 1}]");
+    let decimal = (decimal, vec![0, 0x12, 5, 0x0a, 1, 0xfb, 0x18, 2]);
+    for (((format, main), bytes), column, expected) in [
+        (&micros, "v timestamp", ["rejected", "2"]),
+        (&micros, "v long format=epoch_ms", ["2000", "2"]),
+        (&micros, "v long", ["2000", "2000"]),
+        (&micros, "v string", ["2000", "2000"]),
+        (&duration, "v long", ["rejected", "30000000100"]),
+        (&duration, "v long format=epoch_ms", ["rejected", "30000"]),
+        (&duration, "v double", ["rejected", "30.0000001"]),
+        (&duration, "v string", ["rejected", "30.0000001s"]),
+        (&duration, "v long from=v.seconds", ["30", "30"]),
+        (&decimal, "v double", ["rejected", "-0.05"]),
+    ] {
+        let mut schemas = Schemas::default();
+        schemas.insert(1, *format, &SchemaText { main: main.clone(), ..Default::default() }).unwrap();
+        let spec = table(&[column], json!({"kafka": "k:1", "format": format, "registry": "http://r"}));
+        let record = [&[0, 0, 0, 0, 1], &bytes[..]].concat();
+        assert_eq!(by([Decoding::V0_4, Decoding::V0_4_1], &spec, &schemas, Record::of(&record)), expected, "{column}");
+    }
+}

@@ -3,7 +3,7 @@
 
 use anyhow::{Context, bail, ensure};
 use arrow_array::{Array, ArrayRef, ListArray, MapArray, RecordBatch, StructArray, cast::AsArray};
-use arrow_schema::{DataType, Field, Schema};
+use arrow_schema::{DataType, Field, Fields, Schema, TimeUnit};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -30,6 +30,44 @@ pub(super) struct IcebergColumn {
     mapped_names: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     inner: Vec<IcebergColumn>,
+    /// Only inference needs it, which servers do not do.
+    #[serde(skip)]
+    declared: Option<DataType>,
+}
+
+/// The names that lead to each of the columns and to all that is within them, and its id.
+pub(super) fn paths_of(columns: &[IcebergColumn]) -> Vec<(Vec<&str>, i64)> {
+    let mut paths = Vec::new();
+    for IcebergColumn { id, name, inner, .. } in columns {
+        paths.push((vec![&**name], *id));
+        paths.extend(paths_of(inner).into_iter().map(|(path, id)| ([vec![&**name], path].concat(), id)));
+    }
+    paths
+}
+
+fn declared_fields<'a>(columns: impl IntoIterator<Item = &'a IcebergColumn>) -> Fields {
+    columns.into_iter().filter_map(|it| Some(Field::new(&it.name, it.declared.clone()?, true))).collect()
+}
+
+/// An Arrow type from which the same column is inferred as from files with this type of Iceberg's.
+fn arrow_type(kind: &Value, inner: &[IcebergColumn]) -> Option<DataType> {
+    let inner = declared_fields(inner);
+    Some(match kind.as_str().or(kind["type"].as_str())? {
+        "boolean" => DataType::Boolean,
+        "int" | "long" => DataType::Int64,
+        "float" | "double" => DataType::Float64,
+        "date" => DataType::Date32,
+        "struct" => DataType::Struct(inner),
+        "list" => DataType::List(inner.first()?.clone()),
+        "map" => {
+            let text = |name| Field::new(name, DataType::Utf8, false);
+            Field::new_map("", "entries", text("key"), text("value"), false, true).data_type().clone()
+        }
+        name if name.starts_with("timestamp") => DataType::Timestamp(TimeUnit::Microsecond, None),
+        name if name.starts_with("decimal") && name.replace(' ', "").ends_with(",0)") => DataType::Int64,
+        name if name.starts_with("decimal") => DataType::Float64,
+        _ => DataType::Utf8,
+    })
 }
 
 /// An entry of a table's name mapping.
@@ -55,6 +93,7 @@ pub(super) fn columns_of(kind: &Value, mapping: &[MappedField]) -> anyhow::Resul
             id,
             name: name.into(),
             mapped_names: mapped.map_or_else(Vec::new, |it| it.names.clone()),
+            declared: arrow_type(kind, &inner),
             inner,
         })
     };
@@ -120,7 +159,25 @@ fn present_struct(array: &StructArray, members: &[IcebergColumn]) -> anyhow::Res
     Ok(StructArray::try_new_with_length(fields.into(), arrays, array.nulls().cloned(), array.len())?)
 }
 
+/// The columns, and the members of structs, that are not among the fields, which have their present names.
+fn absent_fields(columns: &[IcebergColumn], present: &Fields) -> Fields {
+    let absent = |column: &IcebergColumn| {
+        let kind = match present.find(&column.name).map(|(_, field)| field.data_type()) {
+            None => column.declared.clone()?,
+            Some(DataType::Struct(members)) => DataType::Struct(absent_fields(&column.inner, members)),
+            Some(_) => return None,
+        };
+        (kind != DataType::Struct(Fields::empty())).then(|| Field::new(&column.name, kind, true))
+    };
+    columns.iter().filter_map(absent).collect()
+}
+
 impl IcebergFile {
+    /// A batch without rows, of what was added to the table after the file with these columns was written.
+    pub(crate) fn later_columns(&self, present: &Schema) -> RecordBatch {
+        RecordBatch::new_empty(Schema::new(absent_fields(&self.columns, present.fields())).into())
+    }
+
     pub(crate) fn present_name(&self, field: &Field) -> Option<&str> {
         Some(&self.columns.iter().find(|it| it.is_stored_as(field))?.name)
     }

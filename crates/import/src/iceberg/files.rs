@@ -1,6 +1,7 @@
 //! Where an Iceberg table's files are, in a bucket or in a directory.
 
-use crate::input::{Format, Source};
+use super::metadata::TableMetadata;
+use crate::input::{Format, Source, local_names_in};
 use anyhow::{Context, ensure};
 use baton_storage::{
     ForeignBuckets,
@@ -42,34 +43,50 @@ impl<'a> TableFiles<'a> {
             return Ok(Some(self.place.into()));
         }
         let folder = format!("{}/{ICEBERG_LOG}", self.place.trim_end_matches('/'));
-        // Whatever keeps this folder from being listed is reported when the place itself is.
         let names = match self.place.contains("://") {
-            true if self.place.contains('*') || Format::of_name(self.place).is_some() => Vec::new(),
-            true => self.buckets.names_in(&folder).await.unwrap_or_default(),
-            false => {
-                let entries = fs::read_dir(&folder).into_iter().flatten().flatten();
-                entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
-            }
+            true if self.place.contains('*') || Format::of_name(self.place).is_some() => None,
+            true => self.buckets.names_in(&folder).await?,
+            false => local_names_in(folder.as_ref())?,
         };
+        // If it is forbidden, the search for the logs of the place's files says so.
+        let names = names.unwrap_or_default();
+        let unclear = format!(
+            "the names in {folder} do not tell which version is current; load the {ICEBERG_ENTRY} file that the table's \
+             catalog names"
+        );
         // Only the table's catalog knows its current version. The names tell it too, unless a commit has failed or an
         // earlier table has left its files here.
         let mut versions = BTreeMap::new();
         for name in names.iter().filter(|name| is_metadata_file(name) && !is_hidden(name)) {
             let number = name.trim_start_matches('v').split(['-', '.']).next().and_then(|it| it.parse::<u64>().ok());
-            ensure!(
-                number.is_some() && versions.insert(number, name).is_none(),
-                "the names in {folder} do not tell which version is current; load the {ICEBERG_ENTRY} file that the \
-                 table's catalog names"
-            );
+            ensure!(number.is_some_and(|it| versions.insert(it, format!("{folder}{name}")).is_none()), unclear);
         }
-        Ok(versions.pop_last().map(|(_, name)| folder + name))
+        let Some((_, highest)) = versions.pop_last() else { return Ok(None) };
+        // A dropped table that had trimmed its first versions leaves their numbers to its successor.
+        let parse = async |name: &String| TableMetadata::parse(&self.read(name).await?).context(name.clone());
+        let assumed = parse(&highest).await?;
+        for (_, first) in versions.iter().filter(|(number, _)| !versions.contains_key(&number.wrapping_sub(1))) {
+            ensure!(!parse(first).await?.may_succeed(&assumed), unclear);
+        }
+        Ok(Some(highest))
     }
 
-    /// From now on, looks for the files under `location` beside the folder of `metadata_file`.
-    pub fn follow_move(&mut self, location: &str, metadata_file: &str) {
-        let root = metadata_file.trim_end_matches(|it| it != '/').strip_suffix(ICEBERG_LOG);
-        let root = root.filter(|root| root.is_empty() || root.ends_with('/'));
-        self.moved = root.map(|root| (usual_form(location.trim_end_matches('/')) + "/", root.into()));
+    /// The table's folder in the one way that it is spelled here, with a last slash, if `metadata_file` is in its usual place.
+    pub async fn folder_of(&self, metadata_file: &str) -> anyhow::Result<Option<String>> {
+        let mut name = self.open(metadata_file).await?.0;
+        if !name.contains("://") {
+            name = std::path::absolute(name)?.display().to_string();
+        }
+        let folder = name.trim_end_matches(|it| it != '/').strip_suffix(ICEBERG_LOG);
+        Ok(match folder.filter(|it| it.ends_with('/')) {
+            Some(local) if !local.contains("://") => Some(format!("{}/", fs::canonicalize(local)?.display())),
+            other => other.map(String::from),
+        })
+    }
+
+    /// From now on, looks for the files under `location` in `folder`.
+    pub fn follow_move(&mut self, location: &str, folder: &str) {
+        self.moved = Some((usual_form(location.trim_end_matches('/')) + "/", folder.into()));
     }
 
     /// Finds a file that the metadata names, and returns its name here with it.
@@ -83,7 +100,7 @@ impl<'a> TableFiles<'a> {
             ensure!(!self.place.contains("://"), "it is in a bucket, and names the local file {name}");
             Source::file(name.clone().into(), &fs::metadata(&name).with_context(|| format!("cannot read {name}"))?)
         };
-        Ok((name, source))
+        Ok((source.object_version().map_or(name, |it| it.address.clone()), source))
     }
 
     pub async fn read(&self, address: &str) -> anyhow::Result<Bytes> {

@@ -2,7 +2,7 @@
 
 use super::{
     files::{TableFiles, usual_form},
-    metadata::SnapshotMetadata,
+    metadata::{SnapshotMetadata, TableMetadata},
 };
 use anyhow::{Context, ensure};
 use apache_avro::types::Value;
@@ -13,7 +13,7 @@ use baton_storage::REQUESTS_AT_ONCE;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 /// The `status` of an entry whose file has left the table.
 const REMOVED: i64 = 2;
@@ -36,6 +36,10 @@ struct Entry {
     has_deletes: bool,
     /// A file of deletes applies to the data files whose sequence number is not above its own.
     sequence: i64,
+    /// The snapshot that added the file.
+    snapshot: Option<i64>,
+    /// The position of its manifest, of which writers list the newest first, and its own position there.
+    listed: (Reverse<usize>, usize),
 }
 
 /// A field of an Avro record, unless it is absent or null.
@@ -65,7 +69,7 @@ async fn records<T>(
     take: impl Fn(Value) -> anyhow::Result<Option<T>>,
 ) -> anyhow::Result<Vec<T>> {
     let (bytes, unreadable) = (files.read(path).await?, || format!("cannot read {path}"));
-    let reader = apache_avro::Reader::new(&*bytes).with_context(unreadable)?;
+    let reader = baton_decode::with_any_avro_names(|| apache_avro::Reader::new(&*bytes)).0.with_context(unreadable)?;
     reader.filter_map(|record| record.with_context(unreadable).and_then(&take).transpose()).collect()
 }
 
@@ -84,15 +88,25 @@ fn entry(manifest: &Value, record: &Value) -> anyhow::Result<Option<Entry>> {
         file: LiveFile { path: usual_form(text(file, "file_path")?), partition_spec, deleted: Vec::new() },
         has_deletes: content == POSITION_DELETES,
         sequence: number(record, "sequence_number").or_else(|| number(manifest, "sequence_number")).unwrap_or(0),
+        snapshot: number(record, "snapshot_id").or_else(|| number(manifest, "added_snapshot_id")),
+        listed: Default::default(),
     }))
 }
 
-/// The snapshot's data files in order of their paths, which keeps those of a partition together.
-pub(super) async fn live_files(files: &TableFiles<'_>, snapshot: &SnapshotMetadata) -> anyhow::Result<Vec<LiveFile>> {
+/// The snapshot's data files in the order of their commits, so that a newer row of a key wins.
+pub(super) async fn live_files(
+    files: &TableFiles<'_>,
+    table: &TableMetadata,
+    snapshot: &SnapshotMetadata,
+) -> anyhow::Result<Vec<LiveFile>> {
     let list = snapshot.manifest_list.as_ref().context("Baton does not read snapshots without a manifest list")?;
     let manifests = records(files, list, |record| Ok(Some(record))).await?;
     let entries_of = async |manifest| records(files, text(manifest, "manifest_path")?, |it| entry(manifest, &it)).await;
-    let entries: Vec<Entry> = stream::iter(&manifests).map(entries_of).buffered(REQUESTS_AT_ONCE).try_concat().await?;
+    let entries: Vec<Vec<Entry>> =
+        stream::iter(&manifests).map(entries_of).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+    let entries = entries.into_iter().enumerate().flat_map(|(manifest, entries)| {
+        entries.into_iter().enumerate().map(move |(position, it)| Entry { listed: (Reverse(manifest), position), ..it })
+    });
 
     let (mut data, mut deletes) = (BTreeMap::new(), Vec::new());
     for entry in entries {
@@ -112,7 +126,10 @@ pub(super) async fn live_files(files: &TableFiles<'_>, snapshot: &SnapshotMetada
         file.deleted.dedup();
         file
     };
-    Ok(data.into_values().map(in_order).collect())
+    // Version 1 has no sequence numbers.
+    let (mut data, commits) = (Vec::from_iter(data.into_values()), table.commit_order(snapshot));
+    data.sort_by_key(|it| (it.sequence, it.snapshot.and_then(|id| commits.get(&id)), it.listed));
+    Ok(data.into_iter().map(in_order).collect())
 }
 
 fn add_deleted_positions(file: Bytes, sequence: i64, data: &mut BTreeMap<String, Entry>) -> anyhow::Result<()> {

@@ -1,10 +1,13 @@
 //! An Iceberg table's metadata file: its snapshots, its schema and how it is partitioned.
 
-use super::columns::{IcebergColumn, MappedField, columns_of};
+use super::{
+    Fact,
+    columns::{IcebergColumn, MappedField, columns_of, paths_of},
+};
 use anyhow::{Context, ensure};
 use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{collections::BTreeMap, io::BufReader};
 
 const NEWEST_FORMAT_VERSION: u32 = 3;
@@ -15,6 +18,7 @@ pub(super) struct TableMetadata {
     format_version: u32,
     table_uuid: Option<String>,
     pub location: String,
+    last_updated_ms: Option<i64>,
     current_snapshot_id: Option<i64>,
     #[serde(default)]
     snapshots: Vec<SnapshotMetadata>,
@@ -72,8 +76,43 @@ impl TableMetadata {
         Ok(metadata)
     }
 
-    pub fn name(&self) -> String {
-        format!("iceberg:{}", self.location)
+    /// Whether it is of another table than `other`, and that one may have been dropped before this one was written.
+    pub fn may_succeed(&self, other: &Self) -> bool {
+        self.table_uuid != other.table_uuid && self.last_updated_ms >= other.last_updated_ms
+    }
+
+    /// See [`super::IcebergSnapshot::facts`]. `folder` is where the table was found. Tables keep hashes of these names and
+    /// values, so their spelling must not change.
+    pub fn facts(&self, snapshot: &SnapshotMetadata, columns: &[IcebergColumn], folder: Option<&str>) -> Vec<Fact> {
+        let table = self.table_uuid.as_ref().unwrap_or(&self.location);
+        let fact = |name: &str, value: Value, change: &str| Fact {
+            name: format!("iceberg:{table}:{name}"),
+            value: value.to_string(),
+            change: change.into(),
+        };
+        let (lineage, first_append) = self.lineage(snapshot);
+        let rewritten = "has changed, and maybe by more than appends";
+        let mut facts = vec![
+            Fact { name: format!("iceberg:{}", self.location), value: lineage.clone(), change: rewritten.into() },
+            // Files are remembered by their addresses.
+            fact("place", json!([self.location, folder]), "has moved, or is read at another address"),
+        ];
+        // pyiceberg takes an expired parent out of its child, which in version 1 then looks like the table's first snapshot.
+        facts.extend(first_append.map(|id| fact(&format!("first append of {lineage}"), id.into(), rewritten)));
+        for (path, id) in paths_of(columns) {
+            let change = format!("has given the name {} to another column", path.join("."));
+            facts.push(fact(&format!("name {}", json!(path)), id.into(), &change));
+            facts.push(fact(&format!("field {id}"), json!(path), &change));
+        }
+        facts
+    }
+
+    /// The position of each snapshot that has not expired, in the order of their commits.
+    pub fn commit_order(&self, current: &SnapshotMetadata) -> BTreeMap<i64, usize> {
+        let mut parents: BTreeMap<_, _> =
+            self.snapshots.iter().map(|it| (it.snapshot_id, it.parent_snapshot_id)).collect();
+        let ancestors = Vec::from_iter(std::iter::successors(Some(current.snapshot_id), |id| parents.remove(id)?));
+        ancestors.into_iter().rev().zip(0..).collect()
     }
 
     pub fn keeps_metadata_in_its_folder(&self) -> bool {
@@ -84,19 +123,19 @@ impl TableMetadata {
         self.snapshots.iter().find(|it| Some(it.snapshot_id) == self.current_snapshot_id).context("it has no rows")
     }
 
-    /// A text that stays the same for as long as the table is only appended to.
-    pub fn lineage(&self, snapshot: &SnapshotMetadata) -> String {
+    /// A text that stays the same for as long as the table is only appended to, and the first of those appends.
+    fn lineage(&self, snapshot: &SnapshotMetadata) -> (String, Option<i64>) {
         let all_appends = self.snapshots.iter().filter(|it| it.summary["operation"] == "append");
         let mut parents: BTreeMap<_, _> = all_appends.map(|it| (it.snapshot_id, it.parent_snapshot_id)).collect();
         // The base is the newest ancestor that did more than append, or that has expired and so may have.
-        let (mut base, mut appends) = (Some(snapshot.snapshot_id), 0);
+        let (mut first_append, mut base, mut appends) = (None, Some(snapshot.snapshot_id), 0);
         while let Some(parent) = base.and_then(|id| parents.remove(&id)) {
-            (base, appends) = (parent, appends + 1);
+            (first_append, base, appends) = (base, parent, appends + 1);
         }
         // A rollback leaves no trace among the ancestors. It shows as a step of the log, or as a snapshot, beside them.
         let other_steps = self.snapshot_log.len() as i64 - appends;
         let other_snapshots = self.last_sequence_number.filter(|_| self.format_version > 1).map(|all| all - appends);
-        serde_json::json!([self.table_uuid, base, other_steps, other_snapshots]).to_string()
+        (json!([self.table_uuid, base, other_steps, other_snapshots]).to_string(), first_append)
     }
 
     pub fn columns(&self) -> anyhow::Result<Vec<IcebergColumn>> {

@@ -13,7 +13,7 @@ mod metadata;
 pub use columns::IcebergFile;
 
 use crate::input::{Found, Listing};
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use baton_storage::{ForeignBuckets, REQUESTS_AT_ONCE};
 use files::TableFiles;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,10 +25,16 @@ use std::sync::Arc;
 pub struct IcebergSnapshot {
     pub id: i64,
     pub metadata_file: String,
-    /// The same for all snapshots of the table.
-    pub table: String,
-    /// The same for two snapshots only if the later one has all files of the earlier one, and deletes no more of their rows.
-    pub lineage: String,
+    /// What must be as it was at an earlier load, for the files that are new since then to be all that has changed.
+    pub facts: Vec<Fact>,
+}
+
+/// Something that a table remembers of an Iceberg table which it has loaded.
+pub struct Fact {
+    pub name: String,
+    pub value: String,
+    /// What has happened to the Iceberg table if the value differs.
+    pub change: String,
 }
 
 /// `None` unless `place` is the folder of an Iceberg table, or one of its metadata files.
@@ -36,12 +42,12 @@ pub(crate) async fn find(place: &str, buckets: &ForeignBuckets) -> anyhow::Resul
     let mut files = TableFiles::new(place, buckets);
     let Some(metadata_file) = files.metadata_file().await? else { return Ok(None) };
     let metadata = TableMetadata::parse(&files.read(&metadata_file).await?).context(metadata_file.clone())?;
-    if metadata.keeps_metadata_in_its_folder() {
-        files.follow_move(&metadata.location, &metadata_file);
+    let folder = files.folder_of(&metadata_file).await?;
+    if let Some(folder) = folder.as_ref().filter(|_| metadata.keeps_metadata_in_its_folder()) {
+        files.follow_move(&metadata.location, folder);
     }
     let snapshot = metadata.current_snapshot()?;
-    let live = manifests::live_files(&files, snapshot).await?;
-    ensure!(!live.is_empty(), "it has no rows");
+    let live = manifests::live_files(&files, &metadata, snapshot).await?;
     let (columns, files, metadata) = (&Arc::new(metadata.columns()?), &files, &metadata);
     let found = |LiveFile { path, partition_spec, deleted }| async move {
         let (name, source) = files.open(&path).await?;
@@ -50,7 +56,7 @@ pub(crate) async fn find(place: &str, buckets: &ForeignBuckets) -> anyhow::Resul
         anyhow::Ok(Found { name, source, iceberg: Some(iceberg) })
     };
     let found = stream::iter(live).map(found).buffered(REQUESTS_AT_ONCE).try_collect().await?;
-    let (table, lineage) = (metadata.name(), metadata.lineage(snapshot));
-    let snapshots = vec![IcebergSnapshot { id: snapshot.snapshot_id, metadata_file, table, lineage }];
-    Ok(Some(Listing { files: found, snapshots }))
+    let facts = metadata.facts(snapshot, columns, folder.as_deref());
+    let snapshots = vec![IcebergSnapshot { id: snapshot.snapshot_id, metadata_file, facts }];
+    Ok(Some(Listing { files: found, snapshots, notes: Vec::new() }))
 }

@@ -46,7 +46,11 @@ impl Input {
     }
 
     fn add_parquet_to(&self, profile: &mut Profile) -> anyhow::Result<()> {
-        profile.add_batch(&self.first_rows(PARQUET_ROWS)?)?;
+        let rows = self.first_rows(PARQUET_ROWS)?;
+        profile.add_batch(&rows)?;
+        if let Some(iceberg) = &self.iceberg {
+            profile.add_batch(&iceberg.later_columns(rows.schema_ref()))?;
+        }
         let footer = self.parquet_footer()?;
         for column in footer.metadata().row_groups().iter().flat_map(|it| it.columns()) {
             if let Some(Statistics::Int64(statistics)) = column.statistics() {

@@ -8,7 +8,9 @@ use crate::input::folded;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
-use baton_decode::{MAX_EXACT_WHOLE, Wrapper, is_changed_as_double, loses_digits_as_double};
+use baton_decode::{
+    Annotation, MAX_EXACT_WHOLE, Wrapper, is_changed_amount, is_changed_as_double, loses_digits_as_double,
+};
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
@@ -283,7 +285,8 @@ impl Field {
         // Once there is text, the field's type is settled.
         if self.kinds.last() != Some(&Scalar::Text) {
             let kind = Scalar::of(text);
-            self.has_long_fractions |= kind == Scalar::Fraction && loses_digits_as_double(text);
+            self.has_long_fractions |=
+                kind == Scalar::Fraction && (loses_digits_as_double(text) || is_changed_amount(text));
             self.kinds.insert(kind);
         }
         self.times.add(text);
@@ -381,6 +384,22 @@ impl Field {
         }
     }
 
+    fn add_column(
+        &mut self,
+        declared: &arrow_schema::Field,
+        array: &ArrayRef,
+        depth: usize,
+        fields: &mut usize,
+    ) -> Result<(), ArrowError> {
+        if Annotation::of(declared) != Some(Annotation::Uuid) {
+            return self.add_array(array, depth, fields);
+        }
+        self.scalars += (array.len() - array.logical_null_count()) as u64;
+        self.kinds.insert(Scalar::Text);
+        self.declare(&DataType::Utf8);
+        Ok(())
+    }
+
     fn add_array(&mut self, array: &ArrayRef, depth: usize, fields: &mut usize) -> Result<(), ArrowError> {
         let values = (array.len() - array.logical_null_count()) as u64;
         match array.data_type() {
@@ -390,7 +409,7 @@ impl Field {
                 self.objects += values;
                 for (position, (declared, column)) in members.iter().zip(array.as_struct().columns()).enumerate() {
                     if let Some(member) = self.member(declared.name(), position, depth, fields) {
-                        member.add_array(column, depth + 1, fields)?;
+                        member.add_column(declared, column, depth + 1, fields)?;
                     }
                 }
                 self.note_spellings(members.iter().map(|it| it.name().as_str()));
@@ -400,7 +419,7 @@ impl Field {
                 (self.arrays, self.has_unfit_keys) = (self.arrays + values, true);
                 let lists = cast(array, &DataType::List(item.clone()))?;
                 if let Some(elements) = self.elements_mut(depth) {
-                    elements.add_array(lists.as_list::<i32>().values(), depth + 1, fields)?;
+                    elements.add_column(item, lists.as_list::<i32>().values(), depth + 1, fields)?;
                 }
             }
             DataType::Map(..) => (self.objects, self.is_open_ended) = (self.objects + values, true),

@@ -45,6 +45,11 @@ impl Compression {
         read: impl FnOnce(&mut dyn BufRead) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
         let bytes = source.reader(from);
+        let read = |text: &mut dyn BufRead| {
+            let made = read(text)?;
+            source.check_reads()?;
+            anyhow::Ok(made)
+        };
         let text: Box<dyn Read> = match self {
             Self::None => Box::new(bytes),
             Self::Gzip => Box::new(flate2::read::MultiGzDecoder::new(bytes)),

@@ -148,6 +148,14 @@ impl Csv {
         Ok(())
     }
 
+    /// A note for a file whose header has a space after each delimiter, if the table takes strings from it.
+    pub fn note_on_spaces(&self, spec: &TableSpec) -> Option<String> {
+        let is_spaced = self.names.iter().skip(1).all(|name| name.starts_with(' '));
+        (is_spaced && self.taken_as_strings(spec).iter().skip(1).any(|it| *it)).then(|| {
+            "strings keep the space after each separator, and any quotes after it; save the file without those spaces".into()
+        })
+    }
+
     fn binding<'a>(&self, spec: &'a TableSpec) -> Binding<'a> {
         Binding::new(spec, self.names.iter().cloned())
     }
@@ -196,6 +204,23 @@ impl Csv {
         taken
     }
 
+    /// Fails if the file has `NaN` for a double, and may be the export of a table that has no time by which to know that.
+    pub fn refuse_unclear_nan(&self, input: &Input, spec: &TableSpec) -> anyhow::Result<()> {
+        let uses = self.uses(spec);
+        let has_own_columns = spec.columns.queryable().map(|it| &it.name).eq(&self.names);
+        if spec.columns.find(TIME).is_some() || !has_own_columns || !uses.contains(&Use::Double) {
+            return Ok(());
+        }
+        let check = |record: &Cells| {
+            ensure!(
+                !record.iter().zip(&uses).any(|(cell, used)| *used == Use::Double && cell.text == "NaN"),
+                "it has the columns of an export, and NaN; add --holds rows if that is a double, or --holds events if it is null"
+            );
+            Ok(ControlFlow::Continue(()))
+        };
+        input.with_text(|text| self.read(text, Some(spec), check))
+    }
+
     pub fn read_events(
         &self,
         text: &mut dyn BufRead,
@@ -214,8 +239,11 @@ impl Csv {
         // An empty row has no time, so it is a row of nulls only in a table whose time is fixed.
         let has_fixed_time =
             spec.formulas.iter().any(|it| it.column.as_deref() == Some(TIME) && it.operands().is_empty());
+        // Without a time, `""` or a space can be a row's key.
+        let has_time = spec.columns.find(TIME).is_some();
+        let is_bare = |cell: Cell| cell.text.is_empty() && !cell.is_quoted;
         self.read(text, Some(spec), |record| {
-            if !has_fixed_time && record.is_empty() {
+            if !has_fixed_time && record.is_empty() && (has_time || record.iter().all(is_bare)) {
                 return Ok(ControlFlow::Continue(()));
             }
             event.clear();
@@ -321,7 +349,7 @@ impl NullMarkers {
 
     /// If the files have `\N` among numbers, booleans or times, it becomes null among strings too. Any other marker may be
     /// a real value there, and stays. Gives notes that say what was decided.
-    pub fn learn(&mut self, inputs: &[Input], spec: &TableSpec) -> Vec<String> {
+    pub fn learn(&mut self, inputs: &[Input], spec: &TableSpec) -> anyhow::Result<Vec<String>> {
         let mut found = BTreeSet::new();
         for input in inputs.iter().filter(|_| !self.are_given) {
             let Layout::Csv(csv) = &input.layout else { continue };
@@ -337,6 +365,7 @@ impl NullMarkers {
             };
             // A damaged file is reported when it is read in earnest.
             _ = input.with_text(|text| csv.read(text, Some(spec), search));
+            input.source.check_reads().with_context(|| input.name.clone())?;
         }
         let column = |marker, used| found.iter().find(|it| (it.0, it.1) == (marker, used)).map(|it| it.2);
         let note = |marker| match (
@@ -352,6 +381,6 @@ impl NullMarkers {
             (_, Some(text)) => Some(format!("{marker} is kept as text in {text}; --null '{marker}' makes it null.")),
             (_, None) => None,
         };
-        USUAL_MARKERS.into_iter().filter_map(note).collect()
+        Ok(USUAL_MARKERS.into_iter().filter_map(note).collect())
     }
 }

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use baton_types::{
     TIME, TableSpec,
     number_text::DecimalSign,
-    shaping::{DeclaredColumn, Decoding, FieldNames, Origin, PathStep, fold_name},
+    shaping::{DeclaredColumn, Decoding, FieldNames, Formula, Origin, PathStep, ValueFormat, fold_name},
 };
 use indexmap::{IndexMap, IndexSet};
 use serde_json::value::RawValue;
@@ -39,6 +39,7 @@ impl Input {
                     records += 1;
                     Ok(if records < SEARCHED_RECORDS { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
                 });
+                self.source.check_reads()?;
             }
         }
         names.extend(self.folder_fields.keys().cloned());
@@ -77,6 +78,16 @@ pub fn time_field(spec: &TableSpec) -> Option<String> {
 /// The names that a column may have in an export, which may be older than a rename. A stored column has the first of them.
 fn names_of(column: &DeclaredColumn) -> impl Iterator<Item = &String> {
     [&column.name].into_iter().chain(&column.was).chain(column.stored_as.iter().map(|it| &it.name))
+}
+
+/// Whether the column's `format` takes a value as an export writes it for another.
+fn misreads_exports(column: &DeclaredColumn) -> bool {
+    match column.value_format() {
+        Ok(Some(ValueFormat::Pattern(pattern))) => ["2026-03-02", "2026-03-02T01:04:05.678Z"].into_iter().any(|text| {
+            pattern.read_strictly(text).is_some_and(|time| baton_types::convert::time_of_text(text) != Ok(time))
+        }),
+        _ => column.format.as_deref() == Some(DecimalSign::Comma.format()),
+    }
 }
 
 /// A file's top-level fields, as a table sees them.
@@ -135,12 +146,31 @@ impl<'a> Binding<'a> {
         field_of(self.spec, column).filter(|field| self.position(field).is_none())
     }
 
+    /// Fails if a column would be null although the file has its values, under a name that the column had before.
+    pub fn refuse_former_names(&self) -> anyhow::Result<()> {
+        for column in self.spec.columns.queryable() {
+            let unread = names_of(column).find(|name| **name != column.name && self.fields.get(*name) == Some(&None));
+            if let Some((former, field)) = unread.zip(self.lacked_by(column)) {
+                anyhow::bail!(
+                    "it has {former:?}, a former name of {:?}; rename it to {field:?} in the file",
+                    column.name
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Why a load must be told whether the file holds events or rows, if it must. Only the fields' names count.
     pub fn doubt(&self) -> Option<String> {
         let Self { spec, fields, .. } = self;
         let mut helpers = spec.columns.declared().iter().filter(|it| !it.stored);
         let lacked_helper = helpers.find_map(|it| self.lacked_by(it));
         for column in spec.columns.queryable().filter(|it| fields.get(&it.name) == Some(&None)) {
+            // A table from Druid counts each event so, while a row of Druid's history has the count of many.
+            let is_constant = |it: &Formula| it.column.as_ref() == Some(&column.name) && it.operands().is_empty();
+            if column.name != TIME && spec.formulas.iter().any(is_constant) {
+                return Some(format!("it has {:?}, which the table would overwrite with a constant", column.name));
+            }
             if let Some(field) = if column.sql.is_some() { lacked_helper.clone() } else { self.lacked_by(column) } {
                 return Some(format!(
                     "it has {:?}, but not {field:?}, which the table reads for that column",
@@ -151,14 +181,19 @@ impl<'a> Binding<'a> {
         let columns: BTreeSet<_> = spec.columns.queryable().flat_map(names_of).map(|name| folded(name)).collect();
         let by_folded: BTreeMap<_, _> = fields.keys().map(|field| (folded(field), field)).collect();
         let has = |name: &str| fields.get_key_value(name).map(|it| it.0).or(by_folded.get(&folded(name)).copied());
-        if has(TIME).is_none() || fields.iter().any(|(field, name)| name.is_some() && !columns.contains(&folded(field)))
+        let has_exported_fields = match spec.columns.find(TIME) {
+            Some(_) => has(TIME).is_some(),
+            None => spec.columns.queryable().all(|column| names_of(column).any(|name| has(name).is_some())),
+        };
+        if !has_exported_fields
+            || fields.iter().any(|(field, name)| name.is_some() && !columns.contains(&folded(field)))
         {
             return None;
         }
         let is_changed = |column: &&DeclaredColumn| {
             let is_read_as_it_is = |field: &String| {
                 column.sql.is_none()
-                    && column.format.as_deref() != Some(DecimalSign::Comma.format())
+                    && !misreads_exports(column)
                     && fields[field].clone().is_some_and(|name| path_of(spec, column) == [PathStep::Member(name)])
             };
             !names_of(column).filter_map(|name| has(name)).all(is_read_as_it_is)

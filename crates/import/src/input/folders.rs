@@ -1,22 +1,40 @@
 //! The files in a local folder, and the fields that folders such as `country=DE/` give to the files in them.
 
-use super::{Input, Source};
+use super::{Input, Source, folded};
 use anyhow::{Context, ensure};
 use arrow_array::{ArrayRef, RecordBatch, StringArray};
-use arrow_schema::ArrowError;
-use baton_storage::lake::{PossibleLog, is_hidden};
+use arrow_schema::{ArrowError, DataType, Field, Schema};
+use baton_storage::lake::{PossibleLog, is_hidden, is_unfinished, unfinished_note};
 use indexmap::IndexMap;
 use percent_encoding::percent_decode_str;
-use std::{fs, iter::repeat_n, path::Path, sync::Arc};
+use serde_json::value::RawValue;
+use std::{collections::BTreeMap, fs, io::ErrorKind, iter::repeat_n, path::Path, sync::Arc};
 use walkdir::{DirEntry, WalkDir};
 
 /// How Hive writes null in a folder's name.
 const HIVE_NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 
+/// The names in a folder, of which there are none if it does not exist. `None` if this process may not list it.
+pub(crate) fn local_names_in(folder: &Path) -> anyhow::Result<Option<Vec<String>>> {
+    let names = |entries: fs::ReadDir| entries.map(|it| Ok(it?.file_name().to_string_lossy().into_owned())).collect();
+    match fs::read_dir(folder).and_then(names) {
+        Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(Some(Vec::new())),
+        Err(it) if it.kind() == ErrorKind::PermissionDenied => Ok(None),
+        names => names.map(Some).with_context(|| format!("cannot list {}", folder.display())),
+    }
+}
+
 /// The file at a path, or the files under it in order of their paths, with their names.
-pub(super) fn local_files(place: &Path) -> anyhow::Result<Vec<(String, Source)>> {
+pub(super) fn local_files(place: &Path, notes: &mut Vec<String>) -> anyhow::Result<Vec<(String, Source)>> {
     let absolute = place.canonicalize().context("cannot read it; check the path")?;
-    let is_shown = |it: &DirEntry| it.depth() == 0 || !is_hidden(&it.file_name().to_string_lossy());
+    let mut unfinished = None;
+    let is_shown = |it: &DirEntry| {
+        let name = it.file_name().to_string_lossy();
+        if it.depth() > 0 && is_unfinished(&name) {
+            unfinished.get_or_insert_with(|| unfinished_note(it.path().display()));
+        }
+        it.depth() == 0 || !is_hidden(&name)
+    };
     let (mut files, mut paths) = (Vec::new(), Vec::new());
     for entry in WalkDir::new(place).follow_links(true).sort_by_file_name().into_iter().filter_entry(is_shown) {
         let entry = entry?;
@@ -29,9 +47,12 @@ pub(super) fn local_files(place: &Path) -> anyhow::Result<Vec<(String, Source)>>
     }
     ensure!(!files.is_empty(), "it is neither a file nor a folder that has files");
     for log in PossibleLog::of(paths.iter().map(String::as_str)) {
-        let mut entries = fs::read_dir(Path::new("/").join(&log.folder)).into_iter().flatten().flatten();
-        ensure!(!entries.any(|it| log.is_shown_by(&it.file_name().to_string_lossy())), log.refusal());
+        match local_names_in(&Path::new("/").join(&log.folder))? {
+            Some(names) => ensure!(!names.iter().any(|it| log.is_shown_by(it)), log.refusal()),
+            None => notes.extend(PossibleLog::forbidden_note(paths.iter().map(String::as_str))),
+        }
     }
+    notes.extend(unfinished);
     Ok(files)
 }
 
@@ -45,28 +66,50 @@ pub(super) fn fields_of(path: &str) -> anyhow::Result<IndexMap<String, Option<St
     pairs.map(|(name, value)| Ok((unescape(name)?, (value != HIVE_NULL).then_some(unescape(value)?)))).collect()
 }
 
+/// Whether the event has a field that stands for `name`, and is spelled otherwise.
+fn spells_otherwise(event: &[u8], name: &str) -> bool {
+    let initial = |name: &[u8]| name.trim_ascii().first().filter(|it| it.is_ascii()).map(u8::to_ascii_lowercase);
+    let is_it = |own: &[u8]| {
+        initial(own) == initial(name.as_bytes())
+            && own != name.as_bytes()
+            && folded(&String::from_utf8_lossy(own)) == folded(name)
+    };
+    // The event is parsed only if such a name stands before some colon.
+    let before = |colon: usize| event[..colon].trim_ascii_end().strip_suffix(b"\"")?.rsplit(|it| *it == b'"').next();
+    memchr::memchr_iter(b':', event).filter_map(before).any(is_it)
+        && serde_json::from_slice::<BTreeMap<String, &RawValue>>(event)
+            .is_ok_and(|it| it.keys().any(|it| is_it(it.as_bytes())))
+}
+
 impl Input {
     /// Adds a column of strings for each field of the file's folders.
     pub fn with_folder_columns(&self, batch: RecordBatch) -> Result<RecordBatch, ArrowError> {
         if self.folder_fields.is_empty() {
             return Ok(batch);
         }
-        let own = batch.schema_ref().fields().iter().map(|it| it.name()).zip(batch.columns().iter().cloned());
-        let repeated = |value| Arc::new(StringArray::from_iter(repeat_n(value, batch.num_rows()))) as ArrayRef;
-        let added = self.folder_fields.iter().map(|(name, value)| (name, repeated(value.as_deref())));
-        RecordBatch::try_from_iter(own.chain(added))
+        let (mut fields, mut columns) = (batch.schema_ref().fields().to_vec(), batch.columns().to_vec());
+        for (name, value) in &self.folder_fields {
+            fields.push(Field::new(name, DataType::Utf8, true).into());
+            columns.push(Arc::new(StringArray::from_iter(repeat_n(value.as_deref(), batch.num_rows()))) as ArrayRef);
+        }
+        RecordBatch::try_new(Schema::new(fields).into(), columns)
     }
 
     /// Gives `each` its events with the fields of the file's folders. They come first, so that an event's own field of such
     /// a name counts.
     pub(super) fn with_folder_members<T>(&self, mut each: impl FnMut(&[u8]) -> T) -> impl FnMut(&[u8]) -> T {
-        let members = self.folder_fields.iter().map(|(name, value)| (name, value.clone()));
-        let mut extended = serde_json::Value::from_iter(members).to_string().into_bytes();
-        let (before_brace, has_fields) = (extended.len() - 1, !self.folder_fields.is_empty());
-        move |event| match event.trim_ascii_start().strip_prefix(b"{").filter(|_| has_fields) {
+        let member = |(name, value): (&String, &Option<String>)| {
+            (name.clone(), format!("{}:{},", serde_json::json!(name), serde_json::json!(value)))
+        };
+        let (members, mut extended) = (Vec::from_iter(self.folder_fields.iter().map(member)), vec![b'{']);
+        let has_header = self.format() != super::Format::Ndjson;
+        move |event| match event.trim_ascii_start().strip_prefix(b"{").filter(|_| !members.is_empty()) {
             Some(own) => {
-                extended.truncate(before_brace);
-                extended.extend((!own.trim_ascii_start().starts_with(b"}")).then_some(b','));
+                extended.truncate(1);
+                for (_, member) in members.iter().filter(|(name, _)| has_header || !spells_otherwise(event, name)) {
+                    extended.extend_from_slice(member.as_bytes());
+                }
+                extended.pop_if(|last| *last == b',' && own.trim_ascii_start().starts_with(b"}"));
                 extended.extend_from_slice(own);
                 each(&extended)
             }

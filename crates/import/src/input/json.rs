@@ -12,9 +12,16 @@ pub type OnRecord<'a> = &'a mut dyn FnMut(&[u8]) -> anyhow::Result<ControlFlow<(
 /// Some editors start a UTF-8 file with these bytes.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// Whether text that starts like this has a record on each line, and not an array of them or indented ones.
+/// Whether text that starts like this has a record on each line, and not an array of them, indented ones or several.
 pub fn has_a_record_a_line(start: &[u8]) -> bool {
     let first_line = start.trim_ascii_start().split(|byte| *byte == b'\n').next().unwrap_or_default().trim_ascii_end();
+    let has_several = |line: &[u8]| {
+        let mut values = serde_json::Deserializer::from_slice(line).into_iter::<serde::de::IgnoredAny>();
+        values.next().is_some_and(|it| it.is_ok()) && line[values.byte_offset()..].trim_ascii_start().starts_with(b"{")
+    };
+    if has_several(first_line) {
+        return false;
+    }
     let is_cut_off = !start.trim_ascii_start().contains(&b'\n');
     !first_line.starts_with(b"[") && (is_cut_off || first_line.ends_with(b"}") || !first_line.starts_with(b"{"))
 }

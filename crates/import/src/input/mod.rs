@@ -5,9 +5,9 @@ mod compression;
 mod csv;
 mod fields;
 mod folders;
-mod int96;
 mod json;
 mod parquet_rows;
+mod parquet_types;
 mod pg_array;
 mod read_ahead;
 mod source;
@@ -16,6 +16,7 @@ pub use self::csv::NullMarkers;
 pub use cells::Quoting;
 pub(crate) use fields::folded;
 pub use fields::{Binding, field_of, time_field};
+pub(crate) use folders::local_names_in;
 pub use json::OnRecord;
 pub use source::Source;
 
@@ -99,6 +100,16 @@ pub struct Listing {
     pub files: Vec<Found>,
     /// The snapshots of Iceberg tables that some of the files belong to.
     pub snapshots: Vec<IcebergSnapshot>,
+    /// What the user should know about the choice of files.
+    pub notes: Vec<String>,
+}
+
+impl Listing {
+    /// Only the snapshot of an Iceberg table can be without files.
+    pub fn require_files(&self) -> anyhow::Result<()> {
+        ensure!(!self.files.is_empty(), "the Iceberg table: it has no rows");
+        Ok(())
+    }
 }
 
 pub async fn find(place: &Path, buckets: &ForeignBuckets) -> anyhow::Result<Listing> {
@@ -106,14 +117,15 @@ pub async fn find(place: &Path, buckets: &ForeignBuckets) -> anyhow::Result<List
     if let Some(table) = iceberg::find(&name, buckets).await.with_context(|| format!("the Iceberg table {name}"))? {
         return Ok(table);
     }
+    let mut notes = Vec::new();
     let files = if name.contains("://") {
         let named = |object: ForeignObject| (object.version.address.clone(), Source::object(object, Handle::current()));
-        buckets.find(&name).await?.into_iter().map(named).collect()
+        buckets.find(&name, &mut notes).await?.into_iter().map(named).collect()
     } else {
-        folders::local_files(place).context(name)?
+        folders::local_files(place, &mut notes).context(name)?
     };
     let files = files.into_iter().map(|(name, source)| Found { name, source, iceberg: None }).collect();
-    Ok(Listing { files, snapshots: Vec::new() })
+    Ok(Listing { files, snapshots: Vec::new(), notes })
 }
 
 /// An [`Input`] in a bucket, as another process opens it. That process guesses nothing anew, since two readers that
@@ -218,6 +230,17 @@ impl Input {
         self
     }
 
+    /// Says that the file holds a table's own rows, in which CSV's `NaN` is a double.
+    pub fn set_exported(&mut self) {
+        if let Layout::Csv(csv) = &mut self.layout {
+            csv.is_like_an_export = true;
+        }
+    }
+
+    pub fn is_of_iceberg(&self) -> bool {
+        self.iceberg.is_some()
+    }
+
     /// About `bytes` of a text's start, decompressed and in memory, and whether that is all of it. `is_cut` says that this
     /// input is itself only a file's start. A last line that may have been cut off is left out.
     pub fn start(&self, bytes: u64, is_cut: bool) -> anyhow::Result<(Self, bool)> {
@@ -264,7 +287,7 @@ impl Input {
         {
             bail!("{unread}");
         }
-        int96::in_microseconds(footer.context("it is not a whole Parquet file; write it again")?)
+        parquet_types::for_reading(footer.context("it is not a whole Parquet file; write it again")?)
     }
 
     /// The ranges of its bytes that can be read apart from each other. Most files are one range.

@@ -10,7 +10,7 @@ use std::{
     ops::Range,
     os::unix::fs::MetadataExt,
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 use tokio::runtime::Handle;
 
@@ -29,6 +29,8 @@ pub struct Source {
     /// Some of the bytes, which are already here, and where they start.
     held: (u64, Bytes),
     read_ahead: Option<Arc<ReadAhead>>,
+    /// Why a read has failed, if one has.
+    failure: Arc<OnceLock<String>>,
 }
 
 #[derive(Clone)]
@@ -60,6 +62,7 @@ impl Source {
         Self {
             place: Place::File(path, FileVersion::of(about)),
             bytes: about.len(),
+            failure: Arc::default(),
             held: Default::default(),
             read_ahead: None,
         }
@@ -68,6 +71,7 @@ impl Source {
     pub fn object(object: ForeignObject, runtime: Handle) -> Self {
         Self {
             bytes: object.version.bytes,
+            failure: Arc::default(),
             place: Place::Bucket(object, runtime),
             held: Default::default(),
             read_ahead: None,
@@ -75,11 +79,23 @@ impl Source {
     }
 
     pub fn memory(bytes: Bytes) -> Self {
-        Self { place: Place::Memory, bytes: bytes.len() as u64, held: (0, bytes), read_ahead: None }
+        Self {
+            place: Place::Memory,
+            bytes: bytes.len() as u64,
+            held: (0, bytes),
+            read_ahead: None,
+            failure: Arc::default(),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Fails if any read has. Code that guesses from a file's start passes over damage, which shows again when the rows are
+    /// read. A failed read does not show again, and would leave the guess wrong.
+    pub fn check_reads(&self) -> io::Result<()> {
+        self.failure.get().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
     }
 
     /// Which version of which object it is, if it is in a bucket.
@@ -168,7 +184,8 @@ impl Read for SourceReader {
         let Self { source, position, block, block_bytes } = self;
         if block.is_empty() && *position < source.bytes {
             let next = *position..source.bytes.min(*position + *block_bytes);
-            *block = source.held_from(*position).map_or_else(|| source.read(next), Ok)?;
+            let read = source.held_from(*position).map_or_else(|| source.read(next), Ok);
+            *block = read.inspect_err(|error| _ = source.failure.set(error.to_string()))?;
             let is_remote = matches!(source.place, Place::Bucket(..));
             let largest = if is_remote { LARGEST_REMOTE_BLOCK_BYTES } else { LARGEST_LOCAL_BLOCK_BYTES };
             *block_bytes = largest.min(*block_bytes * 4);

@@ -12,7 +12,7 @@ use arrow_array::{
 };
 use arrow_cast::cast;
 use arrow_schema::{DataType, Schema, TimeUnit};
-use baton_decode::{MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
+use baton_decode::{Annotation, MAX_EXACT_WHOLE, double_of_float, needs_no_time_format};
 use baton_types::{
     Column, ColumnType, Interval, Level, TIME, TableSpec, convert,
     shaping::{DeclaredColumn, Origin},
@@ -172,7 +172,13 @@ fn has_only_keys<'a>(groups: impl Iterator<Item = &'a RowGroupMetaData>, name: &
 /// `None` if a value does not fit. The shaper then decides, and names the row.
 fn convert_all(batch: &RecordBatch, columns: &[(Column, String)]) -> Option<RecordBatch> {
     let converted = |(column, field): &(Column, String)| {
-        Some((column.name.clone(), convert(batch.column_by_name(field)?, column)?))
+        let (position, declared) = batch.schema_ref().fields().find(field)?;
+        let converted = convert(batch.column(position), column)?;
+        let is_early = |times: TimestampMillisecondArray| {
+            times.iter().flatten().any(|it| it < Annotation::FIRST_GREGORIAN_DAY * time::DAY)
+        };
+        let is_julian = Annotation::of(declared) == Some(Annotation::Julian) && times(&converted).is_ok_and(is_early);
+        (!is_julian).then(|| (column.name.clone(), converted))
     };
     RecordBatch::try_from_iter(columns.iter().map(converted).collect::<Option<Vec<_>>>()?).ok()
 }

@@ -9,7 +9,7 @@ pub mod gather;
 pub mod part;
 pub mod plan;
 
-use crate::input::{Binding, Format, Input, NullMarkers, time_field};
+use crate::input::{Binding, Format, Input, Layout, NullMarkers, time_field};
 use baton_types::TableSpec;
 use gather::Gatherer;
 use plan::Slice;
@@ -41,16 +41,26 @@ pub fn survey(
             "{doubt}; add --holds rows to store its columns as they are, or --holds events to shape it by the table file"
         );
     }
+    fields.refuse_former_names()?;
+    let mut notes = fields.notes();
+    if let Layout::Csv(csv) = &input.layout {
+        // A job writes such a part for a task that had no rows. Uncompressed, a folder would not even list it.
+        if csv.names.iter().all(|it| it.trim().is_empty()) && input.is_compressed() {
+            return Ok(Default::default());
+        }
+        if holds.is_none() {
+            csv.refuse_unclear_nan(input, spec)?;
+        }
+        notes.extend(csv.note_on_spaces(spec));
+    }
     let time = time_field(spec);
     let time_in_file = time.as_ref().and_then(|time| fields.in_file(time));
     match (input.format(), time.filter(|_| time_in_file.is_none())) {
         (Format::Ndjson, _) => Ok((text_slices(input, position, spec), Vec::new())),
         (Format::Csv, Some(time)) => anyhow::bail!("line 1 must name the columns, {time} among them"),
-        (Format::Csv, None) => Ok((text_slices(input, position, spec), fields.notes())),
+        (Format::Csv, None) => Ok((text_slices(input, position, spec), notes)),
         (Format::Parquet, Some(time)) => anyhow::bail!("it has no column {time}; give the event time that name"),
-        (Format::Parquet, None) => {
-            Ok((columnar::survey(input, position, time_in_file.unwrap_or_default())?, fields.notes()))
-        }
+        (Format::Parquet, None) => Ok((columnar::survey(input, position, time_in_file.unwrap_or_default())?, notes)),
     }
 }
 

@@ -3,7 +3,7 @@
 use super::bucket::{Bucket, Provider, environment};
 use crate::{
     Location, StoreError,
-    lake::{PossibleLog, is_hidden},
+    lake::{PossibleLog, is_hidden, is_unfinished, unfinished_note},
 };
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,11 +18,17 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
+    time::Duration,
 };
 use tokio::io::{AsyncRead, AsyncWriteExt, BufReader};
 
 /// How many small requests a bucket is sent at a time.
 pub const REQUESTS_AT_ONCE: usize = 32;
+/// A read is given up after this long, and the time that its bytes take at the slowest rate.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_PER_SECOND: u64 = 32 << 10;
+/// How often a read that gets no reply is sent.
+const READ_ATTEMPTS: usize = 2;
 
 /// The buckets that one set of credentials opens.
 pub struct ForeignBuckets {
@@ -112,7 +118,8 @@ impl ForeignBuckets {
 
     /// The objects at an address such as `s3://BUCKET/KEY`, in order of their keys. The key may be that of a folder, or
     /// have wildcards. [Hidden](is_hidden) names are then left out. The files of a table that has a log are refused.
-    pub async fn find(&self, address: &str) -> Result<Vec<ForeignObject>, StoreError> {
+    /// `notes` gets what the user should know about the choice.
+    pub async fn find(&self, address: &str, notes: &mut Vec<String>) -> Result<Vec<ForeignObject>, StoreError> {
         let place = &self.place(address)?;
         let pattern = place.key.contains('*').then(|| Pattern::new(&place.key)).transpose();
         let pattern =
@@ -123,9 +130,14 @@ impl ForeignBuckets {
         if found.is_empty() {
             return Err(StoreError::NotFound(address.into()));
         }
-        for log in PossibleLog::of(found.iter().map(|it| it.location.as_ref())) {
-            if exists(&*place.bucket, &log, listing.as_ref()).await {
-                return Err(StoreError::Failed(format!("{address}: {}", log.refusal())));
+        let keys = || found.iter().map(|it| it.location.as_ref());
+        let mut listed = listing.iter().flat_map(|it| &it.objects).map(|it| &it.location);
+        notes.extend(listed.find(|it| it.parts().any(|name| is_unfinished(name.as_ref()))).map(unfinished_note));
+        for log in PossibleLog::of(keys()) {
+            match unless_forbidden(exists(&*place.bucket, &log, listing.as_ref()).await).map_err(failed)? {
+                Some(true) => return Err(StoreError::Failed(format!("{address}: {}", log.refusal()))),
+                Some(false) => {}
+                None => notes.extend(PossibleLog::forbidden_note(keys())),
             }
         }
         // The listings of some stores have no ETags.
@@ -154,12 +166,12 @@ impl ForeignBuckets {
         Ok(ForeignObject { path: place.path()?, bucket: place.bucket, version, had_passing_failure })
     }
 
-    /// The names of the objects that lie directly in a folder.
-    pub async fn names_in(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+    /// The names of the objects that lie directly in a folder. `None` if the credentials may not list it.
+    pub async fn names_in(&self, folder: &str) -> Result<Option<Vec<String>>, StoreError> {
         let place = self.place(folder)?;
-        let listing = place.bucket.list_with_delimiter(Some(&place.path()?)).await;
-        let objects = listing.map_err(|error| place.failed("list", error))?.objects;
-        Ok(objects.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect())
+        let listing = unless_forbidden(place.bucket.list_with_delimiter(Some(&place.path()?)).await);
+        let listing = listing.map_err(|error| place.failed("list", error))?;
+        Ok(listing.map(|it| it.objects.iter().filter_map(|it| Some(it.location.filename()?.to_owned())).collect()))
     }
 
     /// Creates or replaces an object, whole or not at all.
@@ -188,15 +200,24 @@ pub struct ForeignObject {
 impl ForeignObject {
     /// Fails if the object has been overwritten since it was found, so that two versions are never read as one.
     pub async fn read(&self, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let limit = READ_TIMEOUT + Duration::from_secs((range.end - range.start) / SLOWEST_BYTES_PER_SECOND);
         let options =
             GetOptions { range: Some(range.into()), if_match: self.version.etag.clone(), ..Default::default() };
-        let read = async {
-            let reply = self.bucket.get_opts(&self.path, options).await?;
+        let read = || async {
+            let reply = self.bucket.get_opts(&self.path, options.clone()).await?;
             // Some stores ignore `If-Match`, and all take `*` for any version.
             let is_that_version = bare(&reply.meta.e_tag) == self.version.bare_etag();
             if is_that_version { reply.bytes().await.map(Some) } else { Ok(None) }
         };
-        let why = match read.await {
+        let attempts = async {
+            for _ in 0..READ_ATTEMPTS {
+                if let Ok(reply) = tokio::time::timeout(limit, read()).await {
+                    return reply;
+                }
+            }
+            Err(Error::Generic { store: "bucket", source: format!("no reply within {limit:?}").into() })
+        };
+        let why = match attempts.await {
             Ok(Some(bytes)) => return Ok(bytes),
             // One message for all these tells whoever only guessed at the object nothing about it.
             Ok(None)
@@ -222,21 +243,24 @@ struct Listing {
     objects: Vec<ObjectMeta>,
 }
 
-async fn exists(bucket: &dyn Bucket, log: &PossibleLog, known: Option<&Listing>) -> bool {
+/// Credentials often cover only the folder that is loaded. No other failure says anything about what is there.
+fn unless_forbidden<T>(looked: Result<T, Error>) -> Result<Option<T>, Error> {
+    match looked {
+        Err(Error::PermissionDenied { .. } | Error::Unauthenticated { .. }) => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+async fn exists(bucket: &dyn Bucket, log: &PossibleLog, known: Option<&Listing>) -> Result<bool, Error> {
     let shows_it = |it: &ObjectMeta| it.location.filename().is_some_and(|name| log.is_shown_by(name));
     if let Some(Listing { objects, .. }) = known.filter(|it| log.folder.starts_with(&it.prefix)) {
         let first = objects.partition_point(|it| it.location.as_ref() < log.folder.as_str());
-        return objects[first..].iter().take_while(|it| it.location.as_ref().starts_with(&log.folder)).any(shows_it);
+        return Ok(objects[first..]
+            .iter()
+            .take_while(|it| it.location.as_ref().starts_with(&log.folder))
+            .any(shows_it));
     }
-    let Ok(folder) = Path::parse(&log.folder) else { return false };
-    let mut objects = bucket.list(Some(&folder));
-    // Credentials often cover only the folder that is loaded, so a listing that fails shows no log.
-    while let Some(Ok(object)) = objects.next().await {
-        if shows_it(&object) {
-            return true;
-        }
-    }
-    false
+    bucket.list(Some(&Path::parse(&log.folder)?)).try_any(|it| std::future::ready(shows_it(&it))).await
 }
 
 /// The objects that a key stands for, and the listing that they were found in, if that took one.
@@ -246,9 +270,12 @@ async fn matching(
     pattern: Option<Pattern>,
     is_folder: bool,
 ) -> Result<(Vec<ObjectMeta>, Option<Listing>), Error> {
+    let mut empty = None;
     if pattern.is_none() && !key.is_empty() && !is_folder {
         match bucket.head(&Path::parse(key)?).await {
             Err(Error::NotFound { .. }) => {}
+            // It may only mark a folder of its name.
+            Ok(found) if found.size == 0 => empty = Some(found),
             found => return Ok((vec![found?], None)),
         }
     }
@@ -257,11 +284,18 @@ async fn matching(
     let within_names = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
     let is_wanted = |it: &&ObjectMeta| {
         let mut names = it.location.prefix_match(&folder).into_iter().flatten();
+        // A folder that matches stands for its files, and a last slash matches only folders.
+        let key = it.location.as_ref();
+        let mut candidates = key.match_indices('/').map(|(at, _)| &key[..at]).chain((!is_folder).then_some(key));
         it.size > 0
             && !names.any(|name| is_hidden(name.as_ref()))
-            && pattern.as_ref().is_none_or(|pattern| pattern.matches_with(it.location.as_ref(), within_names))
+            && pattern.as_ref().is_none_or(|pattern| candidates.any(|it| pattern.matches_with(it, within_names)))
     };
-    let mut objects: Vec<_> = bucket.list(Some(&folder)).try_collect().await?;
+    let listed = bucket.list(Some(&folder)).try_collect::<Vec<_>>().await;
+    let mut objects = if empty.is_some() { unless_forbidden(listed)?.unwrap_or_default() } else { listed? };
+    if let Some(empty) = empty.filter(|_| !objects.iter().any(|it| is_wanted(&it))) {
+        return Ok((vec![empty], None));
+    }
     objects.sort_by(|a, b| a.location.cmp(&b.location));
     let prefix = folder.parts().map(|name| name.as_ref().to_owned() + "/").collect();
     Ok((objects.iter().filter(is_wanted).cloned().collect(), Some(Listing { prefix, objects })))

@@ -156,6 +156,33 @@ with table.update_schema() as change:
     change.add_column("a", StringType()).add_column("b", StringType())
 check(table, 20)
 
+# A table is followed by its UUID, its snapshots and its fields' ids, and the newest append wins a key.
+for version in "1", "2":
+    name = f"followed{version}"
+    table = create(name, **{"format-version": version})
+    for count in range(1, 7):
+        table.append(batch([2 * count]))
+        check(table, count, place=str(BUCKET / name) + "/." * count)
+    keyed = {"name": f"{name}_last", "key": ["a"], "columns": [{"name": "a", "type": "string"}, {"name": "id", "type": "long"}]}
+    baton("table", "create", "-", text=json.dumps(keyed))
+    baton("load", keyed["name"], f"s3://baton/{name}")
+    assert json.loads(baton("sql", "--format", "json", f"SELECT id FROM {name}_last"))["rows"] == [[12]]
+    refused(table, "at another address")
+    check(table, 6, *EVERYTHING)
+    with table.update_schema() as change:
+        change.rename_column("items.element.x", "z")
+    refused(table, "items.element.z")
+
+    table = create(f"expired{version}", **{"format-version": version})
+    table.append(batch(range(3)))
+    table.append(batch(range(3, 6)))
+    check(table, 6)
+    table.delete("id < 1")
+    table.append(batch([6]))
+    table.maintenance.expire_snapshots().by_ids([it.snapshot_id for it in table.snapshots()[:-1]]).commit()
+    refused(table, "load it with --replace")
+    check(table, 6, *EVERYTHING)
+
 # Deleted positions, in files of several row groups and months.
 table = create("sparse", **{"write.parquet.row-group-limit": "700"})
 table.append(batch(range(3_000)))

@@ -1,0 +1,14 @@
+# A throttled read stored a null marker as text
+
+**How it showed.** The column had `\N`.
+
+**Found by** the independent search for bugs at 92073b48.
+
+**Cause.** The search for markers dropped every error.
+
+**Fix.** A `Source` remembers a failed read, and every reading of text ends by checking that. So code that passes over damage cannot pass
+over a failed read.
+
+**Test.** The script of this name, and `input_each_request_of_a_load_fails`, which fails each request of a load in turn.
+
+**Cost.** Not measured.
