@@ -6,7 +6,7 @@ use crate::{ApiError, Code, Credential, Query, cancellation::Cancellation};
 use arrow_array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
 use baton_broker::Broker;
 use baton_catalog::Catalog;
-use baton_types::{Millis, QueryError, QueryId, in_flight::Reservation};
+use baton_types::{Env, Millis, QueryError, QueryId, SystemEnv, in_flight::Reservation};
 use baton_wire::{CallError, CancelQueries, ListQueries, ListedQuery, Owners};
 use futures::{
     StreamExt,
@@ -50,6 +50,20 @@ pub struct End {
 }
 
 impl QueryRecord {
+    /// The record of a query that starts now.
+    pub fn of(query: &Query) -> Self {
+        let (label, text) = (query.label.map(Self::shorten), Self::shorten(query.text));
+        Self {
+            id: query.options.id,
+            label,
+            user: query.by.clone(),
+            text,
+            at: SystemEnv.now(),
+            started: Instant::now(),
+            end: None,
+        }
+    }
+
     pub fn shorten(text: &str) -> Arc<str> {
         text[..text.floor_char_boundary(MAX_TEXT_BYTES)].into()
     }

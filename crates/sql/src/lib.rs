@@ -233,8 +233,18 @@ pub struct Description {
     pub parameters: Vec<Option<baton_pg_catalog::Type>>,
     /// The places of the parameters that were inferred to be longs, but where a fraction makes sense too, as in `n * $1`.
     pub long_quantities: std::collections::BTreeSet<usize>,
+    pub places: Places,
     /// The users' tables and views that the query itself names.
     pub reads: std::collections::BTreeSet<String>,
+}
+
+/// The parameters and columns of which a [`Description`] knows more than their types.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Places {
+    /// The long quantities that are `numeric` in PostgreSQL, as in `SUM(n) + $1`.
+    pub beside_sums: std::collections::BTreeSet<usize>,
+    /// The columns that are intervals, which a result has as text.
+    pub intervals: Vec<usize>,
 }
 
 /// Whether SQL's parser has a meaning for this word.

@@ -2,6 +2,7 @@
 //!
 //! Where other drivers refuse a fraction for an `int8` parameter, asyncpg drops it without a word. So it is told that such
 //! a parameter is a `numeric`, and the value then means what its literal means: a long if it is whole, or else a double.
+//! Beside a sum every driver is told so, as it is by PostgreSQL.
 //!
 //! That can change the result's types, which the driver was told before it sent the value. The statement then fails as
 //! it does after a change of its table, and the driver prepares it again. This time it is described with those fractions.

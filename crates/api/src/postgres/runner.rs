@@ -122,7 +122,9 @@ impl Runner {
         }
         description.long_quantities.extend(inserted_longs);
         description.parameters.iter_mut().for_each(|kind| _ = kind.get_or_insert(Type::TEXT));
-        description.long_quantities.retain(|_| self.client.cuts_fractions);
+        if !self.client.cuts_fractions {
+            description.long_quantities = std::mem::take(&mut description.places.beside_sums);
+        }
         Ok(description)
     }
 
@@ -144,6 +146,7 @@ impl Runner {
                 schema: rows.schema,
                 parameters: findings.parameters,
                 long_quantities: Default::default(),
+                places: Default::default(),
                 reads: Default::default(),
             },
             None => {

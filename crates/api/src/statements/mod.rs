@@ -79,7 +79,7 @@ impl Statement<'_> {
             self.cancellation.check()?;
             let mut commit = pin!(self.commit(caller, op, changed));
             let why = match self.cancellation.limit(deadline, &mut commit).await {
-                Ok(outcome) => return outcome,
+                Ok(outcome) => return outcome.inspect(|_| load.into_iter().for_each(OpenLoad::note_finished)),
                 Err(why) => why,
             };
             // The commit may be on its way. The catalog takes either it or the load's abortion, and its reply tells which.

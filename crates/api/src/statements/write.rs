@@ -3,27 +3,36 @@
 use super::{
     Changed, Prepared, Statement,
     columns::{self, Mapping},
+    invalid,
 };
-use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Service, buffer, stream::RowStream};
+use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service, buffer, running::QueryRecord, stream::RowStream};
 use arrow_array::RecordBatch;
 use baton_broker::{Broker, QueryOptions};
 use baton_catalog::{Op, RelationOp, Table, TableOp};
-use baton_sql::Rows;
-use baton_types::{Env, LoadId, SystemEnv, dedupe::Dedupe};
+use baton_sql::{Parameter, Rows};
+use baton_types::{Column, Env, LoadId, SystemEnv, dedupe::Dedupe};
 use baton_wire::CallError;
-use std::{convert::Infallible, sync::Arc, time::Duration};
-use tokio::{sync::oneshot, task::JoinSet, time::sleep};
+use std::{sync::Arc, time::Duration};
+use tokio::{
+    sync::oneshot,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 /// How many files one statement writes at a time. Each takes a core.
 const FILES_AT_ONCE: usize = 3;
 /// How often a load shows that it is alive, since its query may give no rows for longer than `--load-timeout`.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
+/// For how long, and how often, a load's abortion is tried. After that, the coordinator aborts it by itself.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(3_600);
+const ABORT_INTERVAL: Duration = Duration::from_millis(100);
+
 /// A load that is aborted when this is dropped, unless it has ended by then.
 pub(super) struct OpenLoad {
     id: LoadId,
     table: Arc<Table>,
-    _until_dropped: oneshot::Sender<Infallible>,
+    finished: oneshot::Sender<()>,
 }
 
 /// The error of a step before the last commit. Whatever became of that step, no row has been added.
@@ -37,9 +46,17 @@ fn without_effect(error: CallError) -> ApiError {
 }
 
 impl OpenLoad {
-    async fn begin(service: &Arc<Service>, op: impl FnOnce(LoadId) -> Op) -> Result<Self, ApiError> {
+    async fn begin(
+        Statement { service, query, change, .. }: &Statement<'_>,
+        op: impl FnOnce(LoadId) -> Op,
+    ) -> Result<Self, ApiError> {
         let (id, broker) = (LoadId(SystemEnv.random()), service.broker.clone());
-        let (op, (to_statement, begun), (until_dropped, dropped)) = (op(id), oneshot::channel(), oneshot::channel());
+        let (op, (to_statement, begun), (finished, dropped)) = (op(id), oneshot::channel(), oneshot::channel());
+        let (registry, text) = (
+            service.registry.clone(),
+            format!("{} {}: {}", change.action.tag(), change.name, QueryRecord::shorten(query.text)),
+        );
+        let record = QueryRecord::of(&Query { label: query.label, ..Query::new(query.by, &text) });
         // A task of its own cleans up, at whichever point the statement is cancelled.
         tokio::spawn(async move {
             let find = async || Ok(broker.head().await?.tables.values().find(|it| it.loads.contains_key(&id)).cloned());
@@ -48,14 +65,29 @@ impl OpenLoad {
                 find().await
             };
             _ = to_statement.send(begin.await);
-            _ = dropped.await;
-            if let Ok(Some(table)) = find().await {
-                broker.abandon_load(&table, id).await;
-            }
+            let is_finished = dropped.await.is_ok();
+            // A commit that is on its way can finish the load until it has been aborted. So long, the statement is listed.
+            let is_open = broker.newest().tables.values().any(|it| it.loads.contains_key(&id));
+            let _listed = (is_open && !is_finished).then(|| registry.enter(record));
+            let abort = async {
+                loop {
+                    match find().await {
+                        Ok(Some(table)) => broker.abandon_load(&table, id).await,
+                        Ok(None) => return,
+                        Err(_) => {}
+                    }
+                    sleep(ABORT_INTERVAL).await;
+                }
+            };
+            _ = timeout(ABORT_TIMEOUT, abort).await;
         });
         let table: Result<_, ApiError> = begun.await.unwrap_or(Ok(None));
         let table = table?.ok_or_else(|| Code::Conflict.because("the table was dropped or changed meanwhile"))?;
-        Ok(Self { id, table, _until_dropped: until_dropped })
+        Ok(Self { id, table, finished })
+    }
+
+    pub(super) fn note_finished(self) {
+        _ = self.finished.send(());
     }
 
     /// Writes a whole result as files of the load. Returns how many rows and how many files those are.
@@ -107,17 +139,18 @@ impl Statement<'_> {
         caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
         let (first, rest) = self.open_result().await?;
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
+        self.refuse_intervals(&columns).await?;
         let spec =
             self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
         let mapping = Mapping::new(&columns, &spec, self.query.time_zone)?;
         let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
-        self.load(OpenLoad::begin(self.service, begin).await?, &mapping, first, rest).await
+        self.load(OpenLoad::begin(self, begin).await?, &mapping, first, rest).await
     }
 
     pub(super) async fn insert(&self, table: &Table) -> Result<Prepared, ApiError> {
         let begin = |load| Op::Table(table.id, TableOp::BeginLoad { load, replace: None });
         // From here on, a change of the table's columns aborts the load.
-        let load = OpenLoad::begin(self.service, begin).await?;
+        let load = OpenLoad::begin(self, begin).await?;
         let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
         let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
         let (text, names) = (self.query.text, &self.change.columns);
@@ -125,6 +158,26 @@ impl Statement<'_> {
         columns::require_exact_numbers(&values, self.parameters)?;
         let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
         self.load(load, &mapping, first, rest).await
+    }
+
+    /// No column has the type of an interval, and its text would compare otherwise.
+    async fn refuse_intervals(&self, columns: &[Column]) -> Result<(), ApiError> {
+        let kinds: Vec<_> = self.parameters.iter().map(Parameter::kind).collect();
+        let query = Query::new(self.query.by, self.query.text);
+        let intervals = match self
+            .service
+            .run(&query, |snapshot| self.service.engine.describe(query.text, &kinds, snapshot))
+            .await
+        {
+            Ok(answer) => answer.value.places.intervals,
+            // The query runs, so it needs its parameters' values or its dialect to be planned.
+            Err(error) if matches!(error.code, Code::Syntax | Code::InvalidQuery | Code::Unsupported) => return Ok(()),
+            Err(error) => return Err(error),
+        };
+        let Some(Column { name, .. }) = intervals.first().and_then(|place| columns.get(*place)) else { return Ok(()) };
+        Err(invalid(format!(
+            "a table cannot hold the interval {name}; store EXTRACT(EPOCH FROM ...) of it, or cast it to VARCHAR"
+        )))
     }
 
     async fn open_result(&self) -> Result<(RecordBatch, RowStream), ApiError> {

@@ -39,7 +39,7 @@ use crate::{
         direct::{self, DirectPlan},
         partitioned::gate,
     },
-    typing::{self, Calendar, comparisons, literals, nested, parameters, values},
+    typing::{self, Calendar, comparisons, literals, nested, parameters},
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -232,29 +232,32 @@ impl Planner {
             join_rewrites: true,
         };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
-        let (inferred, finer) = (logical.get_parameter_types()?, parameters::finer_types(&logical)?);
-        let infer = |id: String| {
-            let kind = inferred.get(&id)?.as_ref().filter(|it| !it.is_null()).map(values::nearest_kind);
-            match (kind, finer.get(&id).copied().flatten()) {
-                (None | Some(ColumnType::Long), Some(Type::NUMERIC)) => Some(Type::NUMERIC),
-                (None | Some(ColumnType::Timestamp), Some(day @ (Type::DATE | Type::TIMESTAMP))) => Some(day),
-                (None, of_sum) => of_sum,
-                _ => kind.map(postgres_type),
-            }
-        };
-        let kind = |place| known(place).map(postgres_type).or_else(|| infer(format!("${}", place + 1)));
+        let inferred = parameters::infer(&logical, count)?;
+        let kind = |place: usize| known(place).map(postgres_type).or(inferred[place].kind);
         let parameters: Vec<_> = (0..count).map(kind).collect();
         let quantities = parameters::quantities(&logical)?;
         let is_quantity = |place: &usize| known(*place).is_none() && quantities.contains(&format!("${}", place + 1));
-        let long_quantities =
+        let long_quantities: BTreeSet<_> =
             (0..count).filter(|place| parameters[*place] == Some(Type::INT8)).filter(is_quantity).collect();
-        query.parameters = parameters.iter().map(|kind| Argument::Slot(kind.map(parameter_type))).collect();
+        let beside_sums = long_quantities.iter().copied().filter(|place| inferred[*place].is_beside_sum).collect();
+        // No slot has the type of an interval. The caller writes it into the text, and describes that.
+        let slot = |kind: &Option<Type>| Argument::Slot(kind.filter(|it| *it != Type::INTERVAL).map(parameter_type));
+        query.parameters = parameters.iter().map(slot).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
+        let fields = resolved.logical.schema().fields().iter().enumerate();
+        let intervals =
+            fields.filter(|(_, it)| typing::Type::of(it.data_type()).is_interval()).map(|(place, _)| place).collect();
         let schema = match resolved.mode {
             Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::plan::explain::schema(),
         };
-        Ok(Description { schema, parameters, long_quantities, reads: resolved.named })
+        Ok(Description {
+            schema,
+            parameters,
+            long_quantities,
+            places: crate::Places { beside_sums, intervals },
+            reads: resolved.named,
+        })
     }
 
     /// Plans an expression over one row of `table`, and returns it with an empty relation that has the table's

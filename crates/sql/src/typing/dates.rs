@@ -93,6 +93,10 @@ impl Calendar {
                 let arguments = vec![in_utc(left.expr), lit(format!("P{sign}D")), right.assumed(Long).expr];
                 retyped(Self::UTC.call("time_shift", arguments), Date)
             }
+            // Only a query that is being described has such a parameter.
+            (Midnight | Time | Local, Plus, Null) if matches!(right.expr, Expr::Placeholder(_)) => {
+                super::marker("plus an interval".into(), left.kind, vec![left.expr, right.assumed(Interval).expr])
+            }
             (Date, Plus | Minus, DayCount) => retyped(again(left, right.to(Days))?, Date),
             (_, Plus | Minus, DayCount) => again(left, right.to(Days))?,
             (Date | Midnight, Plus | Minus, Days) => {

@@ -8,6 +8,7 @@ use super::{
     nested::calls::{HAS_ALL, OVERLAPS},
     pass::{self, Scope},
     shown_kind, subtypes,
+    values::nearest_kind,
 };
 use crate::{functions::Scalar, resolve::pg_catalog::postgres_type};
 use baton_pg_catalog::Type as PostgresType;
@@ -23,13 +24,47 @@ use datafusion::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
+/// What a plan tells of a parameter.
+#[derive(Clone, Copy, Default)]
+pub struct Inferred {
+    pub kind: Option<PostgresType>,
+    /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`.
+    pub is_beside_sum: bool,
+}
+
+/// What is inferred for each of a plan's `count` parameters.
+pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
+    let (planned, mut beside_sums) = (plan.get_parameter_types()?, BTreeSet::new());
+    let finer = finer_types(plan, &mut beside_sums)?;
+    let kind = |id: &String| {
+        let planned = planned.get(id)?.as_ref().filter(|it| !it.is_null());
+        if planned.is_some_and(|it| Type::of(it) == Type::Interval) {
+            return Some(PostgresType::INTERVAL);
+        }
+        let kind = planned.map(|it| if element_of(it).is_some() { shown_kind(it) } else { nearest_kind(it) });
+        match (kind, finer.get(id).copied().flatten()) {
+            (None | Some(ColumnType::Long), Some(PostgresType::NUMERIC)) => Some(PostgresType::NUMERIC),
+            (None | Some(ColumnType::Timestamp), Some(day @ (PostgresType::DATE | PostgresType::TIMESTAMP))) => {
+                Some(day)
+            }
+            (None, other) => other,
+            _ => kind.map(postgres_type),
+        }
+    };
+    let ids = (1..=count).map(|number| format!("${number}"));
+    Ok(ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) }).collect())
+}
+
 /// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
 /// for the first such value, the type of a sum that it is added to or stands in for, and otherwise `None`. Where that
 /// leaves the type open, it is the one that the first function with such an argument takes.
-pub fn finer_types(plan: &LogicalPlan) -> Result<BTreeMap<String, Option<PostgresType>>> {
+fn finer_types(
+    plan: &LogicalPlan,
+    beside_sums: &mut BTreeSet<String>,
+) -> Result<BTreeMap<String, Option<PostgresType>>> {
     let (mut found, mut taken) = (BTreeMap::new(), BTreeMap::new());
     pass::walk(plan.clone(), &mut |node, scope| {
-        let mut inference = Inference { scope, found: &mut found, taken: &mut taken };
+        let mut inference = Inference { scope, found: &mut found, taken: &mut taken, beside_sums };
         let mut visit = |term: &Expr| {
             inference.visit(term);
             Ok(TreeNodeRecursion::Continue)
@@ -63,6 +98,7 @@ struct Inference<'a> {
     scope: Scope<'a>,
     found: &'a mut BTreeMap<String, Option<PostgresType>>,
     taken: &'a mut BTreeMap<String, PostgresType>,
+    beside_sums: &'a mut BTreeSet<String>,
 }
 
 impl Inference<'_> {
@@ -85,11 +121,6 @@ impl Inference<'_> {
                 self.visit_call(call.name(), &call.args, takes)
             }
             Expr::WindowFunction(call) => self.visit_call(call.fun.name(), &call.params.args, |_| None),
-            Expr::BinaryExpr(BinaryExpr { left, op: Plus, right })
-                if [left, right].iter().any(|it| !is_spelled_out(it) && self.kind(it).is_day_or_time()) =>
-            {
-                [left, right].into_iter().for_each(|it| self.note(it, Some(PostgresType::INTERVAL)));
-            }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 self.unify(&[left, right], matches!(op, Plus | Minus | Modulo));
             }
@@ -162,6 +193,11 @@ impl Inference<'_> {
                 .all(|it| kind(it) == Type::Local || self.scope.is_from_date(it))
                 .then_some(PostgresType::TIMESTAMP),
         };
-        values.iter().for_each(|value| self.note(value, finer));
+        for value in values {
+            self.note(value, finer);
+            if let (Expr::Placeholder(placeholder), Some(PostgresType::INT8)) = (value, finer) {
+                self.beside_sums.insert(placeholder.id.clone());
+            }
+        }
     }
 }

@@ -228,8 +228,8 @@ impl Pool {
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<(Description, Duration), QueryError> {
         match self.perform(Task::Describe(sql.into(), known.into()), &[], Some(snapshot)).await? {
-            (Outcome::Described(parameters, long_quantities, reads, took), Some(Rows { schema, .. })) => {
-                Ok((Description { schema, parameters, long_quantities, reads }, took))
+            (Outcome::Described(parameters, long_quantities, places, reads, took), Some(Rows { schema, .. })) => {
+                Ok((Description { schema, parameters, long_quantities, places, reads }, took))
             }
             _ => Err(unexpected()),
         }

@@ -73,7 +73,7 @@ pub enum Outcome {
     Outlined(Option<(crate::run::partitioned::outline::Outline, Vec<u8>)>),
     PlannedStream(Option<crate::run::stream::StreamPlan>),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
-    Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, BTreeSet<String>, Duration),
+    Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, crate::Places, BTreeSet<String>, Duration),
     Filtered(Filter),
     Valued(Expr),
     /// The frame has the result. `None` says that the query is not one of the catalog.

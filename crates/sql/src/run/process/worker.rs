@@ -135,7 +135,13 @@ async fn perform(
             let description = engine.describe(&sql, &known, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());
             (
-                Outcome::Described(description.parameters, description.long_quantities, description.reads, took()),
+                Outcome::Described(
+                    description.parameters,
+                    description.long_quantities,
+                    description.places,
+                    description.reads,
+                    took(),
+                ),
                 Some(schema),
             )
         }
