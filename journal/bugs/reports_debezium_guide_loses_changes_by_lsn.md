@@ -8,6 +8,6 @@
 
 **Fix.** The guide's table has no version, so the order in the partition decides.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `promise_debezium.py`, which follows the guide with a real PostgreSQL and Debezium.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** The guide's first step sets that. Keeping the older value would need changes of parts of a row.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `promise_debezium.py`, which follows the guide with a real PostgreSQL and Debezium.
 
 **Cost.** PostgreSQL logs the whole old row with each update.

@@ -117,7 +117,8 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "under_replicated": status.map_or(0, |status| status.under_replicated),
         "jobs_due": status.map_or(0, |status| status.jobs_due),
         "loads": table.loads.len(),
-        "problem": status.and_then(|status| status.problem.as_ref()),
+        // An earlier release accepted such a condition.
+        "problem": status.and_then(|status| status.problem.clone()).or_else(|| Some(table.spec.check_where_with_key().err()?.0)),
         "partitions": partitions.collect::<Value>(),
         "masks": table.tombstones.iter().map(|it| tombstone(it)).collect::<Value>(),
     })
