@@ -4,6 +4,7 @@
 //! (`progress`). So it takes no node's word, needs no list of what can go wrong, and compares no clock with another.
 
 mod appends;
+mod history;
 mod progress;
 mod watch;
 

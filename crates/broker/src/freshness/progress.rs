@@ -1,6 +1,6 @@
 //! Works out from where a table's logs ended at some moments how fresh each version of the table is. It does no I/O.
 
-use super::StaleReason;
+use super::{StaleReason, history::LastReading};
 use baton_catalog::{Catalog, LogIdentity, LogPartition, Table, Tail};
 use baton_types::{Millis, Offset, Partition, TableSpec, Version};
 use std::{
@@ -40,7 +40,7 @@ pub struct Reading {
 
 impl Reading {
     /// Each partition of `table` that this has an end for, with that end, and whether it is of the log that the partition reads.
-    fn ends<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = (Partition, &'a Tail, Offset, bool)> {
+    pub fn ends<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = (Partition, &'a Tail, Offset, bool)> {
         table.partitions().filter_map(|(partition, tail)| {
             let own = tail.log.filter(|log| *log != LogIdentity::default());
             let (ends, number, is_own) = match tail.log_partition(&table.spec, partition) {
@@ -118,13 +118,14 @@ pub struct Progress {
     pending: Vec<Reading>,
     /// Why the last attempt at a reading failed, if it did.
     failure: Option<StaleReason>,
+    pub last: Option<Arc<LastReading>>,
 }
 
 impl Progress {
     /// `empty_at` is a moment at which the logs are known to have had no record.
     pub fn new(spec: Arc<TableSpec>, empty_at: Option<Moment>) -> Self {
         let marks = empty_at.map(|at| Mark { version: Version::default(), at, made: at.instant });
-        Self { spec, marks: marks.into_iter().collect(), saved: None, pending: Vec::new(), failure: None }
+        Self { spec, marks: marks.into_iter().collect(), saved: None, pending: Vec::new(), failure: None, last: None }
     }
 
     pub fn is_of(&self, spec: &Arc<TableSpec>) -> bool {

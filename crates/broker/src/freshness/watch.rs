@@ -2,6 +2,7 @@
 
 use super::{
     StaleReason, Watched,
+    history::{HistoryCheck, LastReading},
     progress::{Ends, Moment, Progress, Reading},
 };
 use crate::Broker;
@@ -108,6 +109,9 @@ impl Round {
             let (progress, newest) = (&mut watched.progress, self.broker.newest());
             let now = newest.tables.get(&table.id).filter(|now| progress.is_of(&now.spec));
             if let Some(now) = now.filter(|_| progress.is_of(&table.spec)) {
+                if let Ok(reading) = &reading {
+                    progress.last = Some(LastReading::of(reading, table.clone()).into());
+                }
                 progress.add(reading);
                 progress.advance(&newest, now, Instant::now());
             }
@@ -128,7 +132,12 @@ impl Round {
         }));
         let topics = topics.await?.into_iter().collect();
         let reading = Reading { at: self.at, builtin: self.builtin_ends(table).await?, topics };
-        reading.goes_on_from(table).map(|()| reading)
+        reading.goes_on_from(table)?;
+        let last = self.broker.freshness.tables.read().get(&table.id).and_then(|it| it.progress.last.clone());
+        let check =
+            HistoryCheck { broker: &self.broker, log: &*self.log, catalog: &self.catalog, table, reading: &reading };
+        check.run(last.as_deref()).await?;
+        Ok(reading)
     }
 
     async fn builtin_ends(&self, table: &Table) -> Result<Option<Ends>, StaleReason> {
