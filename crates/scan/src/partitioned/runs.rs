@@ -18,10 +18,10 @@ use bytes::Bytes;
 use std::{fmt, io, ops::Range, sync::Arc};
 use zstd::bulk::Compressor;
 
-/// A run is judged by every so-manyth byte. That is a prime, so that it meets all bytes of a word.
-const SAMPLED_EVERY: usize = 1_009;
-/// A run is sparse if at most one of so many bytes is not zero. Small numbers in whole words do not make it so.
-const SPARSE_RATIO: usize = 12;
+/// A run is judged by so many of its last bytes, which are totals if it has any.
+const SAMPLE_BYTES: usize = 8 << 10;
+/// A run that goes to disk is compressed if its sample shrinks so many times. Ordinary totals are narrow already, and do not.
+const SPARSE_RATIO: usize = 4;
 /// The quickest ordinary level is enough for zeros.
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -48,10 +48,10 @@ impl Run {
     }
 }
 
-/// Whether a run is nearly all zeros. So is one of a wide pivot, in which a group has had a row for only a few of its totals.
+/// Whether a run has nearly only empty totals. So has one of a wide pivot, in which a group has had a row for only a few of its totals.
 fn is_sparse(run: &[u8]) -> bool {
-    let sample = run.iter().step_by(SAMPLED_EVERY);
-    sample.clone().filter(|byte| **byte != 0).count() < sample.len() / SPARSE_RATIO
+    let sample = &run[run.len().saturating_sub(SAMPLE_BYTES)..];
+    zstd::bulk::compress(sample, COMPRESSION_LEVEL).is_ok_and(|it| it.len() * SPARSE_RATIO <= sample.len())
 }
 
 /// Compresses each chunk of a run by itself. Also gives where each then starts.
@@ -176,7 +176,7 @@ impl RunWriter {
 
     fn push(&mut self, starts: Vec<u32>, bytes: Bytes) -> Result<()> {
         if !bytes.is_empty() {
-            let (bytes, compressed_starts) = if is_sparse(&bytes) {
+            let (bytes, compressed_starts) = if !self.storage.has_memory_for(bytes.len()) && is_sparse(&bytes) {
                 let (bytes, starts) = compress(&bytes, &starts).map_err(|it| ScanError::Internal(it.to_string()))?;
                 (bytes, Some(starts))
             } else {

@@ -114,6 +114,11 @@ impl Storage {
         Arc::new(Self { memory: Allowance::new(memory_bytes), disk })
     }
 
+    /// Whether a run of this size would stay in memory, unless another thread takes the room first.
+    pub(super) fn has_memory_for(&self, bytes: usize) -> bool {
+        self.memory.used.load(Relaxed) + bytes as u64 <= self.memory.limit
+    }
+
     /// Stores a run in memory if there is room, and otherwise appends it to `file`.
     pub(super) fn store(&self, bytes: Bytes, file: &mut SpillFile) -> Result<Stored> {
         let length = bytes.len() as u64;
