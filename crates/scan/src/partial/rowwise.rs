@@ -13,6 +13,9 @@ use baton_types::{
 };
 use std::array::from_fn;
 
+/// From here on, a double does not hold every long.
+const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
 /// Adds those of up to [`BLOCK`] rows that have no null. Each column is of doubles or of longs.
 // Inlined, its buffer would enlarge the stack frame of every other aggregate.
 #[inline(never)]
@@ -30,18 +33,25 @@ pub(super) fn add_to_moments<const N: usize>(
             || numbers.iter_mut().zip(&column.words).for_each(|(to, &word)| *to = number(word)),
         );
     }
-    if weights.is_none() && columns.iter().all(|column| column.nulls.is_empty()) {
+    let is_rounded: [_; N] = from_fn(|i| {
+        let rows = numbers[i].iter().take(columns[i].words.len());
+        !of_doubles[i] && rows.fold(false, |found, number| found | (number.abs() >= FIRST_INEXACT))
+    });
+    if weights.is_none() && !is_rounded.contains(&true) && columns.iter().all(|column| column.nulls.is_empty()) {
         return targets.for_each(
             #[inline(always)]
             |row, group| each.change(group, |it| it.add(from_fn(|i| numbers[i][row]))),
         );
     }
     targets.for_each(|row, group| {
-        let values = from_fn(|i| numbers[i][row]);
+        let values =
+            from_fn(
+                |i| if is_rounded[i] { Moments::<N>::split(columns[i].words[row]) } else { (numbers[i][row], -0.0) },
+            );
         match weights {
             _ if columns.iter().any(|column| column.is_null(row)) => {}
             Some(weights) => each.change(group, |it| it.add_times(values, weights[row] as u64)),
-            None => each.change(group, |it| it.add(values)),
+            None => each.change(group, |it| it.add_split(values)),
         }
     });
 }

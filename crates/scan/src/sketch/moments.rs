@@ -30,10 +30,22 @@ impl<const N: usize> Default for Moments<N> {
 impl<const N: usize> Moments<N> {
     #[inline(always)]
     pub fn add(&mut self, row: [f64; N]) {
+        // Adding a negative zero changes no double, so the compiler leaves it out.
+        self.add_split(row.map(|number| (number, -0.0)));
+    }
+
+    /// The nearest double, and what a long has beyond that. Times in nanoseconds may differ only there.
+    pub fn split(long: i64) -> (f64, f64) {
+        (long as f64, (i128::from(long) - long as f64 as i128) as f64)
+    }
+
+    /// Adds a row of numbers that are [split](Self::split).
+    #[inline(always)]
+    pub fn add_split(&mut self, row: [(f64, f64); N]) {
         if self.count == 0 {
-            self.origins = row;
+            self.origins = row.map(|(nearest, _)| nearest);
         }
-        let distances: [f64; N] = from_fn(|i| row[i] - self.origins[i]);
+        let distances: [f64; N] = from_fn(|i| (row[i].0 - self.origins[i]) + row[i].1);
         self.count += 1;
         self.sums = from_fn(|i| self.sums[i] + distances[i]);
         self.products = from_fn(|i| from_fn(|j| self.products[i][j] + distances[i] * distances[j]));
@@ -42,9 +54,9 @@ impl<const N: usize> Moments<N> {
         }
     }
 
-    pub(crate) fn add_times(&mut self, row: [f64; N], times: u64) {
+    pub(crate) fn add_times(&mut self, row: [(f64, f64); N], times: u64) {
         let mut one = Self::default();
-        one.add(row);
+        one.add_split(row);
         self.merge(&Self { count: times, ..one });
     }
 

@@ -225,7 +225,10 @@ fn moments(rows: &[Vec<Value>], statistic: Statistic) -> Expected {
     let rows: Vec<_> = rows.iter().filter(|row| !row.contains(&Value::Null)).collect();
     let (Some(first), count) = (rows.first(), rows.len() as f64) else { return (Value::Null, 0.0) };
     let [x, y] = [0, first.len() - 1].map(|column| {
-        let values = rows.iter().map(|row| number(&row[column]) - number(&first[column]));
+        let values = rows.iter().map(|row| match (&row[column], &first[column]) {
+            (&Value::Long(long), &Value::Long(origin)) => (i128::from(long) - i128::from(origin)) as f64,
+            (value, origin) => number(value) - number(origin),
+        });
         let mean = values.clone().sum::<f64>() / count;
         values.map(|it| it - mean).collect::<Vec<_>>()
     });

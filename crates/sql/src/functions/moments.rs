@@ -6,7 +6,7 @@ use baton_types::scan::Statistic;
 use datafusion::{
     arrow::{
         array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, StringArray},
-        datatypes::{DataType, Field, FieldRef, Float64Type},
+        datatypes::{DataType, Field, FieldRef, Float64Type, Int64Type},
     },
     common::{ScalarValue, internal_datafusion_err},
     error::Result,
@@ -17,7 +17,7 @@ use datafusion::{
 };
 use std::{array::from_fn, sync::Arc};
 
-/// The aggregate for a statistic of one or two `columns`. It takes either so many doubles, or the one string that a scan
+/// The aggregate for a statistic of one or two `columns`. It takes either so many doubles or longs, or the one string that a scan
 /// gives for their [`Statistic::State`].
 pub fn aggregate(statistic: Statistic, columns: usize) -> Arc<AggregateUDF> {
     Arc::new(OfMoments { statistic, columns, signature: Signature::variadic_any(Volatility::Immutable) }.into())
@@ -66,6 +66,30 @@ impl AggregateUDFImpl for OfMoments {
     }
 }
 
+/// A column's values, whether they are null or not.
+#[derive(Clone, Copy)]
+pub(super) enum Numbers<'a> {
+    Longs(&'a [i64]),
+    Doubles(&'a [f64]),
+}
+
+impl<'a> Numbers<'a> {
+    pub fn of(column: &'a ArrayRef) -> Self {
+        match column.as_primitive_opt::<Int64Type>() {
+            Some(longs) => Self::Longs(longs.values()),
+            None => Self::Doubles(column.as_primitive::<Float64Type>().values()),
+        }
+    }
+
+    /// See [`Moments::split`].
+    pub fn split(self, row: usize) -> (f64, f64) {
+        match self {
+            Self::Longs(longs) => Moments::<1>::split(longs[row]),
+            Self::Doubles(doubles) => (doubles[row], 0.0),
+        }
+    }
+}
+
 /// The moments of each group. As a plain accumulator it has one group.
 #[derive(Debug)]
 struct Groups<const N: usize> {
@@ -83,8 +107,8 @@ impl<const N: usize> Groups<N> {
             let merged = rows.try_for_each(|(row, group)| self.each[group].merge_text(states.value(row)));
             return merged.map_err(|it| internal_datafusion_err!("{it}"));
         }
-        let numbers: [_; N] = from_fn(|i| columns[i].as_primitive::<Float64Type>());
-        rows.for_each(|(row, group)| self.each[group].add(numbers.map(|it| it.value(row))));
+        let numbers: [_; N] = from_fn(|i| Numbers::of(&columns[i]));
+        rows.for_each(|(row, group)| self.each[group].add_split(numbers.map(|it| it.split(row))));
         Ok(())
     }
 }

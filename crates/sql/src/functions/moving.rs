@@ -2,13 +2,13 @@
 //! the rounding error of the largest value that was ever in it, and stays NaN after an infinity. The accumulators here
 //! never subtract.
 
+use super::moments::{self, Numbers};
 use crate::typing::values;
-use baton_types::Value;
+use baton_types::{Value, scan::Statistic};
 use datafusion::{
     arrow::{
-        array::{Array, ArrayRef, AsArray},
-        compute::cast,
-        datatypes::{DataType, FieldRef, Float64Type},
+        array::{Array, ArrayRef},
+        datatypes::{DataType, FieldRef},
     },
     common::{ScalarValue, internal_err},
     error::Result,
@@ -27,6 +27,8 @@ struct Moments {
     count: f64,
     /// The sum of the first value of each pair.
     sum: f64,
+    /// What `means` are counted from. It is one of the pairs, so a mean is not rounded to the values' own last digit.
+    origins: [f64; 2],
     means: [f64; 2],
     /// The sums of the squares of the distances from the means, and that of their products.
     squares: [f64; 2],
@@ -40,10 +42,14 @@ impl Moments {
             return if self.count == 0.0 { other } else { self };
         }
         let count = self.count + other.count;
-        let (share, gaps) = (other.count / count, [0, 1].map(|i| other.means[i] - self.means[i]));
+        let (share, gaps) = (
+            other.count / count,
+            [0, 1].map(|i| (other.origins[i] - self.origins[i]) + (other.means[i] - self.means[i])),
+        );
         Self {
             count,
             sum: self.sum + other.sum,
+            origins: self.origins,
             means: [0, 1].map(|i| self.means[i] + gaps[i] * share),
             squares: [0, 1].map(|i| self.squares[i] + other.squares[i] + gaps[i] * gaps[i] * self.count * share),
             products: self.products + other.products + gaps[0] * gaps[1] * self.count * share,
@@ -138,6 +144,12 @@ impl AggregateUDFImpl for Moving {
             let order_bys = &[PhysicalSortExpr::new_default(arguments.exprs[0].clone())];
             return self.0.accumulator(AccumulatorArgs { order_bys, ..arguments });
         }
+        // DataFusion's own takes only doubles.
+        if let Some(statistic) = Statistic::named(self.name(), arguments.exprs.len())
+            && arguments.expr_fields.iter().any(|field| field.data_type().is_integer())
+        {
+            return moments::aggregate(statistic, arguments.exprs.len()).accumulator(arguments);
+        }
         self.0.accumulator(arguments)
     }
 
@@ -164,15 +176,18 @@ struct Frame {
 
 impl Accumulator for Frame {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        let columns = [cast(&values[0], &DataType::Float64)?, cast(&values[values.len() - 1], &DataType::Float64)?];
-        let columns = columns.each_ref().map(|column| column.as_primitive::<Float64Type>());
-        for (x, y) in columns[0].iter().zip(columns[1]) {
-            // Multiplying by zero gives zero for a finite value, and NaN for an infinity, whose variance is undefined.
-            let one = |(x, y): (f64, f64)| {
-                let squares = [x * 0.0, y * 0.0];
-                Moments { count: 1.0, sum: x, means: [x, y], squares, products: squares[0] + squares[1] }
-            };
-            let row = x.zip(y).map_or_else(Moments::default, one);
+        let columns = [&values[0], &values[values.len() - 1]];
+        let numbers = columns.map(Numbers::of);
+        for place in 0..columns[0].len() {
+            let mut row = Moments::default();
+            if columns.iter().all(|column| column.is_valid(place)) {
+                let pair = numbers.map(|column| column.split(place));
+                let (origins, means) = (pair.map(|(nearest, _)| nearest), pair.map(|(_, rest)| rest));
+                // Multiplying by zero gives zero for a finite value, and NaN for an infinity, whose variance is undefined.
+                let squares = pair.map(|(nearest, _)| nearest * 0.0);
+                row =
+                    Moments { count: 1.0, sum: pair[0].0, origins, means, squares, products: squares[0] + squares[1] };
+            }
             self.newer.push(row);
             self.newer_total = self.newer_total.with(row);
         }

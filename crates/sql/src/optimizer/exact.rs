@@ -274,6 +274,7 @@ pub fn operators(plan: LogicalPlan) -> Result<LogicalPlan> {
                             && let Some(statistic) = Statistic::named(it.func.name(), it.params.args.len()) =>
                     {
                         it.func = moments::aggregate(statistic, it.params.args.len());
+                        keep_longs(&mut it.params.args, &input);
                         true
                     }
                     Expr::AggregateFunction(it) => {
@@ -352,6 +353,17 @@ fn widen(function: &mut Arc<AggregateUDF>, arguments: &mut [Expr], distinct: &mu
     true
 }
 
+/// Gives a statistic its longs without their cast to a double, as a scan does.
+fn keep_longs(arguments: &mut [Expr], input: &DFSchema) {
+    for argument in arguments {
+        if let Expr::Cast(Cast { expr: long, .. }) = argument
+            && long.get_type(input).is_ok_and(|it| it == DataType::Int64)
+        {
+            *argument = std::mem::take(long);
+        }
+    }
+}
+
 /// Makes `first_value` pick the same one of rows that tie as a scan does. Returns whether it changed anything.
 fn break_ties(call: &mut AggregateFunctionParams) -> bool {
     let ([value], [order]) = (&call.args[..], &call.order_by[..]) else { return false };
@@ -388,6 +400,9 @@ fn fix_window(window: &mut WindowFunction, input: &DFSchema) -> Result<bool> {
         changed |= widen(function, args, distinct, input);
         let of_doubles = !*distinct && args.first().is_some_and(|first| is_double(first, input));
         if let Some(ours) = moving::instead_of(function, of_doubles) {
+            if Statistic::named(ours.name(), args.len()).is_some() {
+                keep_longs(args, input);
+            }
             (*function, changed) = (ours, true);
         }
     }
