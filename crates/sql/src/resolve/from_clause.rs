@@ -183,15 +183,25 @@ pub struct Relations {
 }
 
 impl Relations {
-    fn plan_as_usual(&self, relation: TableFactor, context: &mut dyn RelationPlannerContext) -> Result<LogicalPlan> {
+    fn plan_as_usual(
+        &self,
+        mut relation: TableFactor,
+        context: &mut dyn RelationPlannerContext,
+    ) -> Result<LogicalPlan> {
         // DataFusion would also look up the table that a `WITH` query hides, which would then count as read.
         if let TableFactor::Table { name, alias, args: None, .. } = &relation
             && let Some(rows) = context.get_cte(&context.object_name_to_table_reference(name.clone())?)
         {
             return alias.iter().try_fold(rows.clone(), with_alias);
         }
+        let with_names = match &mut relation {
+            TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. } => {
+                alias.take_if(|alias| !alias.columns.is_empty())
+            }
+            _ => None,
+        };
         self.is_handing_back.store(true, Relaxed);
-        context.plan(relation)
+        with_names.iter().try_fold(context.plan(relation)?, with_alias)
     }
 
     /// The columns of these items after a `FROM`, if they were noted.
@@ -239,13 +249,18 @@ impl RelationPlanner for Relations {
     }
 }
 
+/// Unlike DataFusion, it takes fewer names than columns, and leaves the last ones theirs.
 fn with_alias(rows: LogicalPlan, TableAlias { name, columns, .. }: &TableAlias) -> Result<LogicalPlan> {
     let (own, mut rows) = (rows.schema().columns(), LogicalPlanBuilder::from(rows));
     if !columns.is_empty() {
-        if columns.len() != own.len() {
+        if columns.len() > own.len() {
             return Err(invalid(format!("{name} has {} columns, but {} names for them", own.len(), columns.len())));
         }
-        rows = rows.project(own.into_iter().zip(columns).map(|(own, new)| Expr::Column(own).alias(&new.name.value)))?;
+        let named = |(place, own)| match columns.get::<usize>(place) {
+            Some(new) => Expr::Column(own).alias(&new.name.value),
+            None => Expr::Column(own),
+        };
+        rows = rows.project(own.into_iter().enumerate().map(named))?;
     }
     rows.alias(TableReference::bare(&*name.value))?.build()
 }

@@ -1,6 +1,6 @@
 //! Forms of `GROUP BY`, `HAVING`, `CASE` and window frames that DataFusion refuses, as the forms that it takes.
 
-use super::{Rewriter, number, output::without_quotes, take};
+use super::{Rewriter, number, output::in_one_spelling, take};
 use crate::{
     error::flow,
     functions,
@@ -60,12 +60,12 @@ impl Rewriter<'_> {
     /// `SELECT SUM(cost) AS cost ... HAVING cost > 5` tests the sum. Functions must have DataFusion's names by now.
     pub(super) fn resolve_aliases_in_having(&mut self, select: &mut Select) -> Result<()> {
         let Some(having) = &mut select.having else { return Ok(()) };
-        *having = without_quotes(take(having));
+        *having = in_one_spelling(take(having));
         let aliased = select.projection.iter().filter_map(|item| match item {
             SelectItem::ExprWithAlias { expr, alias } => Some((alias.value.as_str(), expr)),
             _ => None,
         });
-        let selected = aliased.clone().map(|(_, expr)| without_quotes(expr.clone())).collect();
+        let selected = aliased.clone().map(|(_, expr)| in_one_spelling(expr.clone())).collect();
         let mut resolver =
             AliasResolver { rewriter: self, aliases: aliased.collect(), selected, depth: 0, skipped_from: None };
         walk::visit_mut(having, &mut resolver).break_value().map_or(Ok(()), Err)

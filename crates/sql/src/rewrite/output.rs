@@ -37,9 +37,10 @@ pub(super) fn order_by_places(query: &mut Query) {
     if !orders.iter().any(|order| is_computed(&order.expr)) {
         return;
     }
-    let columns: Vec<_> = select.projection.iter().map(|item| column(item).map(in_one_spelling)).collect();
+    let plain = |expr: &Expr| in_one_spelling(without_brackets(expr.clone()));
+    let columns: Vec<_> = select.projection.iter().map(|item| column(item).map(plain)).collect();
     for order in orders {
-        let key = in_one_spelling(&order.expr);
+        let key = plain(&order.expr);
         let place = columns.iter().position(|column| column.as_ref() == Some(&key));
         let Some(place) = place.filter(|_| is_computed(&key)) else { continue };
         if !columns[..place].contains(&None) {
@@ -54,30 +55,32 @@ pub(super) fn order_by_places(query: &mut Query) {
     }
 }
 
-/// The expression without its brackets, the quotes of its columns, and the case of its functions.
-fn in_one_spelling(expr: &Expr) -> Expr {
-    let mut expr = expr.clone();
+fn without_brackets(mut expr: Expr) -> Expr {
     let _ = walk::visit_expressions_mut(&mut expr, |term| {
-        match term {
-            Expr::Nested(inner) => *term = take(inner),
-            Expr::Function(call) => call.name = Ident::new(call.name.to_string().to_ascii_lowercase()).into(),
-            _ => {}
+        if let Expr::Nested(inner) = term {
+            *term = take(inner);
         }
         ControlFlow::<()>::Continue(())
     });
-    without_quotes(expr)
+    expr
 }
 
-/// Quotes do not change which column a name means.
-pub(super) fn without_quotes(mut expr: Expr) -> Expr {
+/// The expression without the quotes of its columns, and with its functions in lower case. It means the same.
+pub(super) fn in_one_spelling(mut expr: Expr) -> Expr {
+    // DataFusion takes such a name for a variable unless it is quoted.
+    let unquote = |name: &mut Ident| name.quote_style = name.value.starts_with('@').then_some('"');
     let _ = walk::visit_expressions_mut(&mut expr, |term| {
-        let names = match term {
-            Expr::Identifier(name) => std::slice::from_mut(name),
-            Expr::CompoundIdentifier(names) => names,
-            _ => &mut [],
-        };
-        // DataFusion takes such a name for a variable unless it is quoted.
-        names.iter_mut().filter(|name| !name.value.starts_with('@')).for_each(|name| name.quote_style = None);
+        match term {
+            Expr::Identifier(name) => unquote(name),
+            Expr::CompoundIdentifier(names) => names.iter_mut().for_each(unquote),
+            Expr::Function(call) => {
+                if let [ast::ObjectNamePart::Identifier(name @ Ident { quote_style: None, .. })] = &mut call.name.0[..]
+                {
+                    name.value.make_ascii_lowercase();
+                }
+            }
+            _ => {}
+        }
         ControlFlow::<()>::Continue(())
     });
     expr
