@@ -12,4 +12,4 @@ back.
 **Test.** The script of this name, and `test_a_transaction_stops_at_an_error_and_settings_follow_it` in
 `cli/tests/clients/postgres/statements.py`.
 
-**Cost.** A session remembers 256 savepoints.
+**Cost.** A transaction may have 100,000 savepoints.

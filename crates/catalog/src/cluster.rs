@@ -75,6 +75,8 @@ pub struct Catalog {
     /// The [`crate::Receipt::user`] of each sender in `receipts_by_sender` that has one.
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub(crate) users_of_senders: Arc<BTreeMap<u64, u64>>,
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub(crate) former_tables: crate::former_tables::FormerTables,
 }
 
 impl Catalog {

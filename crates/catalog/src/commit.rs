@@ -484,6 +484,7 @@ impl Catalog {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;
                 retired.extend(table.files());
                 self.revoke_all(&table.spec.name);
+                self.remember_dropped(&table);
                 if self.dropped_logs.len() >= DROPPED_LOGS_KEPT {
                     self.dropped_logs = self.dropped_logs.without_min().1;
                 }

@@ -18,6 +18,7 @@ mod dropped;
 mod erasure;
 mod expiry;
 mod forget;
+mod former_tables;
 mod history;
 mod id_window;
 mod keyed;

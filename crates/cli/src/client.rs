@@ -52,7 +52,9 @@ impl Failure {
             Some(Code::Overloaded | Code::Unavailable) => Self::Busy(message),
             Some(Code::OutcomeUnknown | Code::Internal) | None => Self::Unknown(message),
             Some(Code::Unauthenticated) => Self::Denied("give a valid token, by --token-file or BATON_TOKEN".into()),
-            Some(Code::Forbidden | Code::Deadline | Code::Cancelled) => Self::Denied(message),
+            Some(Code::Forbidden | Code::Deadline | Code::Cancelled | Code::MissingData | Code::Stale) => {
+                Self::Denied(message)
+            }
             Some(_) => Self::Refused(message),
         }
     }

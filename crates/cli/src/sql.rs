@@ -16,7 +16,8 @@ use std::{
     pin::pin,
     time::{Duration, Instant},
 };
-use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
 /// How much longer than its query a statement may take, since servers fetch its files before it is committed.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(900);
@@ -28,9 +29,6 @@ const POLL_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// How long a statement that has been cancelled waits to learn its outcome.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Tells a running statement of Ctrl-C.
-static INTERRUPTED: Notify = Notify::const_new();
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,18 +91,13 @@ enum Format {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = Client::new(&args.connection)?;
     match &args.query {
-        Some(query) if baton_api::is_change(query) => ask_unless_interrupted(&client, &args, query).await.map(drop),
-        Some(query) => ask(&client, &args, query).await,
+        Some(query) if baton_api::is_change(query) => ask_all(&client, &args, [query.as_str()]).await,
+        Some(query) => ask(&client, &args, query, &CancellationToken::new()).await,
         None if io::stdin().is_terminal() => shell(&client, &args).await,
         None => {
             let script = io::read_to_string(io::stdin()).context("cannot read standard input")?;
             let (statements, rest) = split_script(&script);
-            let mut goes_on = true;
-            for statement in statements.into_iter().chain(rest) {
-                anyhow::ensure!(goes_on, "the rest of the script was cancelled");
-                goes_on = ask_unless_interrupted(&client, &args, statement).await?;
-            }
-            Ok(())
+            ask_all(&client, &args, statements.into_iter().chain(rest)).await
         }
     }
 }
@@ -127,16 +120,9 @@ async fn shell(client: &Client, args: &Args) -> anyhow::Result<()> {
         let (statements, None) = split_script(&text) else { continue };
         editor.add_history_entry(text.trim())?;
         _ = editor.append_history(&history);
-        for (place, statement) in statements.iter().enumerate() {
-            match ask_unless_interrupted(client, args, statement).await {
-                Ok(true) => continue,
-                Ok(false) => {}
-                Err(error) => eprintln!("error: {error:#}"),
-            }
-            if place + 1 < statements.len() {
-                eprintln!("the statements after it were not run");
-            }
-            break;
+        let rest = if statements.len() > 1 { "\nNo statement after that one was run." } else { "" };
+        if let Err(error) = ask_all(client, args, statements).await {
+            eprintln!("error: {error:#}{rest}");
         }
         text.clear();
     }
@@ -149,7 +135,7 @@ fn describe(table: &str) -> String {
     }
 }
 
-async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
+async fn ask(client: &Client, args: &Args, query: &str, stop: &CancellationToken) -> anyhow::Result<()> {
     let mut body = json!({
         "query": query,
         "allow_partial": args.allow_partial,
@@ -168,12 +154,13 @@ async fn ask(client: &Client, args: &Args, query: &str) -> anyhow::Result<()> {
     let (started, is_change) = (Instant::now(), baton_api::is_change(query));
     let answer = if is_change {
         let timeout = args.timeout.map_or(baton_broker::QueryOptions::LONGEST_LEASED, Span::duration) + COMMIT_TIMEOUT;
-        change(client, body, timeout).await
+        change(client, body, timeout, stop).await
     } else if args.is_async {
         ask_asynchronously(client, &body).await.map_err(of_query)
     } else {
         let timeout = args.timeout.map_or(DEFAULT_TIMEOUT, Span::duration) + Duration::from_secs(30);
-        client.send(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)).await.map_err(of_query)
+        let answer = client.send(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout));
+        stop.run_until_cancelled(answer).await.context("cancelled")?.map_err(of_query)
     };
     let (answer, elapsed) = (answer?, started.elapsed());
     let names: Vec<_> = items(&answer["columns"]).map(|column| column["name"].as_str().unwrap_or("")).collect();
@@ -214,29 +201,38 @@ fn of_query(failure: impl std::fmt::Display) -> anyhow::Error {
 }
 
 /// Sends a statement. Ctrl-C asks the broker to cancel it, and only the broker's reply tells whether that came in time.
-async fn change(client: &Client, mut body: Value, timeout: Duration) -> anyhow::Result<Value> {
+async fn change(
+    client: &Client,
+    mut body: Value,
+    timeout: Duration,
+    stop: &CancellationToken,
+) -> anyhow::Result<Value> {
     let label = format!("baton-sql-{:016x}", rand::random::<u64>());
     body["label"] = label.as_str().into();
     let mut reply = pin!(client.change(client.request(Method::POST, &["sql"]).json(&body).timeout(timeout)));
     tokio::select! {
         reply = &mut reply => return Ok(reply?),
-        () = INTERRUPTED.notified() => {}
+        () = stop.cancelled() => {}
     }
     let cancel = client.send(client.request(Method::DELETE, &["queries", &label]).timeout(CANCEL_TIMEOUT));
     let (_, reply) = tokio::join!(cancel, tokio::time::timeout(CANCEL_TIMEOUT, reply));
     Ok(reply.map_err(|_| Failure::Unknown(format!("the broker has not answered the cancellation{LOOK_FIRST}")))??)
 }
 
-/// Runs one statement until it ends or Ctrl-C stops it. Returns whether further ones should follow.
-async fn ask_unless_interrupted(client: &Client, args: &Args, query: &str) -> anyhow::Result<bool> {
-    let (interrupted, mut asking) = (machine::stop_requested()?, pin!(ask(client, args, query)));
-    tokio::select! {
-        biased;
-        answered = &mut asking => return answered.map(|()| true),
-        () = interrupted => INTERRUPTED.notify_waiters(),
+/// Runs statements in turn, until one fails or Ctrl-C comes.
+async fn ask_all(client: &Client, args: &Args, statements: impl IntoIterator<Item = &str>) -> anyhow::Result<()> {
+    // A task of its own listens, since printing blocks this one.
+    let (signal, stop, mut listener) = (machine::stop_requested()?, CancellationToken::new(), JoinSet::new());
+    let stopper = stop.clone();
+    listener.spawn(async move {
+        signal.await;
+        stopper.cancel();
+    });
+    for statement in statements {
+        anyhow::ensure!(!stop.is_cancelled(), "cancelled");
+        ask(client, args, statement, &stop).await?;
     }
-    anyhow::ensure!(args.is_async || baton_api::is_change(query), "cancelled");
-    asking.await.map(|()| false)
+    Ok(())
 }
 
 /// A line for each table that a reply lists as stale.

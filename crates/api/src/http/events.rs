@@ -1,7 +1,7 @@
 //! Appends events to the built-in log. Events are not validated here: the ingester rejects the bad ones, by offset.
 
 use super::{
-    guard::TableWriter,
+    guard::{Known, TableWriter},
     idempotency::{bare_key, request_key},
     message::{self, Options, Reply},
 };
@@ -94,11 +94,12 @@ pub async fn append(
     let sender =
         (by.caller.catalog.format >= Format::V0_4_1).then(|| AppendSender { clock: SystemEnv.now(), names_producer });
     let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal, sender };
+    if let Some(reply) = reply_of_former_table(&by, &table, target.partition, &options, &events).await? {
+        return Ok(reply.into());
+    }
     if is_routed {
         let (ranges, logged_at) = send_routed(&by.service, table, options, events.into()).await?;
-        let ranges: Vec<_> = ranges.into_iter().map(describe).collect();
-        let logged_at = (logged_at > 0).then(|| time::format(logged_at));
-        return Ok(json!({"partitions": ranges, "logged_at": logged_at}).into());
+        return Ok(describe_routed(ranges, logged_at).into());
     }
     let offsets = send(&by.service, table, Partition(partition), options, &events).await?;
     Ok(describe((Partition(partition), offsets)).into())
@@ -106,6 +107,36 @@ pub async fn append(
 
 fn describe((partition, offsets): (Partition, Offsets)) -> serde_json::Value {
     json!({"partition": partition, "from": offsets.start, "to": offsets.end})
+}
+
+fn describe_routed(ranges: Vec<(Partition, Offsets)>, logged_at: Millis) -> serde_json::Value {
+    let ranges: Vec<_> = ranges.into_iter().map(describe).collect();
+    json!({"partitions": ranges, "logged_at": (logged_at > 0).then(|| time::format(logged_at))})
+}
+
+/// The first reply to an append with a key, if that went to a dropped table of this name. A producer, unlike a key, may start
+/// again for the new table.
+async fn reply_of_former_table(
+    by: &Known,
+    table: &Table,
+    partition: Option<u32>,
+    options: &AppendOptions,
+    events: &[Bytes],
+) -> Result<Option<serde_json::Value>, ApiError> {
+    for former in by.caller.catalog.former_tables(table).filter(|_| options.own_producer.is_some()) {
+        let only_repeats = AppendOptions { in_saved_run: false, refusal: Some("it is new".into()), ..options.clone() };
+        let Some(partition) = partition.map(Partition) else {
+            match by.service.log.append_routed(former.id, former.partitions, only_repeats, Vec::new()).await? {
+                RoutedReply::Appended { ranges, logged_at } => return Ok(Some(describe_routed(ranges, logged_at))),
+                _ => continue,
+            }
+        };
+        match by.service.log.append(former.id, partition, only_repeats, events).await {
+            Err(LogError::Invalid(_)) => {}
+            offsets => return Ok(Some(describe((partition, offsets?)))),
+        }
+    }
+    Ok(None)
 }
 
 /// What the log must go on from to take a partition's appends.

@@ -5,6 +5,7 @@ use super::{
     commands::Sql,
     link::Link,
     settings::Settings,
+    tokens::Tokens,
 };
 use crate::{
     ApiError, Caller, Code, Credential, LOOK_FIRST, MAY_YET_HAPPEN, Query, Service,
@@ -235,7 +236,11 @@ impl Runner {
         let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
         let (service, query) = (&self.service, self.query(&text));
         // Elsewhere, the same names stand for Druid's tables, which have other rows.
-        if self.ask_catalog(sql, &text, None).await?.is_some() {
+        let names_schema = || Tokens::new(&text).any(|token| token.name().eq_ignore_ascii_case("information_schema"));
+        if sql.may_be_for_catalog
+            && off_network_thread(text.len(), names_schema)
+            && self.ask_catalog(sql, &text, None).await?.is_some()
+        {
             return Err(
                 Code::Unsupported.because("a query of PostgreSQL's catalog cannot be part of a view, or fill a table")
             );

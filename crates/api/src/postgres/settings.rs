@@ -49,7 +49,7 @@ pub const DEFAULT: &str = "default";
 /// Longer values are refused, so that a session's settings stay small.
 pub const MAX_VALUE_BYTES: usize = 256;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Values {
     pub zone: Option<Zone>,
     /// The `statement_timeout`. `None` means the broker's default.
@@ -183,6 +183,7 @@ pub struct Settings {
 }
 
 /// The settings at a savepoint.
+#[derive(PartialEq)]
 pub struct SavedSettings {
     current: Values,
     lasting: Values,

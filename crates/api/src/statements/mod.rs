@@ -138,14 +138,13 @@ impl Statement<'_> {
 
     async fn create_view(&self, may_replace: bool) -> Result<Prepared, ApiError> {
         let Self { service, change: Change { name, columns: names, .. }, query, .. } = self;
-        let quoted: Vec<_> = names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\""))).collect();
-        let sql = match &quoted[..] {
-            [] => query.text.to_owned(),
-            quoted => {
-                // An error names its place in the user's own text.
-                service.run(query, |snapshot| service.engine.describe(query.text, &[], snapshot)).await?;
-                format!("SELECT * FROM (\n{}\n) AS renamed ({})", query.text, quoted.join(", "))
-            }
+        let sql = if names.is_empty() {
+            query.text.to_owned()
+        } else {
+            let own = service.run(query, |snapshot| service.engine.describe(query.text, &[], snapshot)).await?.value;
+            let columns = columns::of_result(&own.schema, names)?;
+            let quoted: Vec<_> = columns.iter().map(|it| format!("\"{}\"", it.name.replace('"', "\"\""))).collect();
+            format!("SELECT * FROM (\n{}\n) AS renamed ({})", query.text, quoted.join(", "))
         };
         let description = service.run(query, |snapshot| service.engine.describe(&sql, &[], snapshot)).await?.value;
         if !description.parameters.is_empty() {

@@ -241,7 +241,11 @@ impl Planner {
             (0..count).filter(|place| parameters[*place] == Some(Type::INT8)).filter(is_quantity).collect();
         let beside_sums = long_quantities.iter().copied().filter(|place| inferred[*place].is_beside_sum).collect();
         // No slot has the type of an interval. The caller writes it into the text, and describes that.
-        let slot = |kind: &Option<Type>| Argument::Slot(kind.filter(|it| *it != Type::INTERVAL).map(parameter_type));
+        let slot = |kind: &Option<Type>| match *kind {
+            None | Some(Type::INTERVAL) => Argument::Slot(None),
+            Some(array) if array.is_array() => Argument::Slot(parameter_type(array.element()).array()),
+            Some(kind) => Argument::Slot(Some(parameter_type(kind))),
+        };
         query.parameters = parameters.iter().map(slot).collect();
         let resolved = self.resolve(&query, Some(0), snapshot)?;
         let fields = resolved.logical.schema().fields().iter().enumerate();

@@ -113,7 +113,7 @@ impl Session {
                 "ROLLBACK".into()
             }
             Command::Savepoint(name) => {
-                self.transaction.save(name, &mut self.runner.settings);
+                self.transaction.save(name, &mut self.runner.settings)?;
                 "SAVEPOINT".into()
             }
             Command::Release(name) => self.transaction.release(name).map(|()| "RELEASE".into())?,

@@ -4,10 +4,14 @@ use crate::{
     ApiError, Code,
     postgres::settings::{SavedSettings, Settings},
 };
+use baton_types::in_flight::Reservation;
 use pgwire::messages::response::TransactionStatus;
+use std::sync::Arc;
 
-/// Beyond this many savepoints an old one is forgotten, since some drivers make one for each statement and release none.
-const MAX_SAVEPOINTS: usize = 256;
+const MAX_SAVEPOINTS: usize = 100_000;
+/// About the most memory of a savepoint, and of the settings that it shares with its neighbours.
+const SAVEPOINT_BYTES: usize = 192;
+const SETTINGS_BYTES: usize = 6 << 10;
 
 /// Statements that are sent together without `BEGIN` count as one transaction too, as they do in PostgreSQL.
 #[derive(Default)]
@@ -31,7 +35,8 @@ pub enum State {
 struct Savepoint {
     name: String,
     changes: usize,
-    settings: SavedSettings,
+    settings: Arc<SavedSettings>,
+    _held: Reservation,
 }
 
 fn nothing_undone() -> ApiError {
@@ -60,12 +65,18 @@ impl Transaction {
         if self.changes > 0 { Err(nothing_undone()) } else { Ok(()) }
     }
 
-    pub fn save(&mut self, name: &str, settings: &mut Settings) {
+    /// Some drivers make a savepoint for each statement and release none, so there may be many.
+    pub fn save(&mut self, name: &str, settings: &mut Settings) -> Result<(), ApiError> {
         if self.savepoints.len() >= MAX_SAVEPOINTS {
-            self.savepoints.remove(self.savepoints.iter().position(|it| it.name == name).unwrap_or(0));
+            return Err(Code::TooLarge.because("this transaction has too many savepoints; release some"));
         }
         settings.fix_access_mode();
-        self.savepoints.push(Savepoint { name: name.into(), changes: self.changes, settings: settings.save() });
+        let saved = settings.save();
+        let shared = self.savepoints.last().map(|it| it.settings.clone()).filter(|it| **it == saved);
+        let _held = Reservation::new(SAVEPOINT_BYTES + if shared.is_some() { 0 } else { SETTINGS_BYTES })?;
+        let settings = shared.unwrap_or_else(|| saved.into());
+        self.savepoints.push(Savepoint { name: name.into(), changes: self.changes, settings, _held });
+        Ok(())
     }
 
     fn find(&self, name: &str) -> Result<usize, ApiError> {

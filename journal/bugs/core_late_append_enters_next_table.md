@@ -1,0 +1,14 @@
+# A late append entered the next table of its name
+
+**How it showed.** After a drop and a creation, the repeat of an acknowledged append put its events into the new table.
+
+**Found by** the independent search for bugs at 92073b48.
+
+**Cause.** The log knows a key together with its table's id.
+
+**Fix.** The catalog remembers a name's last four dropped tables for a day, and the log is first asked whether one of those took the key.
+Hashing the name in the log would change the ids of the receipts that it has stored.
+
+**Test.** The script of this name.
+
+**Cost.** Format 10. For a day, each append with a key asks the log once more for each such table. Not measured.
