@@ -312,6 +312,9 @@ impl Filter {
             Self::Bound { alpha_numeric: true, .. } => return Err(unsupported("the ordering alphanumeric")),
             Self::Bound { dimension, lower, upper, lower_strict, upper_strict, ordering, extraction_fn, .. } => {
                 let (term, is_numeric) = (value(dimension, extraction_fn)?, is_numeric(ordering.as_deref())?);
+                // To this filter of Druid's, a null string is below all others. A null number matches nothing.
+                let is_null =
+                    (lower.is_none() && term.kind == ColumnType::String).then(|| format!("{} IS NULL", term.sql));
                 let has_written_time = lower.iter().chain(upper).any(|bound| written_time(bound).is_some());
                 let term = match &term.times {
                     Some(times) if is_numeric || has_written_time || times.pattern.is_some() => term,
@@ -319,7 +322,8 @@ impl Filter {
                     _ if term.kind == ColumnType::Boolean => term,
                     _ => term.to(ColumnType::String),
                 };
-                between(&term, (lower, *lower_strict), (upper, *upper_strict))?
+                let inside = between(&term, (lower, *lower_strict), (upper, *upper_strict))?;
+                if let Some(is_null) = is_null { joined(vec![is_null, inside], "OR") } else { inside }
             }
             Self::Null { column } => format!("{} IS NULL", names(column)?.sql),
             Self::ArrayContainsElement { column, element_match_value_type, element_match_value } => {

@@ -198,7 +198,7 @@ impl TopN {
     fn order(metric: &Json, select: &Select, is_inverted: bool) -> Result<Vec<String>> {
         check_wrappings(metric, "metric")?;
         Ok(match spelled_out(metric, "numeric", "metric")? {
-            Metric::Numeric { metric } => vec![directed(&select.find(&metric)?.sql, !is_inverted)],
+            Metric::Numeric { metric } => vec![directed(&select.find(&metric)?.sql, !is_inverted) + " NULLS LAST"],
             Metric::Inverted { metric } => Self::order(&metric, select, !is_inverted)?,
             // Druid puts a null dimension first even when the order is inverted.
             Metric::Dimension { ordering } => {

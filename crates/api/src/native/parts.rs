@@ -278,7 +278,7 @@ impl Columns<'_> {
             };
             return Ok((name.unwrap_or(own), Term::new(sql, inner.kind)));
         }
-        let Aggregator { kind, name, field_name, fields, .. } = read(given.clone())?;
+        let Aggregator { kind, name, field_name, fields, by_row, .. } = read(given.clone())?;
         let input = || match (&field_name, &fields[..]) {
             (Some(column), []) => self.column(column),
             (None, [dimension]) => Ok(self.dimension(dimension)?.1),
@@ -290,6 +290,11 @@ impl Columns<'_> {
         let (function, to) = match (kind.as_str(), typed) {
             // pydruid gives every count a `fieldName`, and Druid counts rows all the same.
             ("count", _) if fields.is_empty() => return Ok((name, Term::new("COUNT(*)".into(), Long))),
+            // Null is one more value, so it gets a text that no other has.
+            ("cardinality", _) if super::flag("byRow", &by_row)? == Some(true) => {
+                let marked = format!("COALESCE('=' || {}, '')", input()?.scalar()?.to(String).sql);
+                return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({marked})"), Long)));
+            }
             ("cardinality" | "hyperUnique" | "thetaSketch" | "HLLSketchBuild", _) => {
                 return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.sql), Long)));
             }
@@ -350,13 +355,17 @@ impl Extraction {
                 format!("SUBSTRING({it}, {index} + 1, {})", length.unwrap_or(i32::MAX as u32))
             }
             Self::Regex { expr, index } => {
-                format!("COALESCE(REGEXP_EXTRACT({it}, {}, {}), {it})", text(expr), index.unwrap_or(1))
+                let (pattern, group) = (text(expr), index.unwrap_or(1));
+                format!(
+                    "CASE WHEN REGEXP_LIKE({it}, {pattern}) THEN REGEXP_EXTRACT({it}, {pattern}, {group}) ELSE {it} END"
+                )
             }
             Self::TimeFormat { format, time_zone } => {
-                let [format, zone] = [format, time_zone].map(|it| it.as_deref().map_or("NULL".into(), text));
+                let [pattern, zone] = [format, time_zone].map(|it| it.as_deref().map_or("NULL".into(), text));
                 let Times { column, .. } =
                     value.times.ok_or_else(|| unsupported("timeFormat of a column that has no times"))?;
-                format!("TIME_FORMAT({column}, {format}, {zone})")
+                let written = format!("TIME_FORMAT({column}, {pattern}, {zone})");
+                if format.is_some() { written } else { format!("REPLACE({written}, '+00:00', 'Z')") }
             }
         };
         Ok(Term::new(sql, ColumnType::String))
@@ -382,8 +391,10 @@ struct Aggregator {
     field_name: Option<String>,
     #[serde(default, alias = "fieldNames")]
     fields: Vec<Json>,
-    // These fields are accepted and ignored: they tune a sketch or a buffer, or mean nothing with one column.
-    #[serde(rename = "byRow", alias = "isInputHyperUnique", alias = "isInputThetaSketch", alias = "tgtHllType")]
+    #[serde(default)]
+    by_row: Json,
+    // These fields are accepted and ignored: they tune a sketch or a buffer.
+    #[serde(rename = "isInputHyperUnique", alias = "isInputThetaSketch", alias = "tgtHllType")]
     _form: Option<Json>,
     #[serde(rename = "size", alias = "lgK", alias = "maxStringBytes")]
     _size: Option<u64>,
