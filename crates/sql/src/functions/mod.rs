@@ -24,7 +24,7 @@ pub mod series;
 mod simple_pattern;
 mod text;
 pub mod time;
-mod to_char;
+pub mod to_char;
 mod url;
 mod vectorized;
 mod whole_columns;

@@ -128,11 +128,13 @@ pub struct Template {
     items: Vec<Item>,
     /// A length of wall time over which the text does not change.
     pub finest: Millis,
+    /// Whether it has `TH` or `FM` where they do not work as in PostgreSQL. Only stored expressions may have that.
+    pub has_odd_modifier: bool,
 }
 
 impl Template {
     pub fn parse(mut text: &str) -> Result<Self> {
-        let (mut template, mut is_quoted) = (Self { items: Vec::new(), finest: DAY }, false);
+        let (mut template, mut is_quoted) = (Self { items: Vec::new(), finest: DAY, has_odd_modifier: false }, false);
         loop {
             let mut rest = text;
             // `TM` asks for the locale's names, which are English here, without padding.
@@ -144,7 +146,11 @@ impl Template {
                     return Err(invalid(format!("TO_CHAR does not take {name}; put plain text in double quotes")));
                 }
                 let is_padded = !(is_filled || is_translated && matches!(field, Field::Word(..)));
-                template.items.push(Item::Field { field, case, is_padded, ordinal: Case::take(&mut rest, "TH") });
+                let ordinal = Case::take(&mut rest, "TH");
+                let is_fraction = length < SECOND;
+                template.has_odd_modifier |=
+                    ordinal.is_some() && (is_fraction || name == "TZM") || is_filled && name == "TZM";
+                template.items.push(Item::Field { field, case, is_padded, ordinal });
                 (template.finest, text) = (template.finest.min(length), rest);
                 continue;
             }

@@ -118,6 +118,18 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
         let message = format!("a string follows another{}; join them with ||, or write AS", pair[1].span.start);
         return Err(carry(QueryError::Syntax(message)));
     }
+    // The parser would read `INTERVAL(3) '1 day'` as three seconds with an alias.
+    for run in tokens.windows(5) {
+        if let [Token::Word(word), Token::LParen, _, Token::RParen, last] = [0, 1, 2, 3, 4].map(|at| &run[at].token)
+            && word.keyword == Keyword::INTERVAL
+            && is_string(last)
+        {
+            return Err(carry(QueryError::Syntax(format!(
+                "write the INTERVAL{} without a precision",
+                run[0].span.start
+            ))));
+        }
+    }
     bounds::check_tokens(&tokens)?;
     crate::typing::nested::syntax::list_members(&mut tokens);
     Ok(tokens)

@@ -32,6 +32,11 @@ const TAKE_NULL_TREATMENT: &str = "array_agg first_value lag last_value lead nth
 const TAKE_SIZES: &str = "array_agg array_concat_agg ds_hll ds_quantiles_sketch ds_theta tdigest_generate_sketch";
 const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont mode percentile_cont percentile_disc quantile_cont";
 
+/// The aggregates that choose a row by a rule of their own, whatever the order.
+const IGNORE_ORDER: &str = "any_value arg_max arg_min earliest earliest_by latest latest_by max_by min_by";
+/// Other dialects' kinds of join, which the parser takes for an alias of the table before them.
+const JOIN_MODIFIERS: [&str; 4] = ["ALL", "ANY", "PASTE", "POSITIONAL"];
+
 /// Refuses all syntax in `tree` that is not known to be answered rightly.
 pub fn check(tree: &impl Visit) -> Result<()> {
     walk::visit(tree, &mut Checker).break_value().map_or(Ok(()), Err)
@@ -199,6 +204,11 @@ fn select(select: &Select) -> Result<()> {
     let (None | Some(Distinct::All | Distinct::Distinct | Distinct::On(_))) = distinct;
     let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = group_by;
     modifiers.first().map_or(Ok(()), refuse)?;
+    if matches!(group_by, GroupByExpr::All(_)) && has_only_constant_keys(projection) {
+        return Err(invalid(
+            "GROUP BY ALL would group only by constants, and so give no row for no input; leave it out",
+        ));
+    }
     for NamedWindowDefinition(_, definition) in named_window {
         match definition {
             NamedWindowExpr::WindowSpec(it) => window(it)?,
@@ -207,6 +217,24 @@ fn select(select: &Select) -> Result<()> {
     }
     projection.iter().try_for_each(select_item)?;
     from.iter().try_for_each(joins)
+}
+
+/// Whether some of the items have no aggregate, and none of those reads a column.
+fn has_only_constant_keys(items: &[SelectItem]) -> bool {
+    let has = |item: &SelectItem, is_it: fn(&Expr) -> bool| {
+        let check = |term: &Expr| if is_it(term) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        walk::visit_expressions(item, check).is_break()
+    };
+    let is_aggregate = |term: &Expr| {
+        let Expr::Function(call) = term else { return false };
+        functions::aggregate_name(rewrite::function_behind(&call.name.to_string().to_ascii_lowercase())).is_some()
+    };
+    let is_constant = |item: &SelectItem| {
+        matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+            && !has(item, |term| matches!(term, Expr::Identifier(_) | Expr::CompoundIdentifier(_)))
+    };
+    let keys: Vec<_> = items.iter().filter(|item| !has(item, is_aggregate)).collect();
+    !keys.is_empty() && keys.len() < items.len() && keys.into_iter().all(is_constant)
 }
 
 fn select_item(item: &SelectItem) -> Result<()> {
@@ -238,8 +266,18 @@ fn select_item(item: &SelectItem) -> Result<()> {
 
 fn joins(TableWithJoins { relation: _, joins }: &TableWithJoins) -> Result<()> {
     use JoinOperator as Kind;
-    joins.iter().try_for_each(|Join { relation: _, global, join_operator }| match join_operator {
+    joins.iter().try_for_each(|Join { relation, global, join_operator }| match join_operator {
         _ if *global => refuse("GLOBAL JOIN"),
+        Kind::Join(JoinConstraint::None) | Kind::Inner(JoinConstraint::None)
+            if matches!(
+                relation,
+                TableFactor::Table { args: None, .. }
+                    | TableFactor::Derived { lateral: false, .. }
+                    | TableFactor::NestedJoin { .. }
+            ) =>
+        {
+            Err(invalid("a JOIN needs ON or USING; to pair each row with every other, write CROSS JOIN"))
+        }
         Kind::Join(_) | Kind::Inner(_) | Kind::CrossJoin(JoinConstraint::None) => Ok(()),
         Kind::Left(on) | Kind::LeftOuter(on) | Kind::Right(on) | Kind::RightOuter(on) | Kind::FullOuter(on) => {
             absent([(*on == JoinConstraint::None, "an outer join without ON")])
@@ -310,7 +348,10 @@ fn table(table: &TableFactor) -> Result<()> {
 }
 
 fn table_alias(alias: Option<&TableAlias>) -> Result<()> {
-    let Some(TableAlias { explicit: _, name: _, columns, at }) = alias else { return Ok(()) };
+    let Some(TableAlias { explicit, name, columns, at }) = alias else { return Ok(()) };
+    if !explicit && name.quote_style.is_none() && JOIN_MODIFIERS.iter().any(|it| name.value.eq_ignore_ascii_case(it)) {
+        return refuse(format!("{name} JOIN, or {name} as an alias without AS,"));
+    }
     let has_type = columns.iter().any(|ast::TableAliasColumnDef { name: _, data_type }| data_type.is_some());
     absent([(at.is_some(), "AT after an alias"), (has_type, "a type in a table's alias")])
 }
@@ -376,6 +417,11 @@ fn expression(expr: &Expr) -> Result<()> {
         Expr::BinaryOp { left, op, right } if is_comparison(op) => unchained([left, right]),
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => unchained([left, right]),
         Expr::IsNull(operand) | Expr::IsNotNull(operand) => unchained([operand]),
+        Expr::BinaryOp { left: _, op: BinaryOperator::BitwiseOr, right }
+            if matches!(**right, Expr::BinaryOp { op: BinaryOperator::BitwiseAnd, .. }) =>
+        {
+            Err(invalid("SQLs differ in whether | or & comes first; write brackets"))
+        }
         Expr::BinaryOp { left, op, right } => operator(op).and_then(|()| apart_from_concatenation(op, [left, right])),
         Expr::AnyOp { left, compare_op, right: _, is_some: _ } | Expr::AllOp { left, compare_op, right: _ }
             if is_comparison(compare_op) =>
@@ -503,6 +549,13 @@ fn call(function: &Function) -> Result<()> {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(size)) if is_sized && place > 0 && !is_constant(size) => {
                 return Err(invalid(format!("argument {} of {name} must be a constant", place + 1)));
             }
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(literal)))
+                if written == "to_char"
+                    && let (1, Value::SingleQuotedString(template)) = (place, &literal.value)
+                    && functions::to_char::Template::parse(template).is_ok_and(|it| it.has_odd_modifier) =>
+            {
+                refuse("in TO_CHAR, TH after a fraction or TZM, or FM before TZM,")?
+            }
             FunctionArg::Unnamed(FunctionArgExpr::Expr(_)) => {}
             FunctionArg::Unnamed(FunctionArgExpr::Wildcard)
                 if written == "count" && !is_distinct && args.len() == 1 => {}
@@ -515,7 +568,9 @@ fn call(function: &Function) -> Result<()> {
         }
     }
     clauses.iter().try_for_each(|clause| match clause {
-        FunctionArgumentClause::OrderBy(keys) => needs(true, is_aggregate, "ORDER BY").and_then(|()| order(keys)),
+        FunctionArgumentClause::OrderBy(keys) => {
+            needs(true, is_aggregate && !is_listed(IGNORE_ORDER, &written), "ORDER BY").and_then(|()| order(keys))
+        }
         FunctionArgumentClause::IgnoreOrRespectNulls(_) => needs(true, treats_nulls, "IGNORE NULLS or RESPECT NULLS"),
         FunctionArgumentClause::JsonReturningClause(_) if meant == json::VALUE_FUNCTION && clauses.len() == 1 => Ok(()),
         other => refuse(format!("{} in a call of {name}", excerpt(other))),

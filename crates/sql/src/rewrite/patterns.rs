@@ -6,13 +6,28 @@ use datafusion::{
     error::Result,
     sql::sqlparser::ast::{BinaryOperator, Expr},
 };
-use regex_syntax::ast::{AssertionKind, Ast, parse::Parser};
+use regex_syntax::ast::{AssertionKind, Ast, ClassSetItem, Visitor, parse::Parser, visit};
+use std::ops::Range;
 
 /// A longer pattern, or one that spells out more texts, stays a regular expression.
 const MAX_PLAIN_BYTES: usize = 1 << 10;
 const MAX_TEXTS: usize = 32;
 /// So does one with more texts to search for, as in 0.3.0. As a summary's key, one call answers more conditions than `LIKE`s do.
 const MAX_SEARCHES: usize = 4;
+
+/// The named classes that go beyond ASCII in PostgreSQL, and not in our regex engine.
+const NAMED_CLASSES: [(&str, &str); 10] = [
+    ("alnum", r"\p{Alphabetic}\d"),
+    ("alpha", r"\p{Alphabetic}"),
+    ("cntrl", r"\p{Cc}"),
+    ("graph", r"[^\s\p{Cc}\p{Cn}]"),
+    ("lower", r"\p{Lowercase}"),
+    ("print", r"[^\p{Cc}\p{Cn}\p{Zl}\p{Zp}]"),
+    ("punct", r"[^\s\d\p{Cc}\p{Cn}\p{Alphabetic}]"),
+    ("space", r"\s"),
+    ("upper", r"\p{Uppercase}"),
+    ("word", r"\w"),
+];
 
 #[derive(Clone, Copy)]
 pub struct Operator {
@@ -49,6 +64,7 @@ impl Rewriter<'_> {
         let case = if operator.ignores_case { "i" } else { "" };
         let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
         let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
+        let pattern = self.with_unicode_classes(pattern)?;
         self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
     }
 
@@ -59,7 +75,10 @@ impl Rewriter<'_> {
             return Err(invalid("SUBSTRING would take this number in quotes for a pattern; leave out the quotes"));
         }
         let group = u8::from(Parser::new().parse(pattern).is_ok_and(|it| has_group(&it)));
-        self.expand(&format!("regexp_extract($1, $2, {group})"), [value, string(format!("(?s){pattern}"))])
+        self.expand(
+            &format!("regexp_extract($1, $2, {group})"),
+            [value, string(format!("(?s){}", with_unicode_classes(pattern)))],
+        )
     }
 
     /// PostgreSQL's `REGEXP_REPLACE(value, pattern, replacement, 'g')`. `literals` are its last two arguments.
@@ -83,8 +102,48 @@ impl Rewriter<'_> {
                 _ => ours.push(character),
             }
         }
+        let pattern = self.with_unicode_classes(pattern)?;
         self.expand(&format!("regexp_replace($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
     }
+
+    fn with_unicode_classes(&mut self, pattern: Expr) -> Result<Expr> {
+        if let Some(written) = text(&pattern) {
+            return Ok(string(with_unicode_classes(written)));
+        }
+        let replace = |form, (name, members): &(&str, &str)| format!("replace({form}, '[:{name}:]', '{members}')");
+        self.expand(&NAMED_CLASSES.iter().fold("$1".to_owned(), replace), [pattern])
+    }
+}
+
+fn with_unicode_classes(pattern: &str) -> String {
+    struct Found(Vec<Range<usize>>);
+    impl Visitor for Found {
+        type Output = Vec<Range<usize>>;
+        type Err = ();
+
+        fn visit_class_set_item_pre(&mut self, item: &ClassSetItem) -> Result<(), ()> {
+            if let ClassSetItem::Ascii(class) = item {
+                self.0.push(class.span.start.offset..class.span.end.offset);
+            }
+            Ok(())
+        }
+
+        fn finish(self) -> Result<Self::Output, ()> {
+            Ok(self.0)
+        }
+    }
+    let parsed = pattern.contains("[:").then(|| Parser::new().parse(pattern).ok()).flatten();
+    let found = parsed.and_then(|it| visit(&it, Found(Vec::new())).ok()).unwrap_or_default();
+    let (mut written, mut rest) = (String::new(), 0);
+    for place in found {
+        if let Some((_, members)) =
+            NAMED_CLASSES.iter().find(|(name, _)| pattern[place.clone()] == format!("[:{name}:]"))
+        {
+            written.extend([&pattern[rest..place.start], members]);
+            rest = place.end;
+        }
+    }
+    written + &pattern[rest..]
 }
 
 fn has_group(pattern: &Ast) -> bool {

@@ -27,6 +27,8 @@ use datafusion::{
         binary_expr, cast, lit,
     },
 };
+use regex::{Captures, Regex};
+use std::sync::LazyLock;
 
 const NANOS_PER_MICRO: i64 = 1_000;
 pub const NANOS_PER_MILLI: i64 = 1_000_000;
@@ -41,6 +43,29 @@ const OF_TEXT: &str = "interval of";
 
 /// Reads the text of an interval, such as `1 day 2 hours` or `1 day 02:00:00`. As in PostgreSQL, a number without a unit is seconds.
 pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
+    static FRACTION: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i)(\d*\.\d+)\s*(?:(w|weeks?)|(y|yrs?|years?)|(decs?|decades?)|c|cent|century|centuries)\b")
+            .expect("it is valid")
+    });
+    // Arrow makes hours of a week's fraction, and cuts off a year's. PostgreSQL makes days, and rounds to months.
+    let spelled_out = FRACTION.replace_all(text, |found: &Captures| {
+        let (number, is) = (found[1].parse::<f64>().unwrap_or(f64::NAN), |unit| found.get(unit).is_some());
+        if is(2) {
+            return format!("{:.12} days", 7.0 * number);
+        }
+        let years = if is(3) {
+            1.0
+        } else if is(4) {
+            10.0
+        } else {
+            100.0
+        };
+        format!("{} months", (12.0 * years * number).round_ties_even())
+    });
+    by_arrow(&spelled_out)
+}
+
+fn by_arrow(text: &str) -> Result<IntervalMonthDayNano> {
     let text = &clock_in_words(text).unwrap_or_else(|| text.into());
     let mut interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?;
     if text.contains('.') {
@@ -68,9 +93,9 @@ pub(super) fn of_text(text: Expr) -> Expr {
     marker(OF_TEXT.into(), Interval, vec![text])
 }
 
-/// The body of [`INTERVAL_PART`].
+/// The body of [`INTERVAL_PART`]. Stored expressions call it, so its results must not change.
 pub fn part_of_text(text: &str, part: &str) -> Result<i64> {
-    let interval = in_words(text)?;
+    let interval = by_arrow(text)?;
     match Part::ALL.into_iter().find(|it| it.name() == part) {
         Some(part) => Ok(part.of(interval, 1)),
         None if interval.months == 0 => Ok(Part::Fixed.of(interval, 1)),
