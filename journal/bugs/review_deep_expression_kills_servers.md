@@ -8,7 +8,7 @@ every start.
 **Cause.** The limits on depth (341 written levels, 1,024 decoded ones) knew nothing of the stacks. SQL's threads had 256 MiB, and all others the
 default of 2 MiB, of which a memoized call takes 23 KiB.
 
-**Fix.** `types/src/threads.rs` starts every thread and runtime, with 256 KiB for each of `MAX_DEPTH` levels. The process's first thread only waits,
+**Fix.** `types/src/threads.rs` starts every thread and runtime, with 48 KiB for each of `MAX_DEPTH` levels. The process's first thread only waits,
 since the shell decides its stack. Lowering the limit was turned down: it would refuse queries that 0.3.1 answered, and could not purge a deletion
 that is already in a catalog. Growing the stack on demand was too: it would have to be written into each recursive function, including the derived
 ones.
@@ -16,5 +16,5 @@ ones.
 **Test.** The script of this name. `deep_expressions.rs` finds the greatest accepted depth of nine kinds of expression in scans, above them, in
 deletions and in computed columns, and fails if any other file starts a thread.
 
-**Cost.** 256 MiB of address space for each thread. The pages that a deep expression has touched stay with their thread, up to about 24 MiB, and no
+**Cost.** 48 MiB of address space for each thread. The pages that a deep expression has touched stay with their thread, up to about 24 MiB, and no
 budget counts them.

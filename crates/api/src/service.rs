@@ -145,6 +145,10 @@ impl Service {
     pub fn new(broker: Arc<Broker>, engine: Engine, log: Arc<dyn Log>, authenticator: Authenticator) -> Arc<Self> {
         let seconds = metrics::histogram!("baton_query_seconds");
         let complete = metrics::counter!("baton_queries_total", "outcome" => "complete");
+        // The alerts read these. A series that first appears with its final value has no rate.
+        for outcome in ["partial", Code::MissingData.name(), Code::Unavailable.name(), Code::Deadline.name()] {
+            metrics::counter!("baton_queries_total", "outcome" => outcome).increment(0);
+        }
         let registry = Arc::new(Registry::new(broker.clone()));
         let renewals = Renewals::default();
         tokio::spawn(renewals.clone().keep_renewing(broker.clone()));
@@ -261,6 +265,8 @@ impl Service {
         let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());
         let (mut entry, cancelled) =
             self.registry.enter(QueryRecord { id, label, user, text: text.clone(), at, started, end: None });
+        let is_timed = query.lease.is_none();
+        let mut report = Report { service: self, id, text: &text, started, is_timed, rows_read: None, outcome: None };
         // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
         let identify = |catalog| self.authenticator.identify(query.by, catalog);
         let filtered = Arc::new(AtomicBool::new(false));
@@ -307,25 +313,8 @@ impl Service {
         span.set("baton.rows_read", || rows_read.unwrap_or(0) as i64);
         span.end(&answer);
 
-        let took = started.elapsed();
-        if query.lease.is_none() {
-            self.seconds.record(took);
-        }
-        let count = |outcome| metrics::counter!("baton_queries_total", "outcome" => outcome).increment(1);
-        match &answer {
-            Ok(answer) if answer.missing.is_empty() => self.complete.increment(1),
-            Ok(_) => count("partial"),
-            Err(error) => count(error.code.name()),
-        }
-        let (query, ms) = (tracing::field::display(id), took.as_millis() as u64);
-        match &answer {
-            Err(error) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
-            _ if took >= SLOW_QUERY_THRESHOLD => {
-                let text = without_values(&text, &declared_names(&self.broker.newest(), &text));
-                tracing::info!(query, ms, rows_read, text, "a slow query")
-            }
-            _ => tracing::debug!(query, ms, rows_read, text = &*text, "a query"),
-        }
+        report.outcome = Some(answer.as_ref().map(|answer| answer.missing.is_empty()).map_err(ApiError::clone));
+        report.rows_read = rows_read;
         answer
     }
 
@@ -347,6 +336,43 @@ impl Service {
     /// only authorization.
     pub(crate) async fn cancel_by_secret(&self, label: &str) {
         _ = self.registry.cancel_everywhere(label, Owners::All).await;
+    }
+}
+
+/// Counts and logs a query when it is dropped, so also if its client has left.
+struct Report<'a> {
+    service: &'a Service,
+    id: QueryId,
+    text: &'a str,
+    started: Instant,
+    is_timed: bool,
+    rows_read: Option<u64>,
+    /// Whether its answer was complete, once it has one.
+    outcome: Option<Result<bool, ApiError>>,
+}
+
+impl Drop for Report<'_> {
+    fn drop(&mut self) {
+        let (service, text, rows_read, took) = (self.service, self.text, self.rows_read, self.started.elapsed());
+        if self.is_timed {
+            service.seconds.record(took);
+        }
+        let count = |outcome| metrics::counter!("baton_queries_total", "outcome" => outcome).increment(1);
+        match &self.outcome {
+            Some(Ok(true)) => service.complete.increment(1),
+            Some(Ok(false)) => count("partial"),
+            Some(Err(error)) => count(error.code.name()),
+            None => count(Code::Cancelled.name()),
+        }
+        let (query, ms) = (tracing::field::display(self.id), took.as_millis() as u64);
+        match &self.outcome {
+            Some(Err(error)) if error.code.http_status() >= 500 => tracing::warn!(query, ms, %error, "a query failed"),
+            _ if took >= SLOW_QUERY_THRESHOLD => {
+                let text = without_values(text, &declared_names(&service.broker.newest(), text));
+                tracing::info!(query, ms, rows_read, text, "a slow query")
+            }
+            _ => tracing::debug!(query, ms, rows_read, text, "a query"),
+        }
     }
 }
 

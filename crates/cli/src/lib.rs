@@ -106,8 +106,7 @@ fn command_line() -> clap::Command {
 
 /// The process's first thread only waits, since its stack is whatever the shell's limit gave it.
 pub fn main() -> ExitCode {
-    let ended = threads::run("baton", run_process).expect("a thread can be started");
-    ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    threads::spawn("baton", run_process).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn run_process() -> ExitCode {

@@ -8,20 +8,24 @@ use std::thread::{Builder, JoinHandle};
 use tokio::runtime;
 
 /// What one level of an expression may take. The dearest, a memoized call in a scan, takes about 23 KiB.
-const LEVEL_BYTES: usize = 256 << 10;
+const LEVEL_BYTES: usize = 48 << 10;
 
 /// Only the pages that a thread touches take memory.
 const STACK_BYTES: usize = MAX_DEPTH * LEVEL_BYTES;
 
+/// For threads that plan SQL or compile a schema. Those libraries' frames are far larger than ours.
+const COMPILER_STACK_BYTES: usize = 256 << 20;
+const _: () = assert!(COMPILER_STACK_BYTES >= STACK_BYTES);
+
 pub fn builder(name: &str) -> Builder {
-    Builder::new().name(name.into()).stack_size(STACK_BYTES)
+    Builder::new().name(name.into()).stack_size(COMPILER_STACK_BYTES)
 }
 
 pub fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
-    builder(name).spawn(work).expect("a thread can be started")
+    Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(work).expect("a thread can be started")
 }
 
-/// Runs `work` on a new thread, and waits for it. The inner error is its panic.
+/// Runs `work` on a new [`builder`] thread, and waits for it. The inner error is its panic.
 pub fn run<T: Send>(name: &str, work: impl FnOnce() -> T + Send) -> std::io::Result<std::thread::Result<T>> {
     std::thread::scope(|scope| Ok(builder(name).spawn_scoped(scope, work)?.join()))
 }
@@ -30,6 +34,13 @@ pub fn run<T: Send>(name: &str, work: impl FnOnce() -> T + Send) -> std::io::Res
 pub fn runtime(workers: usize) -> runtime::Builder {
     let mut builder = runtime::Builder::new_multi_thread();
     builder.worker_threads(workers).thread_stack_size(STACK_BYTES);
+    builder
+}
+
+/// A [`runtime`] of [`builder`] threads.
+pub fn compiler_runtime(workers: usize) -> runtime::Builder {
+    let mut builder = runtime(workers);
+    builder.thread_stack_size(COMPILER_STACK_BYTES);
     builder
 }
 

@@ -291,6 +291,11 @@ impl<S: Sync> FromRequestParts<S> for Name {
 
 /// Reads `FROM/TO`.
 pub fn interval(text: &str) -> Result<Interval, ApiError> {
+    if let Some(end) = text.split('/').find(|end| is_easily_misread(end)) {
+        let why =
+            format!("{end} would count the milliseconds since 1970; write that end of the interval as in 2027-01-04");
+        return Err(Code::BadRequest.because(why));
+    }
     let instant = |text: &str| time::parse(text).or_else(|| text.parse::<Millis>().ok());
     let interval = text.split_once('/').and_then(|(from, to)| Some(Interval::new(instant(from)?, instant(to)?)));
     interval.filter(|interval| !interval.is_empty()).ok_or_else(|| {
@@ -298,6 +303,18 @@ pub fn interval(text: &str) -> Result<Interval, ApiError> {
             "{text:?} is not an interval; write FROM/TO, the earlier first, like 2027-01-04/2027-01-04T12:00:00Z"
         ))
     })
+}
+
+/// Whether a number is far likelier to be a year, a date without hyphens or epoch seconds than a moment in January 1970.
+fn is_easily_misread(text: &str) -> bool {
+    let Ok(number) = text.parse::<Millis>() else { return false };
+    let part = |at: usize, length: usize| text.get(at..at + length).map_or(1, |it| it.parse().unwrap_or(0));
+    let is_date = [4, 6, 8, 10, 12, 14].contains(&text.len())
+        && (1900..2200).contains(&part(0, 4))
+        && (1..=12).contains(&part(4, 2))
+        && (1..=31).contains(&part(6, 2));
+    let is_in_seconds = (1_000_000_000..4_102_444_800).contains(&number) && number % time::HOUR != 0;
+    is_date || is_in_seconds
 }
 
 pub fn missing(missing: &[Missing]) -> Value {

@@ -123,7 +123,9 @@ fn objects_are_left_out_for_as_long_as_their_load_is_in_force() {
     lake.put("a.ndjson", events(0..4));
     let has_changed = || refused(lake.client(cluster.command()), &ALL, &["in/a.ndjson has changed", "--replace"]);
     has_changed();
-    let replaced = run(lake.client(cluster.command()), &[&ALL[..], &["--replace", "0/2000"]].concat(), "").unwrap();
+    let replaced =
+        run(lake.client(cluster.command()), &[&ALL[..], &["--replace", "0/1970-01-01T00:00:02Z"]].concat(), "")
+            .unwrap();
     assert_eq!(load(&[]), (29, true));
     baton(&cluster, &["table", "rollback", "t", replaced.trim().rsplit(' ').next().unwrap(), "--yes"]);
     has_changed();
@@ -132,7 +134,7 @@ fn objects_are_left_out_for_as_long_as_their_load_is_in_force() {
     lake.put("a.ndjson", events(0..10));
     assert_eq!(cluster.post("/v1/tables/t/delete", r#"{"where": "n < 10"}"#).0, 200);
     assert_eq!(load(&[]), (25, true));
-    assert_eq!(cluster.post("/v1/tables/t/delete", r#"{"interval": "1000/2000"}"#).0, 200);
+    assert_eq!(cluster.post("/v1/tables/t/delete", r#"{"interval": "1000/1970-01-01T00:00:02Z"}"#).0, 200);
     wait_for("the deletions to end", || {
         (rows(cluster.command(), "SELECT COUNT(*) FROM sys.masks") == json!([[0]])).then_some(())
     });

@@ -14,7 +14,7 @@ pub struct Workers(Option<Runtime>);
 impl Workers {
     pub fn new(threads: usize) -> Self {
         Self((threads > 0).then(|| {
-            threads::runtime(threads)
+            threads::compiler_runtime(threads)
                 .max_blocking_threads(2 * threads)
                 .thread_name("sql")
                 .build()

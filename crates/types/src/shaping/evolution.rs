@@ -291,7 +291,9 @@ fn predecessor<'a>(
 fn require_clear_field(column: &DeclaredColumn, predecessor: &DeclaredColumn) -> Result<(), SpecError> {
     let (Some(_), Some(former)) = (&predecessor.was, &predecessor.from) else { return Ok(()) };
     let own = field_path(&column.name);
-    let reads_a_field = column.sql.as_ref().is_none_or(|it| it.to_lowercase().contains(&column.name.to_lowercase()));
+    let words =
+        |text: &str| format!(" {} ", text.to_lowercase().replace(|c: char| !c.is_alphanumeric() && c != '_', " "));
+    let reads_a_field = column.sql.as_ref().is_none_or(|it| words(it).contains(&words(&column.name)));
     require!(
         column.was.is_some() || column.from.is_some() || *former == own || !reads_a_field,
         "it was renamed, and reads the field {former}; give it \"from\": {former:?} to go on so, or \"from\": {own:?}"
