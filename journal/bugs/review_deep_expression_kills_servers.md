@@ -13,6 +13,9 @@ since the shell decides its stack. Lowering the limit was turned down: it would 
 that is already in a catalog. Growing the stack on demand was too: it would have to be written into each recursive function, including the derived
 ones.
 
+At first a worker process got that extra thread too. Its first thread then took the signal to swap out, and freed the heap under the running job.
+`broker_dashboard_waits_for_large_job_on_broker` showed it.
+
 **Test.** The script of this name. `deep_expressions.rs` finds the greatest accepted depth of nine kinds of expression in scans, above them, in
 deletions and in computed columns, and fails if any other file starts a thread.
 
