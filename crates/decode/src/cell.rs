@@ -20,6 +20,8 @@ const TYPICAL_JSON_BYTES: usize = 512;
 /// PostgreSQL's further words for false and for true.
 const BOOLEAN_WORDS: [[&str; 4]; 2] = [["f", "n", "no", "off"], ["t", "y", "yes", "on"]];
 
+const WITHOUT_COMMAS: Expected = "a number without commas; give the column the format 1,234.5 or 1.234,5";
+
 /// A value of a column's stored type.
 #[derive(Clone, Copy, Debug)]
 pub enum Cell {
@@ -115,7 +117,7 @@ impl Input {
                 self.count_of_time(Millis::from(days) * time::DAY, TimeUnit::Milli).map(Cell::Long)
             }
             (ColumnType::Long, Value::Date(number) | Value::Symbol(_, number)) => Ok(Cell::Long(number.into())),
-            (ColumnType::Long, _) => self.plain_number(value, text()).and_then(|it| convert::long(&it)).map(Cell::Long),
+            (ColumnType::Long, _) => self.plain_number(value, text()).and_then(|it| long(&it)).map(Cell::Long),
             (ColumnType::Double, _) => {
                 self.plain_number(value, text()).and_then(|it| self.double(&it)).map(Cell::Double)
             }
@@ -220,7 +222,7 @@ impl Input {
     fn double(&self, text: &str) -> std::result::Result<f64, Expected> {
         convert::double(text).or_else(|expected| match text.parse() {
             Ok(word) if self.provenance == Provenance::Load && text.ends_with(char::is_alphabetic) => Ok(word),
-            _ if text.contains(',') => Err("a number without commas; give the column the format 1,234.5 or 1.234,5"),
+            _ if text.contains(',') => Err(WITHOUT_COMMAS),
             _ => Err(expected),
         })
     }
@@ -287,6 +289,10 @@ impl Input {
             time => Ok(time),
         }
     }
+}
+
+fn long(text: &str) -> std::result::Result<i64, Expected> {
+    convert::long(text).map_err(|expected| if text.contains(',') { WITHOUT_COMMAS } else { expected })
 }
 
 /// Returns a scalar as text. Null, objects and arrays give an empty text.

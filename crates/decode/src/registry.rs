@@ -28,6 +28,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
 /// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
+/// A node asks for a schema that it has at most this often. The partitions that need it meanwhile share the next answer.
+const CHECK_INTERVAL: Duration = Duration::from_millis(125);
 /// The `error_code`s with which a registry says that it has no such subject, version or schema. A proxy's or a wrong path's
 /// 404 lacks them.
 const NOT_FOUND_CODES: RangeInclusive<u32> = 40401..=40403;
@@ -65,9 +67,11 @@ pub struct Registry {
     cache: Mutex<BTreeMap<CacheKey, (Compiled, Instant)>>,
     /// Held while a schema is compiled, which can take hundreds of megabytes. All partitions meet a new one together.
     compiling: tokio::sync::Mutex<()>,
+    /// When the last finished check of each schema began. Each lock is held during a check.
+    checked: Mutex<BTreeMap<CacheKey, Arc<tokio::sync::Mutex<Option<Instant>>>>>,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 enum CacheKey {
     /// A schema from a registry. The credentials are part of the key, so that a table cannot get a schema that was
     /// fetched with another table's.
@@ -279,9 +283,22 @@ impl Registry {
     /// Asks again for schemas that are cached. Ingestion must outlast a registry that is down or has lost them, so one
     /// is replaced only by another that can be used, and all this takes no longer than one request may.
     async fn check_again(&self, connection: &Connection<'_>, due: Vec<(u32, CacheKey)>) {
-        let check = |(id, key)| async move {
+        let asked = Instant::now();
+        let check = |(id, key): (u32, CacheKey)| async move {
+            let checked = self.checked.lock().entry(key.clone()).or_default().clone();
+            // Waiting for another's slow request would leave too little time for this one.
+            let turn = timeout(REQUEST_TIMEOUT / 10, checked.lock()).await.ok();
+            match turn.as_deref() {
+                Some(Some(last)) if *last > asked => return,
+                Some(Some(last)) => tokio::time::sleep_until(*last + CHECK_INTERVAL).await,
+                _ => {}
+            }
+            let began = Instant::now();
             if let Ok(Some(schema @ Ok(_))) = self.fetch(connection, id).await {
                 self.remember(key, schema);
+            }
+            if let Some(mut last) = turn {
+                *last = Some(began);
             }
         };
         _ = timeout(REQUEST_TIMEOUT, stream::iter(due).for_each_concurrent(REQUESTS_AT_ONCE, check)).await;
@@ -291,6 +308,7 @@ impl Registry {
         let mut cache = self.cache.lock();
         if cache.len() >= MAX_CACHED_SCHEMAS {
             cache.clear();
+            self.checked.lock().clear();
         }
         cache.insert(key, (schema, Instant::now()));
     }

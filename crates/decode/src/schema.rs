@@ -194,19 +194,46 @@ pub fn records_as_json<'a>(
     schemas: &Schemas,
     records: impl Iterator<Item = &'a [u8]>,
 ) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
+    each_as_json(source, schemas, records, Selection::everything())
+}
+
+/// The name of a member that tells a map from a record, which look alike in JSON.
+pub const MAP_MARK: &str = "\0map";
+
+/// As [`records_as_json`], with [`MAP_MARK`] in each map.
+pub fn records_for_inference<'a>(
+    source: &Source,
+    schemas: &Schemas,
+    records: impl Iterator<Item = &'a [u8]>,
+) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
+    let mut selection = Selection::everything();
+    selection.marks_maps = true;
+    each_as_json(source, schemas, records, selection)
+}
+
+fn each_as_json<'a>(
+    source: &Source,
+    schemas: &Schemas,
+    records: impl Iterator<Item = &'a [u8]>,
+    selection: Selection,
+) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
     let mut decoder = decoder(source, schemas, Decoding::NEWEST)?;
     Ok(records.map(move |record| {
         if source.format.is_json() {
             return Ok(String::from_utf8_lossy(record).into_owned());
         }
-        record_as_json(decoder.as_mut(), record)
+        selected_as_json(decoder.as_mut(), record, &selection)
     }))
 }
 
 pub(crate) fn record_as_json(decoder: &mut dyn Decoder, record: &[u8]) -> Result<String, Rejection> {
-    let (selection, stage, mut json) = (Selection::everything(), &mut Stage::default(), Vec::new());
+    selected_as_json(decoder, record, &Selection::everything())
+}
+
+fn selected_as_json(decoder: &mut dyn Decoder, record: &[u8], selection: &Selection) -> Result<String, Rejection> {
+    let (stage, mut json) = (&mut Stage::default(), Vec::new());
     let allowance = Allowance::of(record.len(), TableSpec::MAX_COLUMNS);
-    decoder.decode(0, &mut Writer { record, selection: &selection, inputs: &[], stage, allowance })?;
+    decoder.decode(0, &mut Writer { record, selection, inputs: &[], stage, allowance })?;
     write_json(&stage.tokens, record, &stage.scratch, &mut json);
     String::from_utf8(json).map_err(Rejection::new)
 }

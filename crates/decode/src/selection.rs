@@ -97,11 +97,13 @@ pub struct Selection {
     /// How many nodes the path of `explode` has. Each value at the last is a row.
     exploded_depths: usize,
     pub decoding: Decoding,
+    /// Whether each map gets the member [`crate::MAP_MARK`].
+    pub marks_maps: bool,
 }
 
 impl Selection {
     pub fn new(decoding: Decoding) -> Self {
-        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0, decoding }
+        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0, decoding, marks_maps: false }
     }
 
     /// A selection without inputs, which keeps the whole record as tokens.

@@ -183,6 +183,17 @@ impl Writer<'_> {
         start
     }
 
+    /// As [`Self::open`], for an object whose names are data.
+    #[inline]
+    pub fn open_map(&mut self) -> Open {
+        let open = self.open();
+        if self.selection.marks_maps {
+            let mark = Text::copied(crate::MAP_MARK.as_bytes(), &mut self.stage.scratch);
+            self.stage.tokens.extend([Value::Name(mark), Value::Null]);
+        }
+        open
+    }
+
     #[inline(always)]
     pub fn close_object(&mut self, start: Open, place: Place) {
         let tokens = (self.stage.tokens.len() - start.token - 1) as u32;

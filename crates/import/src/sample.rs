@@ -6,7 +6,7 @@ use crate::{
 };
 use anyhow::ensure;
 use arrow_array::RecordBatch;
-use baton_decode::{Outcome, Record, Rejection, Schemas, Shaper, records_as_json, without_schema_id};
+use baton_decode::{Outcome, Record, Rejection, Schemas, Shaper, records_for_inference, without_schema_id};
 use baton_scan::run_here;
 use baton_segment::{Rows, Split};
 use baton_types::{
@@ -102,7 +102,7 @@ impl Sample {
                 let mut first_problem = None;
                 let payloads =
                     records.iter().map(|(it, _)| if source.format.is_json() { without_schema_id(it) } else { it });
-                for record in records_as_json(source, schemas, payloads)? {
+                for record in records_for_inference(source, schemas, payloads)? {
                     let added = record.map_err(anyhow::Error::from).and_then(|text| {
                         let mut events = serde_json::Deserializer::from_str(&text).into_iter::<&RawValue>();
                         Ok(events.try_for_each(|event| profile.add_json(event?.get().as_bytes()))?)

@@ -175,7 +175,9 @@ pub fn time_of_text_by(decoding: Decoding, text: &str) -> Result<Millis, Expecte
         Err(_) if (SHORTEST_DATE_BYTES..=LONGEST_TIME_BYTES).contains(&text.len()) => unusual_time(text),
         Err(_) => None,
     };
-    time_in_range(Some(time.ok_or("milliseconds since 1970, or a time such as 2027-01-04T08:00:00Z")?))
+    time_in_range(Some(time.ok_or(
+        "milliseconds since 1970, or a time such as 2027-01-04T08:00:00Z; for other forms, a column needs a format",
+    )?))
 }
 
 fn unusual_time(text: &str) -> Option<Millis> {

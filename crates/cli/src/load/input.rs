@@ -15,7 +15,7 @@ pub struct Reading {
     /// For files whose names and contents do not tell
     #[arg(long, value_enum)]
     format: Option<Format>,
-    /// A cell of CSV that means null, beside the empty one; may be repeated [default: NA, NULL, \N and the like]
+    /// A cell of CSV, or a folder's value, that means null, beside the empty one; may be repeated [default: NA, NULL, \N and the like]
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
     null: Vec<String>,
     /// Whether cells of CSV may be quoted [default: on, but a quoted cell whose lines look like records is refused]
@@ -72,8 +72,14 @@ pub fn files_at_once() -> usize {
     machine::cores().max(REQUESTS_AT_ONCE)
 }
 
-pub async fn open_all(found: Vec<Found>, &Reading { format, quoting, .. }: &Reading) -> anyhow::Result<Vec<Input>> {
-    let open = |file: Found| blocking(move || Ok(file.open(format)?.with_quoting(quoting)));
+pub async fn open_all(
+    found: Vec<Found>,
+    &Reading { format, quoting, ref null }: &Reading,
+) -> anyhow::Result<Vec<Input>> {
+    let open = |file: Found| {
+        let markers = null.clone();
+        blocking(move || Ok(file.open(format)?.with_quoting(quoting).with_null_folders(&markers)))
+    };
     stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
 }
 

@@ -15,7 +15,7 @@ mod open;
 use crate::{
     client::{Client, Connection, Failure},
     infer,
-    machine::{self, Size},
+    machine::Size,
     terminal,
 };
 use anyhow::{Context, anyhow};
@@ -33,6 +33,7 @@ use open::{FinishedLoad, OpenLoad, definition_request, nothing_loaded};
 use reqwest::Method;
 use serde_json::json;
 use std::{path::PathBuf, sync::Arc, time::Instant};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 #[derive(clap::Args)]
@@ -110,13 +111,17 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         args.reading.quoting.get_or_insert(Quoting::On);
     }
     let mut listing = input::find_all(&args.files).await?;
-    let (interrupt, stop_requested) = (CancellationToken::new(), machine::stop_requested()?);
+    let interrupt = CancellationToken::new();
     let mut run =
         Run { command: name_for_servers(&args, &listing), args, client, started, interrupt: interrupt.clone() };
-    tokio::spawn(async move {
-        stop_requested.await;
-        interrupt.cancel();
-    });
+    // A load on the servers outlives a command that is killed.
+    for kind in [SignalKind::interrupt()].into_iter().chain(run.command.is_none().then(SignalKind::terminate)) {
+        let (mut signals, interrupt) = (signal(kind)?, interrupt.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            interrupt.cancel();
+        });
+    }
 
     let has_attached = run.attach().await?;
     if run.args.replace.is_none() {

@@ -205,7 +205,7 @@ impl Walk<'_, '_> {
     }
 
     fn map(&mut self, values: TypeId, place: Place, depth: usize) -> Result<()> {
-        let mut open = self.to.open();
+        let mut open = self.to.open_map();
         self.items(|walk, _| {
             let key = utf8(walk.to.record, walk.bytes(None)?)?;
             let member = walk.to.member(place, key);

@@ -394,7 +394,7 @@ impl Walk<'_, '_> {
     }
 
     fn map(&mut self, id: MessageId, entries: Range<usize>, place: Place, depth: usize) -> Result<()> {
-        let (message, mut open) = (&self.schema.messages[id], self.to.open());
+        let (message, mut open) = (&self.schema.messages[id], self.to.open_map());
         let [key_field, value_field] = &message.fields[..] else { return Err(Rejection::expected("a map")) };
         for at in entries {
             let first = self.split(message, at..at + 1, depth)?;

@@ -9,7 +9,7 @@ use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
 use arrow_schema::{ArrowError, DataType};
 use baton_decode::{
-    Annotation, MAX_EXACT_WHOLE, Wrapper, is_changed_amount, is_changed_as_double, loses_digits_as_double,
+    Annotation, MAP_MARK, MAX_EXACT_WHOLE, Wrapper, is_changed_amount, is_changed_as_double, loses_digits_as_double,
 };
 use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
@@ -310,6 +310,13 @@ impl Field {
 
     fn add_object(&mut self, Members(members): Members, depth: usize, fields: &mut usize) {
         self.objects += 1;
+        let marks = usize::from(members.first().is_some_and(|(Text(name), _)| name == MAP_MARK));
+        // A record that is itself a map can only have columns for its keys.
+        if marks > 0 && depth > 0 {
+            self.is_open_ended = true;
+            return;
+        }
+        let members = &members[marks..];
         for (position, (Text(name), value)) in members.iter().enumerate() {
             if let Some(member) = self.member(name, position, depth, fields) {
                 member.add_json(value.get(), depth + 1, fields);

@@ -367,6 +367,9 @@ impl NullMarkers {
             _ = input.with_text(|text| csv.read(text, Some(spec), search));
             input.source.check_reads().with_context(|| input.name.clone())?;
         }
+        // DuckDB names the folder of its nulls so, while Hive and Spark mean the text.
+        let folders = inputs.iter().flat_map(|it| &it.folder_fields).filter(|it| it.1.as_deref() == Some("NULL"));
+        found.extend(folders.map(|(name, _)| ("NULL", Use::Text, name)));
         let column = |marker, used| found.iter().find(|it| (it.0, it.1) == (marker, used)).map(|it| it.2);
         let note = |marker| match (
             column(marker, Use::Typed).or(column(marker, Use::Double)),

@@ -13,6 +13,7 @@ use rdkafka::{
     types::{RDKafkaRespErr, RDKafkaType},
 };
 use std::{
+    cell::Cell,
     ffi::{CStr, c_char, c_int, c_void},
     fmt::Display,
     ptr,
@@ -88,7 +89,10 @@ impl Connector {
         config.set("bootstrap.servers", &self.servers).set("client.id", "baton");
         config.set("reconnect.backoff.max.ms", "500").set("socket.timeout.ms", "5000");
         config.set("socket.connection.setup.timeout.ms", "3000").set("enable.metrics.push", "false");
-        config.extend(self.properties.iter().cloned());
+        for (name, value) in &self.properties {
+            // With both names of one property in the configuration, chance would decide between them.
+            config.set(if name == "sasl.mechanisms" { "sasl.mechanism" } else { name }, value);
+        }
         config.extend(SIZE_SETTINGS.iter().chain(settings).map(|&(key, value)| (key.into(), value.into())));
         let login = Login::take_from(&mut config, self.token.clone());
         connect(&config, self.quota.clone(), login).map_err(|error| match error {
@@ -204,8 +208,14 @@ unsafe extern "C" fn on_state(
 ) -> RDKafkaRespErr {
     // SAFETY: the client is one of ours, and librdkafka passes the name of the state as a live C string.
     let (connections, state) = unsafe { (connections(client), CStr::from_ptr(state)) };
+    thread_local! {
+        /// Whether the connection is only renewing its login. Each broker has a thread of its own in each client.
+        static IS_RENEWING: Cell<bool> = const { Cell::new(false) };
+    }
+    let is_renewal = IS_RENEWING.get();
+    IS_RENEWING.set(state == c"REAUTH" || is_renewal && state.to_bytes().starts_with(b"AUTH"));
     if state == c"UP" {
-        connections.established.fetch_add(1, SeqCst);
+        connections.established.fetch_add(u64::from(!is_renewal), SeqCst);
         *connections.failure.lock() = None;
     }
     NO_ERROR

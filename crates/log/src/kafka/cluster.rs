@@ -53,6 +53,9 @@ const SHARED_SETTINGS: &[(&str, &str)] = &[
     ("queued.max.messages.kbytes", "512"),
     ("fetch.error.backoff.ms", "100"),
 ];
+/// Under a quota, Kafka withholds a reply for as long as it would exceed that, and all that a probe fetches ahead is wasted.
+const FRUGAL_SETTINGS: &[(&str, &str)] =
+    &[("max.partition.fetch.bytes", "262144"), ("fetch.min.bytes", "65536"), ("queued.max.messages.kbytes", "1024")];
 /// A shared client for probes reads only records that are there already, so Kafka need not wait for more.
 const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.min.bytes", "1")];
 
@@ -93,7 +96,7 @@ impl SharedUse {
     fn into_consumer(self) -> Result<Consumer, String> {
         let (topic, partition) = &self.partition;
         let native = PartitionConsumer::new(self.shared.client.clone(), topic, *partition, true)?;
-        Ok(Consumer { native, shared_use: Some(self), probed_by: None })
+        Ok(Consumer { native, shared_use: Some(self), probed_by: None, asks_for_much: false })
     }
 }
 
@@ -110,6 +113,8 @@ pub struct Consumer {
     shared_use: Option<SharedUse>,
     /// The client that last probed for this consumer, which is kept for as long as any such consumer.
     probed_by: Option<Arc<SharedClient>>,
+    /// Whether its replies may be larger than a small quota ever lets through.
+    pub asks_for_much: bool,
 }
 
 impl Consumer {
@@ -165,8 +170,11 @@ impl Cluster {
     }
 
     pub fn own_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
-        let client = Arc::new(self.connector.connect(CONSUMER_SETTINGS)?);
+        let asks_for_much = !self.connector.quota.is_tight();
+        let sizes = if asks_for_much { &[] } else { FRUGAL_SETTINGS };
+        let client = Arc::new(self.connector.connect(&[CONSUMER_SETTINGS, sizes].concat())?);
         Ok(Consumer {
+            asks_for_much,
             native: PartitionConsumer::new(client, topic, partition, false)?,
             shared_use: None,
             probed_by: None,

@@ -2,6 +2,7 @@
 //!
 //! The properties are librdkafka's own. It fetches tokens only if it is built with libcurl, so it gets them from here.
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use rdkafka::{ClientConfig, bindings::*, types::RDKafkaRespErr};
@@ -15,7 +16,7 @@ use std::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// A token is taken to last this long if its issuer does not say.
+/// A token is taken to last this long if neither it nor its issuer says.
 const DEFAULT_LIFETIME: Duration = Duration::from_secs(300);
 const MAX_LIFETIME: Duration = Duration::from_secs(24 * 3_600);
 /// How long a failure answers all clients. librdkafka itself asks again after 10 s.
@@ -61,7 +62,7 @@ impl Login {
             authority: take("https.ca.pem"),
             shared,
         };
-        let mechanism = config.get("sasl.mechanism").or(config.get("sasl.mechanisms"))?;
+        let mechanism = config.get("sasl.mechanism")?;
         mechanism.eq_ignore_ascii_case("OAUTHBEARER").then_some(login)
     }
 
@@ -132,7 +133,18 @@ impl Login {
         let reply: Value = reply.and_then(|it| it.error_for_status()?.json()).map_err(reqwest::Error::without_url)?;
         // Some issuers write the number as a string.
         let seconds = reply["expires_in"].as_u64().or_else(|| reply["expires_in"].as_str()?.parse().ok());
-        let token = CString::new(reply["access_token"].as_str().ok_or("its reply has no access_token")?)?;
-        Ok((token, seconds.map_or(DEFAULT_LIFETIME, Duration::from_secs).min(MAX_LIFETIME)))
+        let token = reply["access_token"].as_str().ok_or("its reply has no access_token")?;
+        let seconds = seconds.into_iter().chain(seconds_left(token)).min();
+        Ok((CString::new(token)?, seconds.map_or(DEFAULT_LIFETIME, Duration::from_secs).min(MAX_LIFETIME)))
     }
+}
+
+/// How long a JSON Web Token lasts by its own `exp`, which is what Kafka goes by.
+fn seconds_left(token: &str) -> Option<u64> {
+    let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?.trim_end_matches('=')).ok()?;
+    let claims: Value = serde_json::from_slice(&claims).ok()?;
+    let (expires, now) = (claims["exp"].as_f64()?, SystemTime::UNIX_EPOCH.elapsed().ok()?.as_secs_f64());
+    // A new token that seems to have expired shows that this machine's clock is ahead.
+    let from = if now + 1.0 < expires { now } else { claims["iat"].as_f64()? };
+    Some((expires - from) as u64).filter(|seconds| *seconds > 0)
 }

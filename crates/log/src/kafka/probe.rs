@@ -4,6 +4,7 @@
 use super::{
     cluster::{Consumer, TIMEOUT},
     native::{Failure, Item},
+    quota::WITHHELD_FOR_GOOD,
     topic::Topic,
 };
 use crate::{
@@ -85,7 +86,8 @@ impl Probe<'_> {
     }
 
     fn may_wait(&self, silence: Duration) -> bool {
-        silence < TIMEOUT || silence < THROTTLED_TIMEOUT && self.is_throttled()
+        let longest = if self.consumer.asks_for_much { WITHHELD_FOR_GOOD } else { THROTTLED_TIMEOUT };
+        silence < TIMEOUT || silence < longest && self.is_throttled()
     }
 
     /// The damage that keeps the first record from `offset` on from being read.

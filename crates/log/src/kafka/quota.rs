@@ -13,6 +13,9 @@ use std::{
 /// For this long after a broker has last made us wait, we read no more from its cluster than we must.
 const TIGHT_FOR: Duration = Duration::from_secs(3_600);
 
+/// Kafka measures a quota over 11 s, so a reply that it has withheld for longer may never fit.
+pub const WITHHELD_FOR_GOOD: Duration = Duration::from_secs(13);
+
 /// What all the clients of one cluster have been told. They share the quota, since they have one user and one client id.
 #[derive(Default)]
 pub struct Quota {

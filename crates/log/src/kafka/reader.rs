@@ -15,6 +15,7 @@ use super::{
     cluster::{TIMEOUT, run_blocking},
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::Prefetch,
+    quota::WITHHELD_FOR_GOOD,
     session::{Position, Session},
     topic::Topic,
 };
@@ -57,6 +58,9 @@ const MAX_SHARED_FETCH_BYTES: usize = 192 << 10;
 const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
 const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
+
+/// No topic is deleted, created and filled beyond a reader's offset within this long.
+const FASTEST_RECREATION: Duration = Duration::from_millis(250);
 
 /// The handle of a reader's task. Cancelling a fetch loses nothing, since its result waits here for the next call.
 pub struct KafkaReader {
@@ -103,6 +107,7 @@ pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, 
         poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
         last_bytes: 0,
+        last_arrival: Instant::now(),
         loss: None,
     };
     tokio::spawn(task.run(demanded, hand_on));
@@ -134,6 +139,8 @@ struct ReaderTask {
     prefetch: Prefetch,
     /// The bytes of the last fetch. The next is likely to have as many, and is not copied as it grows to that.
     last_bytes: usize,
+    /// When records were last collected.
+    last_arrival: Instant,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
 }
@@ -254,7 +261,15 @@ impl ReaderTask {
         // A change of client verifies the log again, which is not worth it under a quota.
         let may_share = has_caught_up && !self.wants_own_client() && !self.at.topic.cluster.connector.quota.is_tight();
         let is_misplaced = if is_shared { self.wants_own_client() } else { may_share };
-        if is_misplaced {
+        if has_caught_up && let Some(session) = &mut self.session {
+            session.last_progress = Instant::now();
+        }
+        let is_starved = self.at.topic.is_throttled(self.at.partition)
+            && self
+                .session
+                .as_ref()
+                .is_some_and(|it| it.consumer.asks_for_much && it.last_progress.elapsed() > WITHHELD_FOR_GOOD);
+        if is_misplaced || is_starved {
             self.close().await;
         } else if is_busy {
             self.close_unless_its_turn().await;
@@ -345,7 +360,15 @@ impl ReaderTask {
         let is_idle = is_empty && interruption.is_none() && !has_reconnected;
         let is_check_due = is_idle && session.last_heard.elapsed() >= IDLE_CHECK_AFTER;
         let age = if is_idle && !is_check_due { IDLE_DESCRIPTION_AGE } else { Duration::ZERO };
-        let topic = match self.confirm(age).await {
+        let follows_gap =
+            !is_empty && std::mem::replace(&mut self.last_arrival, Instant::now()).elapsed() > FASTEST_RECREATION;
+        let confirmed = match self.confirm(age).await {
+            Ok(topic) if follows_gap && topic.identity == LogIdentity::default() => {
+                self.blocking(|at| at.confirm_by_records(LogIdentity::default())).await.map(|()| topic)
+            }
+            confirmed => confirmed,
+        };
+        let topic = match confirmed {
             Ok(topic) => topic,
             Err(error) => {
                 self.session = Some(session);
@@ -389,7 +412,7 @@ impl ReaderTask {
             None if has_reconnected => self.blocking(move |at| at.verify(session.consumer, log)).await,
             None if is_check_due => self.blocking(move |at| at.check_idle(session, log)).await,
             None if is_empty => Ok(session),
-            None => Ok(Session { last_heard: Instant::now(), ..session }),
+            None => Ok(Session { last_heard: Instant::now(), last_progress: Instant::now(), ..session }),
         };
         match session {
             Err(error) if is_empty => return Err(error),

@@ -23,6 +23,8 @@ pub struct Session {
     pub end: Offset,
     /// When the partition's leader last gave records or answered.
     pub last_heard: Instant,
+    /// When it last gave records, had none left to give, or was verified.
+    pub last_progress: Instant,
     pub evidence: Evidence,
 }
 
@@ -81,7 +83,35 @@ impl Position {
             None => divergence::verify(&position, &held, &mut self.probe(&mut consumer)),
         }?;
         consumer.seek(self.next).map_err(|why| self.topic.unavailable(why))?;
-        Ok(Session { consumer, connections, end: held.end, last_heard: Instant::now(), evidence })
+        Ok(Session {
+            consumer,
+            connections,
+            end: held.end,
+            last_heard: Instant::now(),
+            last_progress: Instant::now(),
+            evidence,
+        })
+    }
+
+    /// Stands in for the topic's id where Kafka gives none: the log must still have the last record that was read.
+    pub fn confirm_by_records(&self, log: LogIdentity) -> Result<(), LogError> {
+        let Some(last) = self.bookmarks.as_slice().last() else { return Ok(()) };
+        let (held, mut is_there) = (self.committed()?, false);
+        let probing = self.topic.cluster.probing_consumer(&self.topic.name, self.partition);
+        let mut probing = probing.map_err(|why| self.topic.unavailable(why))?;
+        if held.contains(&last.offset) {
+            self.probe(&mut probing).replay(last.offset..last.offset.next(), &mut |record| {
+                is_there = record.bookmark().fingerprint == last.fingerprint;
+                ControlFlow::Break(())
+            })?;
+        }
+        if !is_there {
+            // Retention may have taken the records that have just arrived, which is no loss.
+            let held = held.start.min(self.next)..self.held(&probing)?.end;
+            let position = ReadPosition { log, next: self.next, start: self.start, bookmarks: &self.bookmarks };
+            divergence::verify(&position, &held, &mut self.probe(&mut probing))?;
+        }
+        Ok(())
     }
 
     /// A consumer to verify the log with in place of a shared one, each of whose fetches would wait for a long poll. After
@@ -134,10 +164,11 @@ impl Position {
 
     /// Checks a consumer that has had no records for a while: the leader must answer, and the partition must not have shrunk.
     pub fn check_idle(&self, session: Session, log: LogIdentity) -> Result<Session, LogError> {
-        let end = match self.committed_by(&session.consumer) {
-            // The question has waited behind a fetch, on a connection that the leader has paused.
-            Err(_) if self.topic.is_throttled(self.partition) => self.committed()?.end,
-            committed => committed?.end,
+        // Under a quota, a question on the consumer's own connection may wait behind a fetch that the leader has paused.
+        let is_tight = || self.topic.cluster.connector.quota.is_tight();
+        let end = match (!is_tight()).then(|| self.committed_by(&session.consumer)) {
+            Some(committed) if committed.is_ok() || !is_tight() => committed?.end,
+            _ => self.committed()?.end,
         };
         if end < self.next {
             return self.verify(session.consumer, log);

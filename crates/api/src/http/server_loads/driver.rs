@@ -66,6 +66,15 @@ fn key_of(part: u32) -> RequestKey {
     RequestKey(u128::from(part).to_le_bytes())
 }
 
+/// Moves all the files' ranges of values to the first. The catalog keeps only their union, and a part has a file for each
+/// month, whose ranges together can exceed the size of a change.
+fn pool_ranges(files: &mut [SegmentMeta]) {
+    let Some((first, others)) = files.split_first_mut() else { return };
+    for ranges in others.iter_mut().filter_map(|file| file.ranges.take()) {
+        first.ranges.get_or_insert_default().include(&ranges);
+    }
+}
+
 fn rows_of<'a>(files: impl IntoIterator<Item = &'a SegmentMeta>) -> u64 {
     files.into_iter().map(SegmentMeta::rows).sum()
 }
@@ -209,7 +218,8 @@ impl Attempt<'_> {
             work: driver.parts[part as usize].work.clone(),
             access,
         };
-        let LoadPartDone { files, filtered } = broker.transport().call(address, request, PART_TIMEOUT).await?;
+        let LoadPartDone { mut files, filtered } = broker.transport().call(address, request, PART_TIMEOUT).await?;
+        pool_ranges(&mut files);
         let rows = rows_of(&files);
         driver.propose(TableOp::StagePart { load: driver.id, key: key_of(part), files }).await?;
         driver.note_read([(part, u64::MAX)].into());
