@@ -156,7 +156,7 @@ impl AggregateUDFImpl for Moving {
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         if let Some(combine) = combine(self.name()).filter(|_| !arguments.is_distinct) {
             let kind = arguments.return_type().clone();
-            return Ok(Box::new(Refolded { combine, kind, separator: String::new(), rows: VecDeque::new() }));
+            return Ok(Box::new(Refolded { combine, kind, rows: VecDeque::new() }));
         }
         let Some(finish) = finish(self.name()) else { return self.0.create_sliding_accumulator(arguments) };
         Ok(Box::new(Frame { finish, newer: Vec::new(), newer_total: Moments::default(), older: Vec::new() }))
@@ -234,8 +234,8 @@ impl Accumulator for Frame {
 struct Refolded {
     combine: Combine,
     kind: DataType,
-    separator: String,
-    rows: VecDeque<Value>,
+    /// Each value, and the separator that goes before it.
+    rows: VecDeque<(Value, String)>,
 }
 
 impl Accumulator for Refolded {
@@ -245,13 +245,12 @@ impl Accumulator for Refolded {
             let text = scalar.try_as_str().flatten().map(|text| Value::String(text.into()));
             Ok(text.or_else(|| values::value(&scalar)).unwrap_or(Value::Null))
         };
-        if let Some(separators) = columns.get(1).filter(|it| !it.is_empty())
-            && let Value::String(separator) = value(separators, 0)?
-        {
-            self.separator = separator;
-        }
         for row in 0..columns[0].len() {
-            self.rows.push_back(value(&columns[0], row)?);
+            let separator = match columns.get(1).map(|separators| value(separators, row)).transpose()? {
+                Some(Value::String(separator)) => separator,
+                _ => String::new(),
+            };
+            self.rows.push_back((value(&columns[0], row)?, separator));
         }
         Ok(())
     }
@@ -266,14 +265,15 @@ impl Accumulator for Refolded {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let mut present = self.rows.iter().filter(|value| **value != Value::Null);
-        let mut total = present.next().cloned().unwrap_or(Value::Null);
-        present.for_each(|value| (self.combine)(&mut total, value, &self.separator));
+        let mut present = self.rows.iter().filter(|(value, _)| *value != Value::Null);
+        let mut total = present.next().map_or(Value::Null, |(value, _)| value.clone());
+        present.for_each(|(value, separator)| (self.combine)(&mut total, value, separator));
         values::scalar(total, values::nearest_kind(&self.kind)).cast_to(&self.kind)
     }
 
     fn size(&self) -> usize {
-        self.rows.capacity() * size_of::<Value>() + self.rows.iter().map(Value::text_bytes).sum::<usize>()
+        let texts = self.rows.iter().map(|(value, separator)| value.text_bytes() + separator.len());
+        self.rows.capacity() * size_of::<(Value, String)>() + texts.sum::<usize>()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
