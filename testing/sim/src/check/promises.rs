@@ -264,9 +264,11 @@ fn beyond<'a>(
 /// Whatever rule moves a partition's time, it must not pass the true one, and a quiet partition must keep its ids for `within`.
 fn ids_last_long_enough(cluster: &Cluster, commits: &[Commit]) -> Result<(), Violation> {
     let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
-    let (mut within, mut saved_at) = (0, BTreeMap::new());
+    let (table, mut within, mut saved_at) = (cluster.table(), 0, BTreeMap::new());
     for (commit, op) in commits.iter().flat_map(|commit| commit.ops.iter().map(move |op| (commit, op))) {
         match op {
+            Op::CreateTable(spec) if spec.name != table.spec.name => {}
+            Op::Table(id, _) if *id != table.id => {}
             Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) => {
                 within = spec.dedupe.as_ref().map_or(within, |dedupe| dedupe.within.0);
             }
