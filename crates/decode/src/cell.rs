@@ -83,6 +83,14 @@ impl Input {
         {
             return Ok(cell);
         }
+        if let Value::ConnectTime(count, unit) = tokens[0] {
+            let takes_times = self.kind.stored() == ColumnType::Timestamp || self.unit().is_some();
+            return self.convert(
+                &[if takes_times { Value::Time(count, unit) } else { Value::Long(count) }],
+                record,
+                scratch,
+            );
+        }
         if self.provenance == Provenance::Load && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray) {
             tokens.iter().try_for_each(|value| self.check_digits(*value, record, scratch))?;
         }
@@ -302,7 +310,7 @@ fn text_of<'a>(value: Value, record: &'a [u8], scratch: &'a [u8]) -> Cow<'a, str
             text.as_str(record, scratch).into()
         }
         Value::Boolean(boolean) => boolean.to_string().into(),
-        Value::Long(long) => itoa::Buffer::new().format(long).to_owned().into(),
+        Value::Long(long) | Value::ConnectTime(long, _) => itoa::Buffer::new().format(long).to_owned().into(),
         Value::Double(double) => convert::text_of_double(double).into(),
         Value::Time(..) | Value::FarTime(_) | Value::Date(_) => time_text(value).into(),
         Value::Null | Value::Object { .. } | Value::Array { .. } | Value::Name(_) => "".into(),

@@ -207,7 +207,7 @@ pub fn records_for_inference<'a>(
     records: impl Iterator<Item = &'a [u8]>,
 ) -> Result<impl Iterator<Item = Result<String, Rejection>>, SpecError> {
     let mut selection = Selection::everything();
-    selection.marks_maps = true;
+    selection.is_for_inference = true;
     each_as_json(source, schemas, records, selection)
 }
 

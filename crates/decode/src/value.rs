@@ -123,6 +123,9 @@ pub enum Value {
     Symbol(Text, i32),
     /// A count since 1970 that the schema declares to be a time.
     Time(i64, TimeUnit),
+    /// A count since 1970 that only Kafka Connect's annotation declares to be a time. It is one for a column of times or a
+    /// long with a unit, and a plain number for any other.
+    ConnectTime(i64, TimeUnit),
     /// Microseconds since 1970, of a time that the schema declares in nanoseconds, which cannot hold it.
     FarTime(i64),
     /// Days since 1970.
@@ -186,7 +189,9 @@ pub fn write_json(tokens: &[Value], record: &[u8], scratch: &[u8], to: &mut Vec<
     match value {
         Value::Null => to.extend_from_slice(b"null"),
         Value::Boolean(boolean) => to.extend_from_slice(if boolean { b"true" } else { b"false" }),
-        Value::Long(long) => to.extend_from_slice(itoa::Buffer::new().format(long).as_bytes()),
+        Value::Long(long) | Value::ConnectTime(long, _) => {
+            to.extend_from_slice(itoa::Buffer::new().format(long).as_bytes())
+        }
         Value::Double(double) => to.extend(json::of_scalar(&baton_types::Value::Double(double)).bytes()),
         Value::Decimal(text) => to.extend_from_slice(text.get(record, scratch)),
         Value::String(text) | Value::Symbol(text, _) | Value::Name(text) => quote(text.get(record, scratch), to),

@@ -46,11 +46,6 @@ impl Writer<'_> {
         self.selection.decoding >= Decoding::V0_4_1 && !place.keeps_all && !node.has_parts() && !node.inputs.is_empty()
     }
 
-    /// Whether the record is read for people or for inference, and not for a table.
-    pub fn shows_whole_record(&self) -> bool {
-        self.inputs.is_empty()
-    }
-
     fn other_scalar(&mut self, place: Place, value: Value) {
         if place.keeps_all {
             self.stage.tokens.push(value);
@@ -187,7 +182,7 @@ impl Writer<'_> {
     #[inline]
     pub fn open_map(&mut self) -> Open {
         let open = self.open();
-        if self.selection.marks_maps {
+        if self.selection.is_for_inference {
             let mark = Text::copied(crate::MAP_MARK.as_bytes(), &mut self.stage.scratch);
             self.stage.tokens.extend([Value::Name(mark), Value::Null]);
         }

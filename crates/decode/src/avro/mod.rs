@@ -17,7 +17,7 @@ use crate::{
     value::{Text, Value},
     writer::{Writer, deeper},
 };
-use baton_types::{ColumnType, shaping::Decoding};
+use baton_types::shaping::Decoding;
 use schema::{Type, TypeId};
 use std::{ops::Range, sync::Arc};
 
@@ -84,7 +84,7 @@ impl Walk<'_, '_> {
     /// Reads a value of a rare or nested type. These are kept out of [`Self::value`], which is inlined.
     fn other(&mut self, id: TypeId, place: Place, depth: usize) -> Result<()> {
         let value = match &self.types[id] {
-            Type::VariableDecimal(_) if self.to.wants_scalar(place) || self.to.shows_whole_record() => {
+            Type::VariableDecimal(_) if self.to.wants_scalar(place) || self.to.selection.is_for_inference => {
                 let scale = self.from.zigzag()?;
                 let text = scaled_decimal(&self.to.record[self.bytes(None)?], scale)?;
                 Value::Decimal(self.to.copy(text.as_bytes())?)
@@ -100,18 +100,8 @@ impl Walk<'_, '_> {
                 Value::Date(self.from.zigzag()?.try_into().map_err(|_| Rejection::expected("a date"))?)
             }
             Type::Time(unit) => Value::Time(self.from.zigzag()?, *unit),
-            Type::ConnectTime(unit) => {
-                // A column of any other type has always got the number, and goes on to.
-                let takes_times = |input: &usize| {
-                    let column = &self.to.inputs[*input];
-                    column.kind.stored() == ColumnType::Timestamp
-                        || column.kind == ColumnType::Long && column.format.is_some()
-                };
-                let is_time = self.to.selection.decoding >= Decoding::V0_4_1
-                    && self.to.selection.node(place.node).inputs.iter().any(takes_times);
-                let count = self.from.zigzag()?;
-                if is_time { Value::Time(count, *unit) } else { Value::Long(count) }
-            }
+            Type::ConnectTime(_) if self.to.selection.decoding < Decoding::V0_4_1 => Value::Long(self.from.zigzag()?),
+            Type::ConnectTime(unit) => Value::ConnectTime(self.from.zigzag()?, *unit),
             Type::Bytes(size) => Value::Bytes(Text::in_record(self.bytes(*size)?)),
             Type::Decimal { size, earlier_scale: None, .. } if self.to.selection.decoding < Decoding::V0_3_1 => {
                 Value::Bytes(Text::in_record(self.bytes(*size)?))

@@ -184,3 +184,13 @@ fn each_field_of_a_kafka_key_goes_to_its_own_column() {
         assert_eq!(rows_as_json(&spec, &rows), json!([["89014103211118510720", "12.50"]]), "{paths:?}");
     }
 }
+
+#[test]
+fn a_time_of_debezium_has_its_unit_in_a_kafka_key_too() {
+    let mut spec = keyed("timestamp", Some("long"), None);
+    let micros = r#"{"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}"#;
+    spec.source.schema = Some(SCHEMA.replace(r#""ID""#, micros));
+    let id = json!(2_678_400_000_000i64);
+    let sent = [(Some(avro(&id)), Some(value(&spec, &id))), (Some(avro(&id)), None)];
+    assert_eq!(read(&spec, &sent, 2), (vec![b"2678400000".to_vec(); 2], Vec::new(), None));
+}
