@@ -4,10 +4,10 @@
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** Each task got the whole limit.
+**Cause.** Each task got the whole limit, and so did the rows that wait between stages.
 
-**Fix.** A task gets the share of the disk that it has of the memory for tasks. One that fills it starts again with more of both, as for lack of
-memory. The rows that wait between stages still have an allowance of their own, of the same size.
+**Fix.** A task gets the share of the disk that it has of the memory for tasks. That alone still let 209 MiB through a limit of 114. So its files also
+count in the allowance of the waiting rows, 32 MiB ahead of their size. A task that finds no room starts again alone, and is then `too_large`.
 
 **Test.** The script of this name.
 

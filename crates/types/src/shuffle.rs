@@ -152,6 +152,8 @@ pub struct Task {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum TaskError {
     OutOfMemory,
+    /// It has filled its share of `--spill-disk`, or what others leave of that.
+    OutOfDisk,
     /// This node or another is at fault.
     Node(String),
     Query(QueryError),
@@ -173,11 +175,20 @@ pub trait FragmentWorkers: Send + Sync + std::fmt::Debug {
     /// Returns the CPU time that the task took. Dropping the future kills its process.
     async fn run(&self, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError>;
 
-    /// As [`Self::run`], by workers that may be able to pause.
-    async fn run_at(&self, _pace: &TaskPace, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
+    /// As [`Self::run`], by workers that may be able to pause, and that ask for the disk space which they use.
+    async fn run_at(
+        &self,
+        _pace: &TaskPace,
+        _hold_disk: HoldDisk<'_>,
+        task: &Task,
+        io: &mut dyn TaskIo,
+    ) -> Result<Duration, TaskError> {
         self.run(task, io).await
     }
 }
+
+/// Sets how many bytes of `--spill-disk` a task holds, and returns whether it may.
+pub type HoldDisk<'a> = &'a mut (dyn FnMut(u64) -> bool + Send);
 
 /// Whether a task's process runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

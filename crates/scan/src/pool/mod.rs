@@ -191,6 +191,11 @@ impl Pool {
         Self::with_spill(threads, memory_bytes, None)
     }
 
+    /// Counts what others spill against the same limit as runs, until the result is dropped. `None` if it does not fit.
+    pub fn take_disk(&self, bytes: u64) -> Option<impl Send + use<>> {
+        self.storage.take_disk(bytes)
+    }
+
     /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too
     /// large.
     pub fn with_spill(threads: usize, memory_bytes: usize, spill: Option<Spill>) -> Self {

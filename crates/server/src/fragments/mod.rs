@@ -102,7 +102,13 @@ impl Server {
         loop {
             let mut io = Io::new(self, inputs, partitions.clone(), request.most_bytes);
             let pace = TaskPace::default();
-            let run = workers.run_at(&pace, &task, &mut io);
+            let mut disk = None;
+            let mut hold_disk = |bytes| {
+                drop(disk.take());
+                disk = self.pool.take_disk(bytes);
+                disk.is_some()
+            };
+            let run = workers.run_at(&pace, &mut hold_disk, &task, &mut io);
             let Some(ended) = turn.take(task.memory_bytes, &pace, run).await else { continue };
             match ended {
                 Ok(cpu) => {
@@ -115,6 +121,11 @@ impl Server {
                     task.spills = task.memory_bytes >= all_bytes / 2;
                 }
                 Err(TaskError::OutOfMemory) => return Err(QueryError::TooLarge(request.refusal.clone()).into()),
+                Err(TaskError::OutOfDisk) if task.memory_bytes < all_bytes => task.memory_bytes = all_bytes,
+                Err(TaskError::OutOfDisk) => {
+                    let why = "the rows of joins, windows and sorts fill a server's --spill-disk; select fewer rows or columns";
+                    return Err(QueryError::TooLarge(why.into()).into());
+                }
                 Err(TaskError::Node(why)) => return Err(CallError::Failed(why)),
                 Err(TaskError::Query(error)) => return Err(error.into()),
             }

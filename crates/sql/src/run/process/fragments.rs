@@ -17,7 +17,7 @@ use async_trait::async_trait;
 use baton_scan::partitioned::{Slice, Spill};
 use baton_types::{
     ThreadUsage,
-    shuffle::{FragmentWorkers, Pace, Task, TaskError, TaskIo, TaskPace},
+    shuffle::{FragmentWorkers, HoldDisk, Pace, Task, TaskError, TaskIo, TaskPace},
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const BETWEEN_TASKS: Duration = Duration::from_millis(100);
 /// A task counts as swapped out once it holds its memory divided by this, beside what an idle worker may.
 const LEFT_IN_MEMORY: usize = 32;
+/// A task that spills holds this much more of the disk than it had filled at the last look.
+const DISK_AHEAD_BYTES: u64 = 32 << 20;
 const TIDY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -159,6 +161,14 @@ async fn serve_task(
     }
 }
 
+/// The size of all files below `folder`. They come and go meanwhile.
+fn bytes_in(folder: &std::path::Path) -> u64 {
+    let size = |entry: std::fs::DirEntry| {
+        entry.metadata().map_or(0, |it| if it.is_dir() { bytes_in(&entry.path()) } else { it.len() })
+    };
+    std::fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
 /// Has a worker swap out until it holds at most `most_bytes`. Returns `None`, and lets it run on, if it does not get so far.
 async fn swap_out(pid: Option<u32>, memory: &MemoryGauge, most_bytes: usize) -> Option<Paused> {
     #[cfg(target_os = "linux")]
@@ -177,10 +187,16 @@ async fn swap_out(pid: Option<u32>, memory: &MemoryGauge, most_bytes: usize) -> 
 #[async_trait]
 impl FragmentWorkers for FragmentPool {
     async fn run(&self, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
-        self.run_at(&TaskPace::default(), task, io).await
+        self.run_at(&TaskPace::default(), &mut |_| true, task, io).await
     }
 
-    async fn run_at(&self, pace: &TaskPace, task: &Task, io: &mut dyn TaskIo) -> Result<Duration, TaskError> {
+    async fn run_at(
+        &self,
+        pace: &TaskPace,
+        hold_disk: HoldDisk<'_>,
+        task: &Task,
+        io: &mut dyn TaskIo,
+    ) -> Result<Duration, TaskError> {
         let make_folder =
             || std::fs::create_dir_all(&self.spill.folder).and_then(|()| tempfile::tempdir_in(&self.spill.folder));
         let folder = task.spills.then(make_folder).transpose().map_err(node_failed)?;
@@ -211,8 +227,15 @@ impl FragmentWorkers for FragmentPool {
                 }
             }
         };
+        let fills_disk = async {
+            while hold_disk(bytes.min(bytes_in(folder.as_ref()?.path()) + DISK_AHEAD_BYTES)) {
+                sleep(MEMORY_CHECK_INTERVAL).await;
+            }
+            Some(TaskError::OutOfDisk)
+        };
         let ended = tokio::select! {
             biased;
+            Some(error) = fills_disk => Ok(Err(error)),
             ended = serve_task(&mut child.pipes, (task, spill), io, pace) => ended,
             () = is_too_large => Ok(Err(TaskError::OutOfMemory)),
         };

@@ -33,7 +33,7 @@ use baton_types::{
     ColumnType, QueryError, Snapshot, TableScan, TableSpec, cpu_usage,
     scan::{Expr, Filter},
 };
-use child::{Child, CpuMeter, Failure, MemoryGauge, Paused, Pipes};
+use child::{Child, CpuMeter, Failure, MemoryGauge, PAUSE_CHECK_INTERVAL, Paused, Pipes};
 use datafusion::arrow::array::RecordBatch;
 use lane::{Applicant, Lane, Slot};
 use parking_lot::Mutex;
@@ -331,6 +331,8 @@ impl Pool {
         let mut cpu = child.cpu_meter();
         let pid = child.pid();
         let busy = Busy { pool: self, pid };
+        let stages = host.snapshot.filter(|it| it.is_long()).and_then(|it| it.stages());
+        let is_overdrawn = || stages.is_some_and(|it| it.is_overdrawn());
         let pause = || async {
             #[cfg(target_os = "linux")]
             until_swapped_in(pid).await;
@@ -340,7 +342,7 @@ impl Pool {
         let ended = tokio::select! {
             biased;
             ended = host.serve_job(&mut child.pipes, job) => ended.map(Attempt::Finished),
-            ended = self.watch_memory(&busy, &child.memory, job, slot, &mut cpu) => Ok(ended),
+            ended = self.watch_memory(&busy, &child.memory, job, slot, &mut cpu, is_overdrawn) => Ok(ended),
             () = slot.until_preempted(pause) => Ok(Attempt::Preempted),
         };
         drop((cpu, busy));
@@ -361,7 +363,8 @@ impl Pool {
         }
     }
 
-    /// Returns once the worker holds more memory than it may. Meanwhile it charges its CPU time to the user's account.
+    /// Returns once the worker holds more memory than it may. Meanwhile it charges its CPU time to the user's account,
+    /// and pauses it while that `is_overdrawn`.
     ///
     /// A job in a borrowed slot is sure only of what the paused job leaves. It may go beyond that for as long as the other
     /// slots leave enough of the workers' memory unused, and then paused jobs swap out. So neither job waits for the other's end.
@@ -372,15 +375,25 @@ impl Pool {
         job: &Job<'_>,
         slot: &Slot<'_>,
         cpu: &mut Option<CpuMeter>,
+        is_overdrawn: impl Fn() -> bool,
     ) -> Attempt {
         let is_crowded = |bytes| {
             let assured = job.memory_limit.saturating_sub(self.largest_lender()).max(MIN_JOB_BYTES);
             bytes > resident_limit(assured) && self.resident_bytes() > self.config.memory
         };
+        let mut until_repaid = None;
         loop {
-            sleep(MEMORY_CHECK_INTERVAL).await;
+            sleep(if until_repaid.is_some() { PAUSE_CHECK_INTERVAL } else { MEMORY_CHECK_INTERVAL }).await;
             if let Some(cpu) = cpu {
                 cpu.charge();
+            }
+            let is_overdrawn = is_overdrawn();
+            if is_overdrawn && slot.is_borrowed {
+                // The job that has lent the slot must not wait for this one's debt.
+                return Attempt::CrowdedOut;
+            }
+            if is_overdrawn || until_repaid.is_some() {
+                until_repaid = self.pause_for_debt(busy.pid, until_repaid, is_overdrawn);
             }
             let bytes = memory.private_bytes().unwrap_or(0);
             self.busy_bytes.lock().insert(busy.pid, bytes);
@@ -394,6 +407,18 @@ impl Pool {
                 }
             }
         }
+    }
+
+    /// Renews or ends the pause of a worker whose user is overdrawn. A worker that has lent its slot is paused and resumed
+    /// by that, and one that swaps must be able to run.
+    fn pause_for_debt(&self, pid: Option<u32>, earlier: Option<Paused>, is_overdrawn: bool) -> Option<Paused> {
+        let is_left_alone = self.lenders.lock().contains_key(&pid);
+        #[cfg(target_os = "linux")]
+        let is_left_alone = is_left_alone || earlier.is_none() && pid.is_some_and(swap::is_under_way);
+        if is_left_alone || is_overdrawn {
+            earlier.into_iter().for_each(Paused::disown);
+        }
+        (is_overdrawn && !is_left_alone).then(|| Paused::new(pid))
     }
 
     /// Returns true once there is room, or false if the paused jobs free no more memory.

@@ -59,6 +59,11 @@ pub struct TaskRunner {
 }
 
 fn failed(error: DataFusionError) -> TaskError {
+    // DataFusion's limit on its files gives the only I/O error that is not the system's.
+    let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
+    if causes.any(|it| it.downcast_ref::<std::io::Error>().is_some_and(|it| it.kind() == std::io::ErrorKind::Other)) {
+        return TaskError::OutOfDisk;
+    }
     match error.find_root() {
         DataFusionError::ResourcesExhausted(_) => TaskError::OutOfMemory,
         DataFusionError::IoError(error) => TaskError::Node(error.to_string()),
