@@ -106,13 +106,14 @@ fn command_line() -> clap::Command {
 
 /// The process's first thread only waits, since its stack is whatever the shell's limit gave it.
 pub fn main() -> ExitCode {
+    // A worker starts its own thread, once it has kept the signals for swapping from this one.
+    if sql_worker::is_this_process() {
+        return sql_worker::run();
+    }
     threads::spawn("baton", run_process).join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 fn run_process() -> ExitCode {
-    if sql_worker::is_this_process() {
-        return sql_worker::run();
-    }
     if load_worker::is_this_process() {
         return load_worker::run();
     }

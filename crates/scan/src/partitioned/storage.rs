@@ -119,6 +119,11 @@ impl Storage {
         self.memory.used.load(Relaxed) + bytes as u64 <= self.memory.limit
     }
 
+    /// Takes disk space from that for runs until the result is dropped, if there is so much.
+    pub fn take_disk(&self, bytes: u64) -> Option<impl Send + use<>> {
+        self.disk.as_ref()?.space.take(bytes)
+    }
+
     /// Stores a run in memory if there is room, and otherwise appends it to `file`.
     pub(super) fn store(&self, bytes: Bytes, file: &mut SpillFile) -> Result<Stored> {
         let length = bytes.len() as u64;

@@ -193,7 +193,7 @@ impl Pool {
 
     /// Counts what others spill against the same limit as runs, until the result is dropped. `None` if it does not fit.
     pub fn take_disk(&self, bytes: u64) -> Option<impl Send + use<>> {
-        self.storage.take_disk(bytes)
+        self.0.as_ref()?.storage.take_disk(bytes)
     }
 
     /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too

@@ -1,8 +1,8 @@
 //! Swaps a paused worker's heap out to disk, so that another job can use the memory. See journal/bugs/broker_dashboard_waits_for_large_job.md.
 //!
 //! A job can be at any instruction, so this is a signal handler on the job's own thread, which is the only one that uses the
-//! heap once those that it has started have ended. The handler does not return before the heap is back, and the process exits if that is not exactly as it was. It may
-//! neither allocate nor read the heap, except to copy it.
+//! heap once those that it has started have ended. The handler does not return before the heap is back, and the process exits
+//! if that is not exactly as it was. It may neither allocate nor read the heap, except to copy it.
 
 use libc::{c_int, c_void};
 use std::{
@@ -39,6 +39,11 @@ const HELPER_WAITS: usize = 25;
 
 /// The folder for the file, the size of a page, and the [`thread_count`] without any threads of a job's.
 static SETUP: OnceLock<(CString, usize, Option<u64>)> = OnceLock::new();
+
+thread_local! {
+    /// On any other thread, the handler would free the heap while the job runs.
+    static IS_JOBS_THREAD: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
 
 /// A number that grows by one with each thread of this process.
 fn thread_count() -> Option<u64> {
@@ -84,6 +89,7 @@ pub fn block_signals() {
 
 /// From now on, this thread swaps the heap to a nameless file in `folder` when it is told to.
 pub fn enable(folder: &Path) {
+    IS_JOBS_THREAD.set(true);
     // SAFETY: the action and the set are plain data, and outlive the calls. The signal is unblocked only once `SETUP` is set.
     unsafe {
         let page_bytes = libc::sysconf(libc::_SC_PAGESIZE) as usize;
@@ -103,8 +109,10 @@ extern "C" fn swap_out_and_in(_: c_int) {
     unsafe {
         let errno = *libc::__errno_location();
         let file = open(folder, libc::O_TMPFILE | libc::O_RDWR);
-        let mut swapped =
-            file.ok().filter(|_| helpers_have_ended(*threads)).map(|file| Swapped { file, bytes: 0, checksum: 0 });
+        let mut swapped = file
+            .ok()
+            .filter(|_| IS_JOBS_THREAD.get() && helpers_have_ended(*threads))
+            .map(|file| Swapped { file, bytes: 0, checksum: 0 });
         // What a full disk does not take stays in memory, which the broker sees.
         _ = swapped.as_mut().map(|swapped| swapped.take_heap(*page_bytes));
         while libc::sigwaitinfo(&set_of(&[back_in]), null_mut()) != back_in {}

@@ -23,14 +23,10 @@ pub struct StreamPlan {
 impl StreamPlan {
     /// The scan whose shares are read, and how many of their rows count. That is all, unless any so many rows will do.
     pub fn shares(&self) -> (TableScan, usize) {
-        let Scan { top: Some(Top { order, limit: Some(limit) }), .. } = &*self.scan.scan else {
-            return (self.scan.clone(), usize::MAX);
-        };
-        let top = self.scan.scan.top.clone().filter(|_| !order.is_empty());
-        (
-            TableScan { scan: Arc::new(Scan { top, ..Scan::clone(&self.scan.scan) }), ..self.scan.clone() },
-            *limit as usize,
-        )
+        let mut scan = self.scan.clone();
+        let last: &mut Scan = Arc::make_mut(scan.stages.last_mut().unwrap_or(&mut scan.scan));
+        let limit = last.top.take_if(|Top { order, limit }| order.is_empty() && limit.is_some());
+        (scan, limit.and_then(|top| top.limit).map_or(usize::MAX, |rows| rows as usize))
     }
 }
 
