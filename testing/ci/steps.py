@@ -40,10 +40,12 @@ STEPS = [
     Step("debug-seeds", Cores.SPARE, ["debug-build"], f"{DEBUG_TESTS} --tests -- {SIMULATED} --test-threads 2"),
     # These four reserve 32 cores.
     Step("tests", 8, ["build"], f"{TESTS} -- --skip {SIMULATED}"),
-    Step("bugs-timed", Cores.QUIET, FETCHED, f"{BUGS} --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
-    Step("bugs", 8, FETCHED, f"{BUGS} --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
+    Step("bugs-timed", Cores.QUIET, FETCHED, f"{BUGS} --list 0.3.0 --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
+    Step("bugs", 8, FETCHED, f"{BUGS} --list 0.3.0 --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
     Step("debug-tests", 8, ["debug-build"], f"{DEBUG_TESTS} -- --skip {SIMULATED}"),
     # These take the cores that become free.
+    Step("bugs-0.4", 8, FETCHED, f"{BUGS} --list 0.4.0 --only fixed --no-timed --jobs $(($(nproc) * 5 / 4))"),
+    Step("bugs-0.4-timed", 8, FETCHED, f"{BUGS} --list 0.4.0 --only fixed --timed --jobs $((($(nproc) + 3) / 4))"),
     Step("audit-hostile", 8, BUILT, f"{AUDIT} --hostile --short --seed 1"),
     Step("clippy", 4, ["build"], f"cargo clippy {RELEASE} --all-targets -- -D warnings"),
     Step("miscompiled", 4, ["clippy"], "scripts/find-miscompiled"),  # The two would only wait for each other's lock.
@@ -57,6 +59,7 @@ STEPS = [
     Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
     Step("queries-joins", 2, BUILT, f"{QUERIES} --families joins --queries 600"),
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
+    Step("queries-names", 2, BUILT, f"{QUERIES} --families names --queries 600"),
     Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
