@@ -10,4 +10,4 @@
 
 **Test.** The script of this name, and `cases/scopes.txt`.
 
-**Cost.** After `PIVOT` or `UNPIVOT`, the table before it can no longer be named.
+**Cost.** Planning only. Not measured.

@@ -6,7 +6,7 @@
 //! until pushdown, which takes nothing from above it. They then become equal scans, and those share one result.
 
 use super::{
-    columns,
+    columns, guards,
     needed::{self, Places, column_at},
 };
 use crate::{functions::APPROX_DISTINCT, typing::comparisons::is_constant};
@@ -29,10 +29,7 @@ pub const PIN: &str = "(pin)";
 const EXACT: [&str; 4] = ["min", "max", "first_value", "last_value"];
 
 /// Runs `optimize` on the plan with its pins, and leaves those that pushdown must heed.
-pub fn while_pinned(
-    plan: LogicalPlan,
-    optimize: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>,
-) -> Result<LogicalPlan> {
+pub fn while_pinned(plan: LogicalPlan, optimize: impl Fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<LogicalPlan> {
     // Sharing costs pushdown, so rounding matters only where two doubles meet.
     let compares = compares_doubles(&plan)?;
     let is_inexact = |node: &LogicalPlan| {
@@ -48,12 +45,20 @@ pub fn while_pinned(
     if copies.is_empty() {
         return optimize(plan);
     }
-    let plan = optimize(needed::rewrite_copies(plan, &copies, &pin)?)?;
-    let mut pinned = Vec::new();
-    plan.apply_with_subqueries(|node| {
-        pinned.extend(split_pin(node).map(|(.., rows)| rows.clone()));
-        Ok(TreeNodeRecursion::Continue)
-    })?;
+    let with_pins = |may_fail| -> Result<_> {
+        let plan =
+            optimize(needed::rewrite_copies(plan.clone(), &copies, &|node, needed| pin(node, needed, may_fail))?)?;
+        let mut pinned = Vec::new();
+        plan.apply_with_subqueries(|node| {
+            pinned.extend(split_pin(node).map(|(.., rows)| rows.clone()));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        Ok((plan, pinned))
+    };
+    let (plan, pinned) = with_pins(true)?;
+    // Copies that now differ read other rows, in which the total that only one of them needs could fail.
+    let different = pinned.iter().enumerate().filter(|(place, rows)| !pinned[..*place].contains(rows)).count();
+    let (plan, pinned) = if different > copies.len() { with_pins(false)? } else { (plan, pinned) };
     let is_shared = |rows: &LogicalPlan| compares && pinned.iter().filter(|other| *other == rows).count() > 1;
     separate(plan, &is_shared).data()
 }
@@ -72,10 +77,13 @@ fn filtered(rows: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
     Filter::try_new(condition, rows.into()).map(LogicalPlan::Filter)
 }
 
-fn pin(node: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
+/// `may_fail` says whether to pin also the totals that can fail on a row.
+fn pin(node: LogicalPlan, needed: &Places, may_fail: bool) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(it) = &node else { return Ok(node) };
     let keys = it.schema.fields().len() - it.aggr_expr.len();
-    let totals: Vec<_> = needed.range(keys..).map(|place| column_at(&node, *place)).collect();
+    let fails = |term: &Expr| Ok(guards::may_fail(term, it.input.schema()));
+    let is_pinned = |place: &&usize| may_fail || matches!(it.aggr_expr[**place - keys].exists(fails), Ok(false));
+    let totals: Vec<_> = needed.range(keys..).filter(is_pinned).map(|place| column_at(&node, *place)).collect();
     if totals.is_empty() {
         return Ok(node);
     }

@@ -31,8 +31,9 @@ pub fn settle_in_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Whether the operator's result depends on the order of rows that tie. One that follows a subquery's order leaves the choice to
 /// that subquery's sort.
+/// Rows that come from no table have the same order in each copy.
 fn chooses(node: &LogicalPlan) -> bool {
-    match node {
+    let goes_by_order = match node {
         LogicalPlan::Sort(_) => true,
         // That of a correlated subquery has no effect, or is refused.
         LogicalPlan::Limit(it) => !is_ordered(&it.input) && node.all_out_ref_exprs().is_empty(),
@@ -41,6 +42,16 @@ fn chooses(node: &LogicalPlan) -> bool {
         }
         LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(shows_order),
         _ => false,
+    };
+    goes_by_order && node.exists(|it| Ok(matches!(it, LogicalPlan::TableScan(_)))).unwrap_or(true)
+}
+
+/// Whether the query gives these rows an order, by `ORDER BY` or as the elements of a list. A call without its own follows that.
+fn has_given_order(rows: &LogicalPlan) -> bool {
+    match rows {
+        LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) | LogicalPlan::Values(_) => true,
+        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
+        _ => rows.inputs().into_iter().any(has_given_order),
     }
 }
 
@@ -52,7 +63,7 @@ fn takes_keys(call: &WindowFunction, rows: &LogicalPlan) -> bool {
         && frame.start_bound.is_unbounded()
         && frame.end_bound == WindowFrameBound::CurrentRow;
     depends_on_ties(call)
-        && (has_own_order(call) || !is_ordered(rows))
+        && (has_own_order(call) || !has_given_order(rows))
         && (BY_POSITION.contains(&name) || frame.units == WindowFrameUnits::Rows || is_whole(frame) || is_first_of_all)
 }
 
@@ -130,7 +141,7 @@ fn extend_order(mut term: Expr, keys: &[SortExpr], rows: &LogicalPlan) -> Transf
         Expr::AggregateFunction(call)
             if ORDERED_AGGREGATES.contains(&call.func.name())
                 && !call.params.distinct
-                && !(call.params.order_by.is_empty() && is_ordered(rows)) =>
+                && !(call.params.order_by.is_empty() && has_given_order(rows)) =>
         {
             &mut call.params.order_by
         }

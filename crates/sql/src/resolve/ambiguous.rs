@@ -58,7 +58,7 @@ fn repeated_name(rows: &LogicalPlan, place: usize) -> Option<&str> {
     if let LogicalPlan::Projection(it) = rows
         && let Expr::Alias(alias) = &it.expr[place]
         && let Expr::Column(column) = &*alias.expr
-        && name.rsplit_once(':').is_some_and(|(start, _)| start == column.name)
+        && name.rsplit_once(':').is_some_and(|(start, number)| start == column.name && number.parse::<usize>().is_ok())
     {
         return Some(&column.name);
     }

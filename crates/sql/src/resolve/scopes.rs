@@ -41,6 +41,7 @@ struct Scopes(Vec<Vec<Name>>);
 impl Scopes {
     fn name_relations(&self, from: &mut TableWithJoins, names: &mut Vec<Name>) {
         for relation in iter::once(&mut from.relation).chain(from.joins.iter_mut().map(|join| &mut join.relation)) {
+            let inherited = written_name(relation).cloned();
             match relation {
                 TableFactor::NestedJoin { table_with_joins, alias: None } => {
                     self.name_relations(table_with_joins, names);
@@ -56,7 +57,7 @@ impl Scopes {
                     // The name goes by the place, so an expression with a subquery stays equal to its copy in another clause.
                     let private = || {
                         let name = Ident::new(format!("{UNNAMED}{}-{})", self.0.len(), names.len() + 1));
-                        TableAlias { explicit: true, name, columns: Vec::new(), at: None }
+                        TableAlias { explicit: true, name: inherited.unwrap_or(name), columns: Vec::new(), at: None }
                     };
                     let name = alias.get_or_insert_with(private).name.clone();
                     names.push(vec![name]);
@@ -76,6 +77,19 @@ impl Scopes {
             (_, name) if name.len() > 1 => Some(name.clone()),
             _ => Some(vec![Ident::new(OUTER_SCHEMA), table.clone()]),
         }
+    }
+}
+
+/// A `PIVOT` or an `UNPIVOT` without an alias has the name of the relation before it.
+fn written_name(relation: &TableFactor) -> Option<&Ident> {
+    match relation {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::Pivot { alias: Some(alias), .. }
+        | TableFactor::Unpivot { alias: Some(alias), .. } => Some(&alias.name),
+        TableFactor::Table { name, .. } => name.0.last()?.as_ident(),
+        TableFactor::Pivot { table, .. } | TableFactor::Unpivot { table, .. } => written_name(table),
+        _ => None,
     }
 }
 

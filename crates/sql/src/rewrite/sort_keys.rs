@@ -10,22 +10,28 @@ use crate::{
 };
 use datafusion::{
     error::Result,
-    sql::sqlparser::ast::{ExcludeSelectItem, Expr, Ident, Query, SelectItem, SetExpr, TableFactor, VisitorMut},
+    sql::sqlparser::ast::{
+        ExcludeSelectItem, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, SelectItem, SetExpr, TableFactor,
+        VisitorMut,
+    },
 };
 use std::{collections::HashSet, mem, ops::ControlFlow};
 
 /// Functions must have DataFusion's names by now.
 pub(super) fn select_hidden(query: &mut Query) -> Result<()> {
-    let (SetExpr::Select(select), Some(order)) = (&mut *query.body, &mut query.order_by) else { return Ok(()) };
-    if select.distinct.is_some() {
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (&mut *query.body, &mut query.order_by)
+    else {
         return Ok(());
-    }
+    };
+    // Under `DISTINCT` or `GROUP BY ALL`, a further column would make further rows.
+    let (None, GroupByExpr::Expressions(groups, _)) = (&select.distinct, &select.group_by) else { return Ok(()) };
     let aliases = select.projection.iter().filter_map(|item| match item {
         SelectItem::ExprWithAlias { expr, alias } if column_name(expr) != Some(&alias.value) => Some(&alias.value),
         _ => None,
     });
     let mut hidden = Hidden { aliases: aliases.collect(), enclosing: 0, found: Vec::new() };
-    let _ = walk::visit_mut(order, &mut hidden);
+    keys.iter_mut().for_each(|key| hidden.take_from(&mut key.expr, !groups.is_empty()));
     let found = hidden.found;
     if found.is_empty() {
         return Ok(());
@@ -63,6 +69,28 @@ struct Hidden<'a> {
     /// How many subqueries and aggregates enclose the place that is being visited.
     enclosing: usize,
     found: Vec<Expr>,
+}
+
+impl Hidden<'_> {
+    /// Takes the whole key if it can, since a query may group by that and not by its columns.
+    fn take_from(&mut self, key: &mut Expr, is_grouped: bool) {
+        let (mut rest, earlier) = (key.clone(), self.found.len());
+        let _ = walk::visit_mut(&mut rest, self);
+        if self.found.len() == earlier {
+            return;
+        }
+        let find = |term: &Expr| match term {
+            Expr::Identifier(name) if self.aliases.contains(&name.value) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if walk::visit_expressions(&rest, find).is_continue() {
+            self.found.splice(earlier.., [mem::replace(key, Expr::Identifier(key_name(earlier)))]);
+        } else if is_grouped {
+            self.found.truncate(earlier);
+        } else {
+            *key = rest;
+        }
+    }
 }
 
 impl VisitorMut for Hidden<'_> {
