@@ -12,5 +12,4 @@ rebuilt with the same rows.
 
 **Test.** The script of this name, and `cases/written.txt`.
 
-**Cost.** One more pass over each text. Not measured. Until the upgrade is finished the calls run on the broker, and a summary by one is
-found only after it has been compiled again.
+**Cost.** One more pass over each text. Not measured. For stored summaries, see `ops_upgrade_loses_summary_by_json_in_a_string`.

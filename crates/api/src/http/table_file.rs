@@ -20,6 +20,8 @@ pub async fn compile(by: &Known, mut spec: TableSpec, current: Option<&TableSpec
     let _held = Reservation::new(COMPILING_COPIES * bytes + baton_sql::MAX_FORMULA_BYTES)?;
     spec.source.credentials.fill_from(current.map_or(&Credentials::default(), |it| &it.source.credentials))?;
     spec.validate()?;
+    // Its SQL is compiled for the format that this stands for.
+    spec.decoding = baton_types::shaping::Decoding::of(by.caller.catalog.format);
     let spec = spec.succeeding(current)?;
     if spec.source.schema.is_some() && current.is_none_or(|it| !has_same_schema(&it.source, &spec.source)) {
         Task::CheckSchema.run(service, &spec, bytes).await.map_err(bad_input)?;

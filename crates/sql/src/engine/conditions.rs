@@ -1,6 +1,7 @@
 //! Compiles a condition or a value over one table, outside any query.
 
 use super::Engine;
+use crate::pushdown::{FormatGuard, format_of};
 use baton_types::{
     QueryError, TableSpec,
     scan::{Expr, Filter},
@@ -11,7 +12,7 @@ impl Engine {
     /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
     /// filter.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::run::workers::with_deep_stack(|| self.plans.planner.filter(text, table))
+        crate::run::workers::with_deep_stack(|| for_table(table, || self.plans.planner.filter(text, table)))
     }
 
     /// [`Self::filter`] for a client's text, within the limits of a query.
@@ -24,7 +25,9 @@ impl Engine {
 
     /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
     pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::run::workers::with_deep_stack(|| crate::definitions::claims::compile(&self.plans.planner, text, table))
+        crate::run::workers::with_deep_stack(|| {
+            for_table(table, || crate::definitions::claims::compile(&self.plans.planner, text, table))
+        })
     }
 
     /// [`Self::row_filter`] for a client's text, within the limits of a query.
@@ -37,7 +40,7 @@ impl Engine {
 
     /// An expression over one of the table's rows, as a scan would compute it.
     pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
-        crate::run::workers::with_deep_stack(|| self.plans.planner.value(text, table))
+        crate::run::workers::with_deep_stack(|| for_table(table, || self.plans.planner.value(text, table)))
     }
 
     /// [`Self::value`] for a client's text, within the limits of a query.
@@ -47,4 +50,10 @@ impl Engine {
             None => self.value(text, table),
         }
     }
+}
+
+/// Compiles for the format of the table's cluster.
+fn for_table<T>(table: &TableSpec, compile: impl FnOnce() -> T) -> T {
+    let _format = FormatGuard::new(format_of(table));
+    compile()
 }

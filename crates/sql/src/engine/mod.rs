@@ -148,9 +148,10 @@ impl Engine {
         let result = self.run_once(sql, parameters, options, snapshot.clone()).await;
         let Err(QueryError::RowsGone(missing)) = result else { return result };
         // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
-        if options.plan_cache {
-            let uncached = Options { plan_cache: false, ..options };
-            match Box::pin(self.run_once(sql, parameters, uncached, snapshot.clone())).await {
+        let uncached = Options { plan_cache: false, ..options };
+        let dialect = crate::Dialect { reads_summaries_of_0_4: true, ..options.dialect };
+        for options in options.plan_cache.then_some(uncached).into_iter().chain([Options { dialect, ..uncached }]) {
+            match Box::pin(self.run_once(sql, parameters, options, snapshot.clone())).await {
                 Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}
                 found => return found,
             }

@@ -5,7 +5,10 @@ use super::{
     array::array,
     scalar::{Call, Definition, check_length, define},
 };
-use crate::error::{invalid, spend};
+use crate::{
+    error::{invalid, spend},
+    pushdown::corrects_unusual_values,
+};
 use baton_types::{
     ColumnType::{self, Boolean, Double, Long, String as Text},
     Value,
@@ -24,12 +27,24 @@ pub const TIME_TEXT: &str = "json_time_text";
 pub const CHECKED_PATH: &str = "json_checked_path";
 
 /// `PARSE_JSON` and `TRY_PARSE_JSON`. They give what a `json` column stores for the same text.
-pub const PARSE: &str = "parse_exact_json";
-pub const TRY_PARSE: &str = "try_parse_exact_json";
+const PARSE: &str = "parse_exact_json";
+const TRY_PARSE: &str = "try_parse_exact_json";
+
+/// The function that `PARSE_JSON` is in the plan that is being made.
+pub fn parser() -> &'static str {
+    if corrects_unusual_values() { PARSE } else { "parse_json" }
+}
+
+/// The same for `TRY_PARSE_JSON`.
+pub fn lenient_parser() -> &'static str {
+    if corrects_unusual_values() { TRY_PARSE } else { "try_parse_json" }
+}
 
 /// These take what `JSON_VALUE` gives. See [`crate::typing`].
 pub const SCALAR_EQUALITY_KEY: &str = "json_scalar_equality_key";
 pub const SCALAR_SORT_KEY: &str = "json_scalar_sort_key";
+/// The reverse of [`SCALAR_SORT_KEY`].
+pub const SCALAR_OF_SORT_KEY: &str = "json_scalar_of_sort_key";
 
 fn parse(text: &str) -> Result<Option<String>, json::Mismatch> {
     let canonical = |text: &str| json::canonical(text.as_bytes(), ColumnType::Json);
@@ -123,9 +138,12 @@ pub const FUNCTIONS: &[Definition] =
         define(TRY_PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).unwrap_or(None))),
         define(SCALAR_EQUALITY_KEY, &[Text], 1..=1, Text, |c| Ok(Value::String(scalar_equality_key(c.text(0))))),
         define(SCALAR_SORT_KEY, &[Text], 1..=1, Text, |c| {
-            Ok(Value::String(number_sort_key(c.text(0)).unwrap_or_else(|| format!("3{}", c.text(0)))))
+            Ok(Value::String(format!("{} {}", number_sort_key(c.text(0)).as_deref().unwrap_or("3"), c.text(0))))
         }),
-        // These two round long numbers. Only stored expressions call them.
+        define(SCALAR_OF_SORT_KEY, &[Text], 1..=1, Text, |c| {
+            Ok(Value::String(c.text(0).split_once(' ').unwrap_or_default().1.into()))
+        }),
+        // These two round long numbers. They are what 0.4.0 has stored.
         define("parse_json", &[Text], 1..=1, Text, |c| {
             stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
         }),

@@ -34,7 +34,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm \
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double \
     ascii md5 octet_length sha256 to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path \
-    url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key";
+    url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key json_scalar_of_sort_key";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -112,7 +112,8 @@ pub fn call(name: &str, arguments: Vec<Expr>, kind: ColumnType, zone: Option<Zon
     let is_computed = |argument: &Expr| !matches!(argument, Expr::Column(_) | Expr::Literal(..));
     let may_grow = kind == ColumnType::String
         && ![super::EMPTY_TO_NULL, json::BOOLEAN_DIGIT_FUNCTION, json::EQUALITY_KEY_FUNCTION].contains(&name)
-        && ![super::json::SCALAR_EQUALITY_KEY, super::json::SCALAR_SORT_KEY].contains(&name)
+        && ![super::json::SCALAR_EQUALITY_KEY, super::json::SCALAR_SORT_KEY, super::json::SCALAR_OF_SORT_KEY]
+            .contains(&name)
         && arguments.iter().any(|it| it.kind() == kind && is_computed(it));
     let call = Call { zone, ..Call::new(name, arguments, kind, !is_total || may_grow) };
     Expr::Call(Box::new(call.under(crate::pushdown::zone_rules())))
@@ -274,7 +275,8 @@ impl BoundCall {
             "lower" | "upper" | "initcap" | super::FOLD_CASE => CASE_GROWTH * text,
             "array_element" | json::BOOLEAN_DIGIT_FUNCTION | json::VALUE_FUNCTION | "json_query" => text,
             json::EQUALITY_KEY_FUNCTION | super::json::CHECKED_PATH => text,
-            super::json::SCALAR_EQUALITY_KEY | super::json::SCALAR_SORT_KEY => NUMBER_BYTES + text,
+            super::json::SCALAR_EQUALITY_KEY | super::json::SCALAR_OF_SORT_KEY => text,
+            super::json::SCALAR_SORT_KEY => NUMBER_BYTES + 2 * text,
             "array_slice" => match self.literal(2) {
                 Some(Value::Long(end)) => {
                     capped(text.saturating_add(NESTED_GROWTH.saturating_mul(end.max(0) as usize)))

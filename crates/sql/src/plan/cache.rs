@@ -145,6 +145,7 @@ impl PlanCache {
             dialect,
             join_rewrites: statement.options.join_rewrites,
         };
+        let _summaries = crate::pushdown::SummariesGuard::new(dialect);
         let is_skipped = attempt == Attempt::Shortcuts && statement.options.starts_guarded;
         let attempt = if is_skipped { Attempt::Guarded } else { attempt };
         let before = work_budget::left();

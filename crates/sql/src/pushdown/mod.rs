@@ -21,7 +21,9 @@ pub use aggregate::grouping;
 pub use distinct::DistinctCount;
 pub use open_times::OpenTimesGuard;
 pub use translate::Translator;
-pub use upgrade::{FormatGuard, zone_rules};
+pub use upgrade::{
+    FormatGuard, SummariesGuard, corrects_unusual_values, format_of, has_functions_of_0_4_1, zone_rules,
+};
 
 use crate::{
     definitions::summary::Kept,

@@ -142,7 +142,9 @@ impl ExprPlanner for Calendar {
                 return Ok(PlannerResult::Planned(lit(without_offset(text).unwrap_or(text))));
             }
             // The plan cache makes no placeholder of such a text if it has an offset.
-            (WITHOUT_OFFSET, [value]) if is_spelled_out(value) || !is_text(value) => {
+            (WITHOUT_OFFSET, [value])
+                if is_spelled_out(value) || !is_text(value) || !crate::pushdown::corrects_unusual_values() =>
+            {
                 return Ok(PlannerResult::Planned(mem::take(value)));
             }
             // A cast to `TIMESTAMP` leaves a local time as it is.

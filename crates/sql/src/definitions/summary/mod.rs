@@ -35,6 +35,10 @@ impl Snapshot for Recorder {
         0
     }
 
+    fn format(&self) -> baton_types::Format {
+        crate::pushdown::format_of(&self.table)
+    }
+
     fn tables(&self) -> Vec<Arc<TableSpec>> {
         vec![self.table.clone()]
     }

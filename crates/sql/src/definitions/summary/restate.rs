@@ -2,7 +2,9 @@
 
 use super::{Compiler, ROW_COUNT, invalid, kept, needs_planner, query};
 use crate::Engine;
-use baton_types::{DeclaredSummary, Intervals, Missing, QueryError, Snapshot, Summary, TableSpec, format};
+use baton_types::{
+    DeclaredSummary, Format, Intervals, Missing, QueryError, Snapshot, Summary, TableSpec, format, shaping::Decoding,
+};
 use quick_cache::sync::Cache;
 use std::sync::Arc;
 
@@ -29,7 +31,9 @@ impl Engine {
         table: &Arc<TableSpec>,
         kept: Vec<Arc<Summary>>,
     ) -> Result<Option<TableSpec>, QueryError> {
-        let compiler = Compiler { engine: self, table: table.clone(), kept };
+        // This also runs as a check before the upgrade is finished.
+        let upgraded = TableSpec { decoding: Decoding::of(Format::NEWEST), ..TableSpec::clone(table) };
+        let compiler = Compiler { engine: self, table: upgraded.into(), kept };
         let mut summaries = Vec::<DeclaredSummary>::new();
         let mut add = |new: DeclaredSummary| {
             if summaries.iter().all(|it| it.definition(table).ok() != new.definition(table).ok()) {

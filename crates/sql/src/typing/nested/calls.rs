@@ -287,7 +287,7 @@ fn place_of(arguments: Vec<Typed>, first: i64) -> Option<Typed> {
 
 /// A string is taken to hold JSON text, and is null if it does not.
 fn document(value: Typed) -> Expr {
-    if value.kind == Utf8 { call(crate::functions::json::TRY_PARSE, [value.expr]) } else { value.json() }
+    if value.kind == Utf8 { call(crate::functions::json::lenient_parser(), [value.expr]) } else { value.json() }
 }
 
 /// Lowers a function of a JSON value and a path. A literal path is normalised, because summaries and a segment's

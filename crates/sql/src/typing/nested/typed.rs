@@ -97,7 +97,7 @@ impl Typed {
             (_, Some(&JSON)) => call("json_query_array", [self.json(), lit("$")]),
             (_, Some(element)) if is_nested(element) => return None,
             (_, Some(element)) => call("array_convert", [self.json(), lit(shown_kind(&as_element(element)).name())]),
-            _ if *to == JSON && self.kind == DataType::Utf8 => call(crate::functions::json::PARSE, [self.expr]),
+            _ if *to == JSON && self.kind == DataType::Utf8 => call(crate::functions::json::parser(), [self.expr]),
             _ if *to == JSON => self.json(),
             _ if is_nested(&self.kind) && to.is_string() => Self::new(self.expr, DataType::Utf8).scalar(to),
             _ if self.kind == JSON => Self::of_json(self.expr, to.clone()).expr,
