@@ -8,6 +8,9 @@
 //! A long query's job may need more than that maximum, so it is paused instead. It *lends* its slot, and has it back
 //! when the borrower leaves. It is killed only for an ordinary query's job that needs the whole slot, since the paused
 //! job's memory could not go to disk. Its runs then double without a maximum.
+//!
+//! An ordinary job that has proved slow lends its slot too, so that no new job waits for its guaranteed run. It has a
+//! deadline, so it preempts a borrower as it would from the queue.
 
 use baton_types::{AccountId, cpu_usage};
 use parking_lot::Mutex;
@@ -42,6 +45,8 @@ pub struct Applicant {
     pub ran_before: Duration,
     /// Whether it belongs to a long query.
     pub is_long: bool,
+    /// Whether it has run so long before that it should be paused rather than be guaranteed twice that.
+    pub is_slow: bool,
     /// Whether a borrowed slot will not do for it.
     pub needs_whole_slot: bool,
     /// Whose it is. [`Lane::enter`] sets this.
@@ -76,6 +81,8 @@ struct Running {
     since: Instant,
     /// The job is not preempted before this time.
     turn_ends: Instant,
+    /// An ordinary job is not killed before this time, though it may be paused.
+    run_ends: Instant,
     /// Whether it has been told to make way.
     is_leaving: bool,
     lender: Option<Box<Lender>>,
@@ -93,7 +100,7 @@ impl Running {
     }
 
     fn can_lend(&self) -> bool {
-        self.job.is_long && self.lender.is_none()
+        (self.job.is_long || self.job.is_slow) && self.lender.is_none()
     }
 
     /// Whether its turn is over, and it has run far longer than `waiting`.
@@ -107,6 +114,7 @@ impl Running {
             _ if !waiting.needs_whole_slot => true,
             Self { lender: Some(_), .. } => false,
             Self { job, since, .. } if job.is_long => !waiting.is_long && since.elapsed() >= job.ran_before * 2,
+            Self { job, run_ends, .. } if job.is_slow => Instant::now() >= *run_ends,
             _ => true,
         }
     }
@@ -126,6 +134,17 @@ impl State {
             self.waiting.range(..=(oldest.0, u64::MAX)).rev().find_map(key_if_eligible)
         } else {
             Some(oldest)
+        }
+    }
+
+    /// Preempts the job that has borrowed the slot of an ordinary job, once it is due.
+    fn reclaim_for(&mut self, key: Key) {
+        for borrower in self.running.values_mut() {
+            let lender = borrower.lender.as_ref().filter(|lender| lender.key == key).map(|lender| lender.job.job);
+            if lender.is_some_and(|lender| !lender.is_long && borrower.is_due_for(&lender)) {
+                borrower.is_leaving = true;
+                borrower.orders.stop.cancel();
+            }
         }
     }
 
@@ -196,8 +215,10 @@ impl Lane {
     fn start(&self, state: &mut State, key: Key, lender: Option<Box<Lender>>) {
         let (job, orders) = state.waiting.remove(&key).expect("only a waiting job is next");
         // A long job that is killed in a borrowed slot gets one of its own next.
-        let turn_ends = self.end_of_turn(if job.is_long { MIN_RUN } else { job.ran_before * 2 });
-        state.running.insert(key, Running { job, orders, since: Instant::now(), turn_ends, is_leaving: false, lender });
+        let needs_no_guarantee = job.is_long || job.is_slow && lender.is_none();
+        let (since, run_ends) = (Instant::now(), self.end_of_turn(job.ran_before * 2));
+        let turn_ends = if needs_no_guarantee { self.end_of_turn(MIN_RUN) } else { run_ends };
+        state.running.insert(key, Running { job, orders, since, turn_ends, run_ends, is_leaving: false, lender });
         state.newest_goes_next = !state.newest_goes_next;
         state.last_account = job.account;
         self.changed.notify_waiters();
@@ -220,7 +241,8 @@ impl Slot<'_> {
                 if self.lane.state.lock().running.contains_key(&self.key) {
                     break;
                 }
-                changed.await;
+                self.lane.state.lock().reclaim_for(self.key);
+                _ = timeout(RECHECK_INTERVAL, changed).await;
             }
         }
     }
@@ -326,6 +348,18 @@ mod tests {
     async fn a_long_job_ends_beside_a_dashboard_that_needs_its_memory() {
         let (took, _) = beside(1, Applicant { needs_whole_slot: true, ..Applicant::default() }, 4 * SECOND).await;
         assert!(took[0] < 200 * SECOND, "{took:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_job_lets_a_dashboard_in_at_once_and_does_not_wait_for_the_end_of_a_slower_one() {
+        let (lane, slow) = (Lane::new(1, 10 * SECOND), Applicant { is_slow: true, ..Applicant::default() });
+        let others = async {
+            sleep(SECOND).await;
+            assert!(job(&lane, SECOND).await < SECOND + MIN_RUN);
+            job(&lane, 600 * SECOND).await
+        };
+        let (took, _) = tokio::join!(run(&lane, 9 * SECOND, Applicant { ran_before: 5 * SECOND, ..slow }), others);
+        assert!(took < (9 + 1 + 5 * PREEMPTION_RATIO + 1) * SECOND, "{took:?}");
     }
 
     #[tokio::test(start_paused = true)]

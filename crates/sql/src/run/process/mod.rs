@@ -302,6 +302,7 @@ impl Pool {
             let JobClass { lane, memory_limit } = if is_heavy { &self.heavy } else { &self.light };
             let now = snapshot.map_or(0, |snapshot| snapshot.now());
             applicant.is_long = is_heavy && snapshot.is_some_and(|snapshot| snapshot.is_long());
+            applicant.is_slow = is_heavy && applicant.ran_before >= LIGHT_RUN;
             if applicant.is_long {
                 gate.close().await;
             }
