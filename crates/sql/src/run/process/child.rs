@@ -110,6 +110,11 @@ impl Paused {
         paused
     }
 
+    /// Leaves the process as it is, since another guard has taken it over.
+    pub fn disown(mut self) {
+        self.pid = None;
+    }
+
     /// Has the process keep its heap on disk for the rest of the pause. Its memory shows how far it has come.
     pub fn swap_out(&mut self) {
         #[cfg(target_os = "linux")]
