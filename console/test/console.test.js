@@ -940,17 +940,18 @@ for (const [format, schema, record] of [
 
 test("a table with a key and no time is shown as it is", async () => {
   const columns = ["id", "shop"].map((name) => ({ name, type: "long" }));
-  await cluster.call("tables", { name: "stock", columns, key: ["id"], indexes: ["shop"] });
+  await cluster.call("tables", { name: "stock", columns, key: ["id"] });
   cluster.run(["sql"], "INSERT INTO stock VALUES (1, 1), (2, 1); INSERT INTO stock VALUES (1, 2)");
-  const table = await cluster.call("tables/stock");
-  cluster.run(
-    ["table", "update", "-"],
-    JSON.stringify({ ...table, ...renaming("shop", "store")(table), indexes: ["store"] }),
-  );
+  await withPayments("indexed", async (update) => {
+    await update(() => ({ indexes: ["city"] }));
+    await update((table) => ({ ...renaming("city", "town")(table), indexes: ["town"] }));
+    await open("tuning?table=indexed");
+    await see("town", card("Choices"));
+    assert.doesNotMatch(await card("Choices").innerText(), /city/);
+  });
   await open("tuning?table=stock");
   await page.reload();
-  await see("store", card("Choices"));
-  assert.doesNotMatch(await card("Choices").innerText(), /__bucket|shop|Estimates/);
+  assert.doesNotMatch(await card("Choices").innerText(), /__bucket|Estimates/);
   await open("timeline?table=stock");
   await see("counting the replaced and deleted versions");
   await button("Check availability").click();

@@ -187,7 +187,10 @@ impl Reader {
             },
             Type::NUMERIC => return Parameter::decimal(&numeric(bytes)?),
             Type::BOOL => Value::Boolean(integer(bytes)? != 0),
-            Type::FLOAT4 => return self.text(&f32::from_be_bytes(bytes.try_into().ok()?).to_string()),
+            Type::FLOAT4 => match f32::from_be_bytes(bytes.try_into().ok()?) {
+                whole if whole == (whole as i64) as f32 => Value::Double(whole.into()),
+                other => return self.text(&other.to_string()),
+            },
             Type::FLOAT8 => Value::Double(f64::from_be_bytes(bytes.try_into().ok()?)),
             _ => Value::Long(integer(bytes)?),
         }))
@@ -459,6 +462,9 @@ impl Expander<'_> {
         let place = token.parameter()?;
         match self.arguments.get(place)? {
             Argument::One(_) | Argument::Unbound => None,
+            Argument::Json(_) if after.clone().eat_any(&[": : text", ": : varchar", "as text )", "as varchar )"]) => {
+                None
+            }
             Argument::Json(_) => Some(format!("CAST({} AS JSON)", token.text)),
             Argument::Date(_) => Some(format!("CAST({} AS DATE)", token.text)),
             Argument::Array(..) => Some(format!("ARRAY[{}]", self.elements(place).0.join(", "))),
@@ -531,6 +537,22 @@ pub fn casts(sql: &str) -> BTreeMap<usize, Cast> {
         }
     }
     casts
+}
+
+/// The places of the parameters in `SUBSTRING(s FROM $1)`, which may be patterns, and so are text unless they are declared.
+pub fn patterns(sql: &str) -> Vec<usize> {
+    let (mut tokens, mut are_substrings, mut places) = (Tokens::new(sql), Vec::new(), Vec::new());
+    while let Some(token) = tokens.next() {
+        if token.is("(") || token.is("substring") && tokens.eat("(") {
+            are_substrings.push(!token.is("("));
+        } else if token.is(")") {
+            are_substrings.pop();
+        } else if token.is("from") && are_substrings.last() == Some(&true) {
+            let mut ahead = tokens.clone();
+            places.extend(ahead.next().and_then(|it| it.parameter()).filter(|_| ahead.eat(")")));
+        }
+    }
+    places
 }
 
 /// The places of the parameters that are a whole argument where a function takes an array, without a cast.

@@ -22,7 +22,7 @@ use baton_sql::{
     pg_catalog::{Findings, Question, parameter_type, type_of},
 };
 use baton_types::in_flight::Reservation;
-use std::sync::Arc;
+use std::{borrow::Cow, collections::BTreeSet, sync::Arc};
 use tokio::time::Instant;
 
 /// The identity of a session's client.
@@ -122,6 +122,11 @@ impl Runner {
             description = self.infer(sql, &settled).await?;
         }
         description.long_quantities.extend(inserted_longs);
+        for place in off_network_thread(sql.text.len(), || arguments::patterns(&sql.text)) {
+            if description.long_quantities.remove(&place) {
+                description.parameters[place] = Some(Type::TEXT);
+            }
+        }
         description.parameters.iter_mut().for_each(|kind| _ = kind.get_or_insert(Type::TEXT));
         if !self.client.cuts_fractions {
             description.long_quantities = std::mem::take(&mut description.places.beside_sums);
@@ -134,7 +139,11 @@ impl Runner {
         let Some(Change { name, columns, .. }) = sql.fills.as_deref() else { return Ok(Vec::new()) };
         let caller = self.identify().await?;
         let Some(table) = caller.catalog.table(name).filter(|_| caller.knows(name)) else { return Ok(Vec::new()) };
-        let values = off_network_thread(sql.text.len(), || destinations(&sql.text, columns, &table.spec));
+        let mut values = off_network_thread(sql.text.len(), || destinations(&sql.text, columns, &table.spec));
+        // All rows must give a column one type, so a parameter beside a written string is one too.
+        let written = values.iter().filter(|(value, _)| value.text.ends_with(['\'', '$']));
+        let written: BTreeSet<_> = written.map(|&(_, to)| &to.name).collect();
+        values.retain(|(_, to)| !written.contains(&to.name));
         Ok(values.iter().filter_map(|(value, to)| Some((value.parameter()?, type_of(&to.kind.field(""))))).collect())
     }
 
@@ -233,7 +242,16 @@ impl Runner {
         sql: &Sql,
         arguments: &[Argument],
     ) -> Result<(String, Changed), ApiError> {
-        let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, arguments)?;
+        let mut arguments = Cow::from(arguments);
+        if arguments.iter().any(|it| matches!(it, Argument::Json(_))) {
+            // A string column gets the text of JSON as it was sent.
+            for (place, kind) in self.inserted_types(sql).await? {
+                if let (Type::TEXT, Some(Argument::Json(text))) = (kind, arguments.get(place).cloned()) {
+                    arguments.to_mut()[place] = Argument::One(text);
+                }
+            }
+        }
+        let (Expanded { sql: text, parameters, .. }, _held) = expand(sql, &arguments)?;
         let (service, query) = (&self.service, self.query(&text));
         // Elsewhere, the same names stand for Druid's tables, which have other rows.
         let names_schema = || Tokens::new(&text).any(|token| token.name().eq_ignore_ascii_case("information_schema"));

@@ -108,12 +108,15 @@ class Postgres(unittest.TestCase):
     def test_an_error_leaves_the_session_usable(self):
         with self.assertRaises(psycopg.errors.SyntaxError):
             self.connection.execute("SELECT (%s", (1,))
+        self.assertRaises(psycopg.errors.InFailedSqlTransaction, self.connection.execute, "SELECT 1")
+        self.connection.rollback()
         with self.assertRaises(psycopg.errors.FeatureNotSupported):
             self.connection.execute("DELETE FROM visits")
         self.connection.rollback()
         self.assertEqual(self.connection.execute("SELECT 1").fetchone(), (1,))
 
     def test_settings(self):
+        self.connection.autocommit = True
         self.connection.execute("SET TIME ZONE 'Asia/Kolkata'; SET statement_timeout = '200ms'")
         with self.assertRaises(psycopg.errors.QueryCanceled):
             self.connection.execute(ENDLESS)
@@ -139,6 +142,7 @@ class Postgres(unittest.TestCase):
         self.await_endless(0)
 
     def test_a_runaway_query_of_the_catalog_is_stopped(self):
+        self.connection.autocommit = True
         endless = "WITH RECURSIVE t(n) AS (SELECT oid FROM pg_type UNION ALL SELECT n FROM t) SELECT COUNT(*) FROM t"
         self.connection.execute("SET statement_timeout = '300ms'")
         with self.assertRaises(psycopg.errors.QueryCanceled):
