@@ -46,7 +46,8 @@ impl Drop for SummariesGuard {
 /// The format for which the SQL of a table's file, deletions and grants is compiled. The catalog keeps each table's decoding at
 /// that of its format.
 pub fn format_of(table: &TableSpec) -> Format {
-    if table.decoding == Decoding::of(Format::PREVIOUS) { Format::PREVIOUS } else { Format::NEWEST }
+    let mut in_use = (Format::PREVIOUS.0..=Format::NEWEST.0).map(Format);
+    in_use.rfind(|format| Decoding::of(*format) == table.decoding).unwrap_or(Format::NEWEST)
 }
 
 /// Whether all nodes have the functions with which 0.4.1 parses and compares JSON, and reads times by a template. Until then, such a
