@@ -31,7 +31,7 @@ use crate::{
         from_clause::{self, Relations},
         input_names,
         pg_catalog::{parameter_type, postgres_type},
-        scopes,
+        scopes::{self, Naming},
         views::{self, ViewPlans, listing},
     },
     rewrite::{self, Now, aggregate_names, relations::DruidRelations},
@@ -384,7 +384,7 @@ impl Planner {
         let now = now.map_or(Now::Slot(slots.len()), Now::Known);
         let scope = Scope { snapshot, calendar, now, slots, views: ViewPlans::default() };
         let ResolvedText { is_plain, mut logical, tables, named } =
-            self.resolve_text(parsed, &query.parameters, None, &scope)?;
+            self.resolve_text(parsed, &query.parameters, None, Naming::Strict, &scope)?;
         if lists_columns {
             logical = listing::columns(&self.analyze(logical, query.zone, query.dialect)?.1)?;
         }
@@ -403,19 +403,26 @@ impl Planner {
         mut parsed: parse::Parsed,
         parameters: &[Argument],
         view: Option<&ViewSpec>,
+        naming: Naming,
         scope: &Scope,
     ) -> Result<ResolvedText> {
         let &Scope { snapshot, calendar, now, ref slots, ref views } = scope;
         let plan_view = |view| {
             views.plan(view, |view| {
-                parse_and(&view.sql, false, |parsed| self.resolve_text(parsed, &[], Some(view), scope))
-                    .map(|it| (it.logical, it.tables))
+                let resolve = |naming| {
+                    parse_and(&view.sql, false, |parsed| self.resolve_text(parsed, &[], Some(view), naming, scope))
+                };
+                let resolved = match resolve(Naming::Strict) {
+                    Err(error) if error::missing_column(&error).is_some() => resolve(Naming::Lenient).or(Err(error)),
+                    resolved => resolved,
+                };
+                resolved.map(|it| (it.logical, it.tables))
             })
         };
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
-        scopes::apply(&mut parsed.query);
+        scopes::apply(&mut parsed.query, naming);
         let has_labels = from_clause::bracket(&mut parsed.query);
         let mut names = NameResolver {
             shows_draws: parsed.names_draws,
@@ -425,7 +432,7 @@ impl Planner {
         };
         let mut tree = parsed.query;
         let logical = loop {
-            let relations = Arc::new(Relations::default());
+            let relations = Arc::new(Relations::new(naming));
             names.relation_planners[0] = relations.clone();
             names.used.take();
             let kept = has_labels.then(|| tree.clone());

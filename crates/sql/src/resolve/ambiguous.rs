@@ -3,8 +3,9 @@
 //! The later columns have other names while a query is planned, so the name would silently mean the first. That one therefore
 //! gets a mark. It is still under a `*`, and the result does not show the mark.
 
-use crate::{error::invalid, optimizer::needed::column_at, resolve::scopes, rewrite::REPEATED};
+use crate::{optimizer::needed::column_at, resolve::scopes, rewrite::REPEATED};
 use datafusion::{
+    common::{Column, SchemaError},
     error::{DataFusionError, Result},
     logical_expr::{Distinct, Expr, LogicalPlan, LogicalPlanBuilder},
 };
@@ -24,8 +25,10 @@ pub fn message(name: &str) -> String {
     )
 }
 
+/// The error that DataFusion gives when it misses the name itself.
 pub fn error(name: &str) -> DataFusionError {
-    invalid(message(name))
+    let (field, valid_fields) = (Column::from_name(name).into(), vec![Column::from_name(format!("{name}{MARK}"))]);
+    DataFusionError::SchemaError(SchemaError::FieldNotFound { field, valid_fields }.into(), Box::default())
 }
 
 /// Marks the ambiguous columns of a relation after `FROM`.

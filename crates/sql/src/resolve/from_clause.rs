@@ -4,7 +4,7 @@ use crate::{
     error::{invalid, unsupported},
     optimizer::forget_dependencies,
     parse::walk,
-    resolve::{ambiguous, input_names},
+    resolve::{ambiguous, input_names, scopes::Naming},
 };
 use datafusion::{
     common::{
@@ -176,6 +176,7 @@ fn merges_columns(from: &TableWithJoins) -> bool {
 /// Has each relation of one query planned as usual, and then corrects its plan. It must be the first of the planners.
 #[derive(Debug, Default)]
 pub struct Relations {
+    naming: Naming,
     /// Set while a relation is handed back to DataFusion, which first offers it to this planner again.
     is_handing_back: AtomicBool,
     /// The columns of each relation that has a label.
@@ -183,6 +184,10 @@ pub struct Relations {
 }
 
 impl Relations {
+    pub fn new(naming: Naming) -> Self {
+        Self { naming, ..Self::default() }
+    }
+
     fn plan_as_usual(
         &self,
         mut relation: TableFactor,
@@ -230,7 +235,8 @@ impl RelationPlanner for Relations {
                 return Err(unsupported("a join with USING or NATURAL cannot have an alias; select from it instead"));
             }
         }
-        let plan = forget_dependencies(ambiguous::mark(self.plan_as_usual(relation, context)?)?)?;
+        let plan = self.plan_as_usual(relation, context)?;
+        let plan = forget_dependencies(if self.naming == Naming::Strict { ambiguous::mark(plan)? } else { plan })?;
         // Its outer columns would be taken from the nearest query that has their names.
         if is_distant && !plan.all_out_ref_exprs().is_empty() {
             return Err(unsupported("a WITH query that reads the outer row cannot be used in a further subquery"));

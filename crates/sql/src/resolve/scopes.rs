@@ -17,8 +17,18 @@ const UNNAMED: &str = "(subquery ";
 /// parts for a field of any nearer column `t`.
 const OUTER_SCHEMA: &str = "(outer)";
 
-pub fn apply(query: &mut Query) {
-    let _ = walk::visit_mut(query, &mut Scopes(Vec::new()));
+/// Which names a text may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Naming {
+    #[default]
+    Strict,
+    /// For a view that 0.4.0 has stored. It may name the tables inside a subquery without an alias, and a name that a subquery
+    /// has twice means the first.
+    Lenient,
+}
+
+pub fn apply(query: &mut Query, naming: Naming) {
+    let _ = walk::visit_mut(query, &mut Scopes(Vec::new(), naming));
 }
 
 /// Whether [`apply`] has given this alias.
@@ -36,7 +46,7 @@ pub fn as_written(column: &str) -> &str {
 type Name = Vec<Ident>;
 
 /// For each enclosing query, the relations of the `SELECT` that is being visited.
-struct Scopes(Vec<Vec<Name>>);
+struct Scopes(Vec<Vec<Name>>, Naming);
 
 impl Scopes {
     fn name_relations(&self, from: &mut TableWithJoins, names: &mut Vec<Name>) {
@@ -47,6 +57,7 @@ impl Scopes {
                     self.name_relations(table_with_joins, names);
                 }
                 TableFactor::Table { name, alias: None, .. } => names.push(parts(name)),
+                TableFactor::Derived { alias: None, .. } if self.1 == Naming::Lenient => {}
                 TableFactor::Table { alias, .. }
                 | TableFactor::NestedJoin { alias, .. }
                 | TableFactor::Derived { alias, .. }
