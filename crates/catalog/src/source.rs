@@ -4,7 +4,9 @@ use crate::{
     Refusal, Table, Tail,
     commit::{Step, require},
 };
-use baton_types::{Format, Offset, Partition, TableSpec, Version, ZoneRules, shaping::Decoding};
+use baton_types::{
+    Format, KeyFindings, KeysShown, Offset, Partition, TableSpec, Version, ZoneRules, shaping::Decoding,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -39,6 +41,11 @@ impl Tail {
             Some(_) => LogPartition::Kafka { topic: spec.topic().into(), partition },
             None => LogPartition::Builtin,
         })
+    }
+
+    /// What its own saved records have shown of their Kafka keys.
+    pub fn keys_shown(&self) -> KeysShown {
+        KeysShown { formats: self.key_formats, findings: self.key_findings, ..KeysShown::default() }
     }
 
     /// The log's offset at which this tail began to read. No record before it has been read, or is to be.
@@ -124,6 +131,13 @@ impl Table {
         self.partitions().filter(move |(partition, tail)| {
             matches!(tail.log_partition(&self.spec, *partition), LogPartition::Kafka { topic: its, .. } if its == topic)
         })
+    }
+
+    /// What the saved records of all of a topic's partitions have shown of their Kafka keys.
+    pub fn key_findings_of(&self, topic: &str) -> KeyFindings {
+        let each =
+            self.tails_of(topic).filter_map(|(_, tail)| tail.keys_shown().as_findings(self.spec.source.key_format));
+        each.fold(KeyFindings::default(), KeyFindings::and)
     }
 
     /// How many of a topic's partitions it has.

@@ -143,11 +143,14 @@ pub struct KeyFormatChange {
     pub findings_before: Option<KeyFindings>,
     #[serde(with = "Since0_4_1")]
     pub findings_after: Option<KeyFindings>,
+    /// The [`Table::key_findings_of`] its topic, if some deletion had nothing else to be checked against.
+    #[serde(with = "Since0_4_1")]
+    pub findings_of_topic: Option<KeyFindings>,
 }
 
 impl KeyFormatChange {
     pub fn shown_after(self) -> KeysShown {
-        KeysShown { formats: self.after, findings: self.findings_after }
+        KeysShown { formats: self.after, findings: self.findings_after, ..KeysShown::default() }
     }
 }
 
@@ -566,12 +569,17 @@ impl Table {
         let dropped_too_few =
             self.keyed.is_none() && file.as_ref().is_some_and(|file| self.expiry.was_outdated_by_retention(file));
         let current_columns = self.spec.columns.len();
+        let knew_topic = key_formats.findings_of_topic.is_none_or(|known| {
+            let log = self.tails.get(partition.0 as usize).map(|tail| tail.log_partition(&self.spec, partition));
+            matches!(log, Some(LogPartition::Kafka { topic, .. }) if self.key_findings_of(&topic) == known)
+        });
         let tail = self.owned_tail(partition, epoch)?;
         require!(tail.stop.is_none(), Stale, "the partition has stopped");
         // An overlap would count events twice, and a gap would lose them.
         require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");
         require!(columns as usize == current_columns, Stale, "the table has new columns; parse the events again");
+        require!(knew_topic, Stale, "other partitions have shown more of the Kafka keys; parse the events again");
         require!(!dropped_too_many && !dropped_too_few, Stale, "the retention has changed; parse the events again");
         require!(ids.is_some() == tail.ids.is_some(), Stale, "the table's dedupe has changed; parse the events again");
         step.admit_checkpoint(file.as_ref())?;

@@ -1,12 +1,12 @@
 //! Commits and snapshots whose checksums hold, but which no sound writer makes, are refused. See docs/development/fuzzing.md.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Commit, Draft, Grant, LogIdentity, Merge, Op, RejectFile, Right, SegmentEntry, Table, TableOp,
-    UserOp, decode, encode,
+    Catalog, Checkpoint, Commit, Draft, Grant, KeyFormatChange, LogIdentity, Merge, Op, Refusal, RejectFile, Right,
+    SegmentEntry, Table, TableOp, UserOp, decode, encode,
 };
 use baton_types::{
-    Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, Offset, Partition, SegmentMeta, Span, TableId,
-    TableSpec, Value,
+    Column, ColumnType, Content, Epoch, FileId, FileRef, Interval, KeyFindings, KeyReading, Offset, Partition,
+    SegmentMeta, Span, TableId, TableSpec, Value,
     scan::{Expr, Filter, MAX_DEPTH, Operator},
 };
 use std::sync::Arc;
@@ -173,4 +173,31 @@ fn a_replica_replays_what_the_rules_of_its_own_release_would_refuse() {
     assert!(draft().add(ops.clone()).is_err());
     let next = base.apply(Commit { version: base.version.next(), nonce: 0, at: 0, ops, format: base.format }).unwrap();
     assert_eq!(decode::<Catalog>(&encode(&next)).unwrap().tables[&TABLE].spec.replicas, 9);
+}
+
+#[test]
+fn a_deletion_cannot_overlook_what_another_partition_has_shown_of_the_kafka_keys() {
+    let spec =
+        r#"{"name": "t", "key": ["id"], "columns": [{"name": "id", "type": "long"}], "source": {"kafka": "k:1"}}"#;
+    let mut draft = Draft::new(&Catalog::default(), 0, 0);
+    draft.add([Op::CreateTable(Arc::new(TableSpec::from_json(spec).unwrap()))]).unwrap();
+    draft.add([Op::Table(TABLE, TableOp::TopicPartitions { topic: "t".into(), count: 2 })]).unwrap();
+    let table = draft.catalog().tables[&TABLE].clone();
+    let mut save = |number: u32, findings_after, findings_of_topic| {
+        let TableOp::Checkpoint(plain) = checkpoint(0, 1) else { unreachable!() };
+        let checkpoint = Checkpoint {
+            partition: Partition(number),
+            epoch: table.tails[number as usize].epoch,
+            columns: table.spec.columns.len() as u32,
+            file: None,
+            key_formats: KeyFormatChange { findings_after, findings_of_topic, ..Default::default() },
+            ..plain
+        };
+        draft.add([Op::Table(TABLE, TableOp::Checkpoint(checkpoint))]).map(drop)
+    };
+    let nothing = KeyFindings::default();
+    let misfit = nothing.after(Default::default(), KeyReading::all().collect());
+    save(0, Some(misfit), None).unwrap();
+    assert!(matches!(save(1, None, Some(nothing)), Err(Refusal::Stale(_))));
+    save(1, None, Some(misfit)).unwrap();
 }

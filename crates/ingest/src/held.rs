@@ -10,7 +10,9 @@ use crate::{
 use baton_catalog::{EarlierDefinition, Tail, TailEntry};
 use baton_holder::tail::{self, BundlePlace, TailBatch};
 use baton_segment::Segment;
-use baton_types::{Content, Epoch, FileId, Intervals, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec};
+use baton_types::{
+    Content, Epoch, FileId, Intervals, KeyFindings, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec,
+};
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -56,6 +58,8 @@ pub struct HeldTail {
     earlier_definitions: Vec<Arc<EarlierDefinition>>,
     /// Events with an earlier time are too old for the table.
     pub accepted_from: Millis,
+    /// See [`AssignedTable::key_findings`].
+    key_findings: Vec<KeyFindings>,
     /// The newest version of the tail that this node has heard of.
     pub tail: Arc<Tail>,
     /// The last epoch in which the catalog named this node the leader, unless it has since named another.
@@ -97,6 +101,7 @@ impl HeldTail {
             layouts: Arc::default(),
             earlier_definitions: Vec::new(),
             accepted_from: Millis::MIN,
+            key_findings: Vec::new(),
             tail: Arc::default(),
             leads_in: None,
             batches: Vec::new(),
@@ -147,6 +152,12 @@ impl HeldTail {
         definitions
     }
 
+    /// What all of a topic's partitions have shown of their Kafka keys, as far as this node has heard.
+    pub fn key_findings_of(&self, topic: &str) -> KeyFindings {
+        let found = self.spec.topics().iter().zip(&self.key_findings).find(|(name, _)| *name == topic);
+        found.map(|(_, findings)| *findings).unwrap_or_default()
+    }
+
     /// Takes note of the coordinator's assignment. Returns whether the leader, the definition or the tail has changed.
     pub fn assign(&mut self, table: &AssignedTable, assigned: &AssignedPartition, now: Clock) -> bool {
         let leads_in = assigned.leads.then_some(assigned.tail.epoch);
@@ -156,6 +167,7 @@ impl HeldTail {
         self.layouts = table.layouts.clone();
         self.earlier_definitions = table.earlier_definitions.clone();
         self.accepted_from = table.accepted_from;
+        self.key_findings.clone_from(&table.key_findings);
         let has_learnt = self.learn(&assigned.tail, now);
         if changed {
             // The same bytes now count as led or as followed.

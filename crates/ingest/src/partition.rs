@@ -115,9 +115,10 @@ impl PartitionStatus {
         self.spilled_at = None;
     }
 
-    fn problem_with_ids(&self) -> Option<String> {
+    /// What an operator must act on, and so belongs in the table's status.
+    fn problem_of_table(&self) -> Option<String> {
         let is_spilled = self.spilled_at.is_some_and(|at| at.elapsed() < SPILL_SHOWN_FOR);
-        self.lost_ids.clone().or_else(|| is_spilled.then(|| SPILLED.into()))
+        self.unclear_key.clone().or_else(|| self.lost_ids.clone()).or_else(|| is_spilled.then(|| SPILLED.into()))
     }
 
     /// The lost files that are still in the tail, oldest first.
@@ -190,8 +191,7 @@ impl PartitionState {
             None => (Ingestion::Following, None),
             Some(_) => {
                 let state = status.saving.clone().map(Ingestion::Slowed).or_else(|| status.reading.clone());
-                let state =
-                    state.or_else(|| status.unclear_key.clone().or(status.problem_with_ids()).map(Ingestion::Full));
+                let state = state.or_else(|| status.problem_of_table().map(Ingestion::Full));
                 let log_end = status.log_end.filter(|(_, heard)| heard.elapsed() < LOG_END_MAX_AGE);
                 let lag = log_end.map(|(end, _)| end.0.saturating_sub(held.tail.saved.0));
                 (Ingestion::stopped(&held.tail).or(state).unwrap_or(Ingestion::Reading), lag)
@@ -206,7 +206,7 @@ impl PartitionState {
             lag,
             state,
             lost,
-            problem: status.problem_with_ids(),
+            problem: status.problem_of_table(),
         }
     }
 

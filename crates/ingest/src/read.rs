@@ -142,7 +142,7 @@ impl Checkpointer {
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
-        let mut keys_shown = KeysShown { formats: tail.key_formats, findings: tail.key_findings };
+        let mut keys_shown = tail.keys_shown();
         let mut valueless_to = tail.saved;
         let mut pace = Pace::HeldUp;
         loop {
@@ -429,7 +429,7 @@ impl Checkpointer {
         &'a self,
         state: &PartitionState,
         log: &LogPartition,
-        (schemas, keys_shown): (&Schemas, KeysShown),
+        (schemas, mut keys_shown): (&Schemas, KeysShown),
         gate: Option<Deduplicator>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
@@ -437,6 +437,9 @@ impl Checkpointer {
         let partition = state.partition;
         let spec = state.held.borrow().spec.clone();
         let accepted_from = state.held.borrow().accepted_from;
+        if let LogPartition::Kafka { topic, .. } = log {
+            keys_shown.of_topic = state.held.borrow().key_findings_of(topic);
+        }
         let columns = spec.columns.len() as u32;
         let is_wide_topic = spec.source.kafka.is_some() && spec.columns.len() > NARROW_COLUMNS;
         let may_grow = spec.is_shaped() || !spec.source.format.is_json() || is_wide_topic;
@@ -493,6 +496,7 @@ impl Checkpointer {
             after: evidence.last.formats,
             findings_before: evidence.first.findings,
             findings_after: evidence.last.findings,
+            findings_of_topic: evidence.relies_on_topic.then_some(keys_shown.of_topic),
         };
         let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;

@@ -232,7 +232,8 @@ impl Repairer {
     ) -> Result<Reread, RepairError> {
         let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
         let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(&entry.dropped, lost));
-        reread.keys_shown = KeysShown { formats: entry.key_formats, findings: entry.key_findings };
+        reread.keys_shown =
+            KeysShown { formats: entry.key_formats, findings: entry.key_findings, ..KeysShown::default() };
         for (mut share, definition) in definitions {
             let definition = Arc::new(definition.connected_as(&spec));
             while !share.is_empty() {

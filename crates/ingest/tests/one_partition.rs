@@ -192,6 +192,7 @@ impl Rig {
             spec: table.spec.clone(),
             accepted_from: table.expiry.accepted_from,
             partitions,
+            key_findings: Vec::new(),
         }];
         Assignments { version: catalog.version, tables }
     }

@@ -142,32 +142,46 @@ pub struct KeyFindings {
 impl KeyFindings {
     /// The findings after one more record.
     pub fn after(self, fit: KeyReadings, disproved: KeyReadings) -> Self {
+        self.and(Self { fit_all: Some(fit), fit_some: fit, disproved })
+    }
+
+    /// What the records behind both have shown together.
+    pub fn and(self, other: Self) -> Self {
         Self {
-            fit_all: Some(KeyReadings(self.fit_all.unwrap_or(fit).0 & fit.0)),
-            fit_some: KeyReadings(self.fit_some.0 | fit.0),
-            disproved: KeyReadings(self.disproved.0 | disproved.0),
+            fit_all: self.fit_all.into_iter().chain(other.fit_all).reduce(|a, b| KeyReadings(a.0 & b.0)),
+            fit_some: KeyReadings(self.fit_some.0 | other.fit_some.0),
+            disproved: KeyReadings(self.disproved.0 | other.disproved.0),
         }
     }
 }
 
-/// What a partition's records up to some offset have shown of their Kafka keys. Each part is `None` until a record had a value.
+/// What a partition's records up to some offset have shown of their Kafka keys. The options are `None` until a record had a value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct KeysShown {
     /// The formats that fit the last record, which is all that `Decoding::V0_4` goes by.
     pub formats: Option<KeyFormats>,
     pub findings: Option<KeyFindings>,
+    /// What all of the topic's partitions have saved. It can make a deletion wait but never changes its row, so a rebuild needs none.
+    pub of_topic: KeyFindings,
 }
 
 impl KeysShown {
-    /// The findings, which begin with the last record of the earlier decoding.
-    pub fn as_findings(self) -> Option<KeyFindings> {
+    /// The findings, which begin with the last record of the earlier decoding. `declared` is the source's `key_format`.
+    pub fn as_findings(self, declared: Option<KeyFormat>) -> Option<KeyFindings> {
         self.findings.or(self.formats.map(|formats| {
             // Only a record without a Kafka key left both open.
             if formats.contains(KeyFormat::Text) && formats.contains(KeyFormat::Json) {
                 return KeyFindings::default();
             }
-            let fit = formats.iter().map(|format| KeyReading { format, has_results: false });
-            KeyFindings::default().after(fit.collect(), KeyReadings::default())
+            // That decoding did not note whether a format gave another row's key or none, so the worse is assumed wherever a
+            // deletion would go by it. It left JSON out beside text.
+            let may_fit =
+                |format| formats.contains(format) || format == KeyFormat::Json && formats.contains(KeyFormat::Text);
+            let is_disproved =
+                |format: &KeyFormat| formats.is_empty() || declared == Some(*format) && !may_fit(*format);
+            let reading = |format| KeyReading { format, has_results: false };
+            let disproved = KeyFormat::ALL.into_iter().filter(is_disproved).map(reading);
+            KeyFindings::default().after(formats.iter().map(reading).collect(), disproved.collect())
         }))
     }
 }

@@ -56,11 +56,20 @@ impl Assignments {
                 }
             }
             let is_same = |was: &AssignedTable| {
-                let AssignedTable { id: _, spec, layouts, earlier_definitions, accepted_from, partitions } = was;
+                let AssignedTable {
+                    id: _,
+                    spec,
+                    layouts,
+                    earlier_definitions,
+                    accepted_from,
+                    partitions,
+                    key_findings,
+                } = was;
                 Arc::ptr_eq(spec, &table.spec)
                     && Arc::ptr_eq(layouts, &table.layouts)
                     && earlier_definitions.iter().map(Arc::as_ptr).eq(table.earlier_definitions.iter().map(Arc::as_ptr))
                     && *accepted_from == table.accepted_from
+                    && *key_findings == table.key_findings
                     && partitions.len() == same.len()
             };
             if partitions.is_empty() && earlier.table(table.id).is_some_and(is_same) {
@@ -151,7 +160,7 @@ mod tests {
     #[test]
     fn changes_leave_out_what_is_known_and_give_the_same_assignments() {
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
-        let (layouts, earlier_definitions, accepted_from, partitions) = Default::default();
+        let (layouts, earlier_definitions, accepted_from, partitions, key_findings) = Default::default();
         let empty = AssignedTable {
             id: TableId(0),
             spec: spec.unwrap().into(),
@@ -159,6 +168,7 @@ mod tests {
             earlier_definitions,
             accepted_from,
             partitions,
+            key_findings,
         };
         let table = |id, partitions| AssignedTable { id: TableId(id), partitions, ..empty.clone() };
         let [a, b, c, d, e] = [0, 1, 2, 3, 4].map(|from| entry(from, from + 1));

@@ -13,9 +13,9 @@ use crate::{
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
-    Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, Layout, LayoutId, Level, Millis, NodeId, Offset,
-    Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
-    format::{Since0_3, Since0_3_1, Since0_4},
+    Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, KeyFindings, Layout, LayoutId, Level, Millis,
+    NodeId, Offset, Offsets, Partition, QueryId, SegmentMeta, Summary, TableId, TableSpec, Version,
+    format::{Since0_3, Since0_3_1, Since0_4, Since0_4_1},
     keyed::{Base, History, KeyPiece},
     scan::{Grouping, Precision, Priority, Scan, Trial},
 };
@@ -313,6 +313,9 @@ pub struct AssignedTable {
     /// Events with an earlier time are counted as too old, and not stored.
     pub accepted_from: Millis,
     pub partitions: Vec<AssignedPartition>,
+    /// For a table with a key, [`baton_catalog::Table::key_findings_of`] each of the definition's topics, in their order.
+    #[serde(with = "Since0_4_1")]
+    pub key_findings: Vec<KeyFindings>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

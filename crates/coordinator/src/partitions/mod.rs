@@ -15,7 +15,7 @@ use crate::{
 use balance::Assignment;
 use baton_catalog::{Catalog, Op, Role, Table, TableOp};
 use baton_log::{LogError, Stream};
-use baton_types::{NodeId, Offset, Partition, Start, TableId, TableSpec};
+use baton_types::{NodeId, Offset, Partition, Start, TableId, TableSpec, shaping::Decoding};
 use baton_wire::{
     AssignedPartition, AssignedTable, AssignmentChanges, Assignments, CallError, LogContents, ReleaseLogLater,
     WatchTails,
@@ -205,6 +205,7 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> As
             sealers: sealers.of(table.id, partition, it.sealed),
         });
         let partitions: Vec<_> = assigned.collect();
+        let checks_keys = table.spec.has_key() && table.spec.decoding >= Decoding::V0_4_1;
         (!partitions.is_empty()).then(|| AssignedTable {
             id: table.id,
             spec: table.physical.spec.clone(),
@@ -212,6 +213,13 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> As
             earlier_definitions: table.earlier_definitions.clone(),
             accepted_from: table.expiry.accepted_from,
             partitions,
+            key_findings: table
+                .spec
+                .topics()
+                .iter()
+                .filter(|_| checks_keys)
+                .map(|topic| table.key_findings_of(topic))
+                .collect(),
         })
     });
     Assignments { version: catalog.version, tables: tables.collect() }
@@ -226,6 +234,7 @@ fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
         assignments.tables.iter().flat_map(|table| table.partitions.iter().map(move |it| of(table, it))).collect()
     };
     identities(one) == identities(other)
+        && one.tables.iter().zip(&other.tables).all(|(a, b)| a.key_findings == b.key_findings)
 }
 
 /// As [`watch`], but leaves out what the ingester has from the last reply, if it got that.

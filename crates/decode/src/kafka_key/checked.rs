@@ -51,13 +51,20 @@ pub fn keys_that_name_schemas<'a>(
     let naming: Vec<_> = keys.take_while(|_| is_read).filter(|(key, _)| schema_id(key) > Some(0)).collect();
     // One key that the registry reads rightly has all later ones read by it.
     let checks_values = spec.decoding >= Decoding::V0_4_1
-        && naming.iter().any(|(key, has_value)| *has_value && is_for_registry(key, shown.as_findings()));
+        && naming
+            .iter()
+            .any(|(key, has_value)| *has_value && is_for_registry(key, shown.as_findings(spec.source.key_format)));
     naming.into_iter().filter(|(_, has_value)| checks_values || !has_value).map(|(key, _)| key).collect()
 }
 
 /// The record with its Kafka key in the place of its value.
 fn as_value<'a>(record: &Record<'a>) -> Record<'a> {
     Record { payload: kafka_key(record).unwrap_or_default(), has_value: true, ..*record }
+}
+
+/// See [`ReadKey::is_plain`].
+fn is_plain(key: &[u8]) -> bool {
+    !matches!(key.trim_ascii_start(), [] | [b'{' | b'[' | b'"', ..]) && !key.iter().any(u8::is_ascii_control)
 }
 
 impl Checked {
@@ -93,7 +100,9 @@ impl Checked {
         let (keys, mut read) =
             (Vec::from_iter(records.iter().zip(0..).map(numbered)), vec![ReadKey::default(); records.len()]);
         let mut decode = |position: usize, to: &mut Writer| {
-            read[position] = ReadKey { is_spread: fields.write(reading.format, to)?, is_parsed: true, key: None };
+            let is_plain = reading.format == KeyFormat::Text && is_plain(to.record);
+            read[position] =
+                ReadKey { is_spread: fields.write(reading.format, to)?, is_parsed: true, is_plain, key: None };
             Ok(())
         };
         for (number, key) in table.keys_of(rows, &keys, &mut decode) {
@@ -133,8 +142,14 @@ impl Checked {
     /// The reading that makes a row of a record without a value, or else says best why it gives none.
     fn reading_of(&mut self, record: &Record, read: impl Fn(KeyReading) -> ReadKey) -> Result<KeyReading> {
         kafka_key(record).ok_or_else(|| Rejection::new("the record has neither a value nor a key"))?;
-        let findings = self.evidence.last.findings;
-        let chosen = self.declared.choose(findings, &read).map_err(|unclear| {
+        let KeysShown { findings, of_topic, .. } = self.evidence.last;
+        let chosen = if self.declared.is_trusted || findings.is_some_and(|it| it.fit_all.is_some()) {
+            self.declared.choose(findings, &read)
+        } else {
+            self.evidence.relies_on_topic = true;
+            self.declared.choose_in_topic(findings, of_topic, &read)
+        };
+        let chosen = chosen.map_err(|unclear| {
             let rejection = Rejection::new(&unclear);
             self.evidence.unclear.get_or_insert(unclear);
             rejection
@@ -153,7 +168,7 @@ impl Checked {
 
 impl Deletions for Checked {
     fn go_on_from(&mut self, shown: KeysShown) {
-        self.evidence.last = KeysShown { formats: None, findings: shown.as_findings() };
+        self.evidence.last = KeysShown { formats: None, findings: shown.as_findings(self.declared.format), ..shown };
         self.evidence.first = self.evidence.last;
     }
 

@@ -7,6 +7,8 @@ use baton_types::{KeyFindings, KeyFormat, KeyReading, KeyReadings, dedupe::Event
 #[derive(Clone, Copy, Default)]
 pub struct ReadKey {
     pub is_parsed: bool,
+    /// It is read as text, and looks as a person would type it: neither binary, nor quoted or in brackets.
+    pub is_plain: bool,
     /// One value went to several columns. That suits `COALESCE(a, b)`, and not `a || b`.
     pub is_spread: bool,
     /// The hash of the table's key that it gives, if any.
@@ -35,6 +37,28 @@ impl Declared {
             None => KeyReading::all().filter(|it| it.format != KeyFormat::Integer).collect(),
         });
         shown.unwrap_or_default().filter(|it| self.allows(it))
+    }
+
+    /// As [`Self::choose`], in a partition where no record with a value has had a Kafka key. The deletion waits unless it would
+    /// remove the same row in the topic's other partitions.
+    pub fn choose_in_topic(
+        self,
+        findings: Option<KeyFindings>,
+        of_topic: KeyFindings,
+        read: impl Fn(KeyReading) -> ReadKey,
+    ) -> Result<Option<KeyReading>, UnclearKey> {
+        if of_topic.fit_all.is_none() {
+            return self.choose(findings, &read);
+        }
+        let unclear =
+            |doubt, advised: Option<KeyFormat>| Err(UnclearKey { doubt, readable: advised.into_iter().collect() });
+        match (self.choose(Some(of_topic), &read)?, self.choose(findings, &read)?) {
+            (Some(theirs), Some(ours)) if read(theirs).key != read(ours).key => {
+                unclear(Doubt::NothingShown, Some(theirs.format))
+            }
+            (None, Some(ours)) if of_topic.disproved.contains(ours) => unclear(Doubt::OtherKeys, None),
+            (_, ours) => Ok(ours),
+        }
     }
 
     /// `None` if the Kafka key gives no key in any reading that it could be meant in.
@@ -76,11 +100,24 @@ impl Declared {
         let candidates = allowed.filter(|it| expected.is_empty() || expected.contains(it));
         if candidates.is_empty() {
             // Whoever deletes a row by hand may write its key otherwise than the producers do.
-            let others = sound.filter(|it| self.allows(it));
+            let is_like_producers = expected.iter().any(|it| read(it).is_parsed);
+            let typed = allowed.filter(|it| read(it).is_plain && !is_like_producers);
+            // As text, their keys are other strings. If one format fits them all, that says nothing of a key which is not in it.
+            let has_strays = fit_all.is_some_and(KeyReadings::is_empty);
+            if has_strays && !typed.is_empty() && typed.iter().all(|it| disproved.contains(it)) {
+                return unclear(Doubt::OtherKeys);
+            }
+            // A word of four or eight letters is not taken for a binary number.
+            let is_word = !typed.is_empty() && readable.iter().all(|it| it.format != KeyFormat::Json);
+            let others = allowed
+                .filter(|it| typed.contains(it) || sound.contains(it) && !(is_word && it.format == KeyFormat::Integer));
             return Ok(agreed(others).filter(|_| is_evident(others)));
         }
         let fits_nothing = expected.is_empty() && fit_all.is_some() && self.format.is_none();
-        if fits_nothing || !self.is_trusted && candidates.iter().all(|it| disproved.contains(it)) {
+        let doubted = candidates.filter(|it| disproved.contains(it));
+        // Only a reading that has fit some record can take the place of one that is disproved.
+        let is_disproved = doubted == candidates || expected.is_empty() && !doubted.is_empty();
+        if fits_nothing || !self.is_trusted && is_disproved {
             return unclear(Doubt::OtherKeys);
         }
         match agreed(candidates) {

@@ -89,6 +89,8 @@ pub struct KeyEvidence {
     /// What was known when anything first was. Deletions before a partition's first value go by it.
     pub first: KeysShown,
     pub last: KeysShown,
+    /// Whether some deletion had only [`KeysShown::of_topic`] to be checked against.
+    pub relies_on_topic: bool,
     /// The first record that was rejected only for want of evidence.
     pub unclear: Option<UnclearKey>,
 }
