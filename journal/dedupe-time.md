@@ -17,6 +17,9 @@ So the partition's time may lag without making a decision wrong, and can afford 
 4. The candidate becomes the partition's time once a stamp is beyond it by a quarter of its lead, or of `within` if that is less,
    unless it is still ahead of the reader's wall clock. That clock can thus only delay forgetting.
 
+At first a late record's id was kept with that lagging time, and so was forgotten as soon as the time caught up after a pause. It is now kept with the
+highest stamp that the reader's clock or a second stamp has borne out.
+
 These options were only reasoned about:
 
 | Option | Why not |
@@ -40,6 +43,9 @@ kernel's boot time does not outlast the reboot that makes clocks wrong.
 - After a pause, a Kafka partition holds up to a quarter more ids for a while. If most producers are behind or all are ahead, it holds ids for that much longer.
 - The rule runs once for each distinct stamp. Its speed was not measured.
 - A backlog is fooled if wrong stamps are the majority for a quarter of `within`, and have become the past when they are read. Nothing tells that from a pause.
+- In a backlog, a late record just after a pause looks like a right one after stamps from the future. After a single stamp, or once late ones have ended the candidate,
+  its id may be forgotten early. After a batch from the future, the ids of the next 16 stamps are kept for too long.
+- An id from the future is kept until its file expires, which is at least ten seconds beyond `within`.
 - A copy that is itself stamped more than `within` after its original counts, as the guide's rule says.
 - Kafka's records without a stamp go by when they are read, since nothing else is known of them.
 - If the log's and the broker's clocks leap alike during a restart, that is taken for an outage. A log on an empty disk begins at its wall clock.

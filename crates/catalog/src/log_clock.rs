@@ -4,7 +4,10 @@
 //! itself, so there the partition's time is the newest stamp. Kafka's stamps come from any producer's clock. There a stamp becomes
 //! the partition's time only after later records have borne it out, so a wrong one affects no record but its own.
 
-use baton_types::{Interval, Millis, Offset, time::MINUTE};
+use baton_types::{
+    Interval, Millis, Offset,
+    time::{MINUTE, SECOND},
+};
 use serde::{Deserialize, Serialize};
 
 /// A stamp that is this far ahead of a node's clock, and further than `within`, is reported.
@@ -14,6 +17,8 @@ pub(crate) const FAR_AHEAD: Millis = 10 * MINUTE;
 const LEAD_PER_WAIT: Millis = 4;
 /// A candidate is given up after at most this many earlier stamps in a row, and one more.
 const MOST_VOTES: u8 = 16;
+/// The reader's clock agrees with a stamp that is at most this old, and no older than `within`.
+const LIVE_FOR: Millis = 10 * SECOND;
 
 /// A partition's time after some record.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,9 +32,13 @@ pub struct LogClock {
 /// What is known of a Kafka partition's stamps beyond its time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StampDoubts {
-    /// The reader's wall clock. It can only hold the partition's time back, unless a record has no stamp and gets this one.
+    /// The reader's wall clock. It can only delay forgetting, unless a record has no stamp and gets this one.
     pub read_at: Millis,
     within: Millis,
+    /// That clock agrees with the stamps from this one on.
+    live_from: Millis,
+    /// The highest stamp that it has agreed with.
+    newest_live: Millis,
     /// Consecutive records with one stamp count as one.
     last: Millis,
     candidate: Option<Candidate>,
@@ -48,16 +57,26 @@ struct Candidate {
     offset: Offset,
     /// Each later stamp adds one, and each earlier one takes one away.
     votes: u8,
+    /// The highest stamp since then that a second one has borne out, or 0.
+    reached: Millis,
 }
 
 impl StampDoubts {
     /// For records that are read when the wall clock shows `read_at`.
     pub fn reading(self, read_at: Millis, within: Millis) -> Self {
-        Self { read_at, within, ..self }
+        Self { read_at, within, live_from: read_at.saturating_sub(within.min(LIVE_FOR)), ..self }
     }
 }
 
 impl LogClock {
+    /// The time of the partition's recent records, from which a late record's id is kept. After a pause it is ahead of `now`.
+    /// It takes less evidence, since no id is forgotten by it.
+    pub fn recent(&self) -> Millis {
+        self.doubts
+            .map_or(0, |doubts| doubts.newest_live.max(doubts.candidate.map_or(0, |it| it.reached)))
+            .max(self.now)
+    }
+
     /// Takes note of the next record's stamp, which is not positive if it has none. Returns the record's time, if that is known.
     pub fn pass(&mut self, offset: Offset, stamp: Millis) -> Option<Millis> {
         let mut stamp = stamp.min(Interval::ALL.to - 1);
@@ -70,8 +89,12 @@ impl LogClock {
         } else if stamp.saturating_sub(doubts.read_at) > doubts.within.max(FAR_AHEAD) {
             doubts.far_ahead = Some((stamp, doubts.read_at));
         }
+        if (doubts.live_from..=doubts.read_at).contains(&stamp) {
+            doubts.newest_live = doubts.newest_live.max(stamp);
+        }
+        let previous = std::mem::replace(&mut doubts.last, stamp);
         // A record from before the window has no vote, or a producer that is always late would stop the time.
-        if std::mem::replace(&mut doubts.last, stamp) != stamp && stamp >= self.now - doubts.within {
+        if previous != stamp && stamp >= self.now - doubts.within {
             doubts.candidate = match doubts.candidate {
                 Some(it) if stamp < it.stamp => it.votes.checked_sub(1).map(|votes| Candidate { votes, ..it }),
                 Some(it) => {
@@ -80,13 +103,15 @@ impl LogClock {
                         (self.now, doubts.set_by) = (self.now.max(it.stamp), it.offset);
                         None
                     } else {
-                        Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), ..it })
+                        let both = previous.clamp(it.stamp, stamp);
+                        let reached = if both <= doubts.read_at { it.reached.max(both) } else { it.reached };
+                        Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), reached, ..it })
                     }
                 }
                 None => None,
             };
             if stamp > self.now {
-                doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1 });
+                doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1, reached: 0 });
             }
         }
         Some(stamp.max(self.now))
@@ -96,7 +121,7 @@ impl LogClock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use baton_types::time::{DAY, HOUR, SECOND};
+    use baton_types::time::{DAY, HOUR};
 
     const START: Millis = 20_000 * DAY;
     const WITHIN: Millis = 10 * MINUTE;

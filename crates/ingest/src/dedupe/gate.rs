@@ -23,6 +23,8 @@ pub type LockedIds = OwnedMappedMutexGuard<Option<HeldIds>, HeldIds>;
 struct RecordTimes {
     clock: LogClock,
     last: Option<Millis>,
+    /// [`LogClock::recent`] after that record.
+    recent: Millis,
     ahead: VecDeque<(Offset, Millis)>,
 }
 
@@ -33,6 +35,7 @@ impl RecordTimes {
     fn advance_to(&mut self, end: Offset) -> Option<Millis> {
         while let Some((offset, stamp)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
             self.last = self.clock.pass(offset, stamp);
+            self.recent = self.clock.recent();
         }
         self.last
     }
@@ -88,8 +91,12 @@ impl Deduplicator {
     ) -> Self {
         let &IdWindow { key, within, horizon, .. } = window;
         let ids_in_window = window.files.first().map_or(0, |first| window.end.ids - first.numbers.start);
-        let times =
-            RecordTimes { clock, last: None, ahead: fetches.iter().flat_map(|it| &it.times).copied().collect() };
+        let times = RecordTimes {
+            clock,
+            last: None,
+            recent: 0,
+            ahead: fetches.iter().flat_map(|it| &it.times).copied().collect(),
+        };
         let (stored, dropped) = Default::default();
         let log_partitions = fetches.iter().map(|it| it.log_partitions).max().unwrap_or(0);
         Self {
@@ -148,8 +155,9 @@ impl RowGate for Deduplicator {
             }
             return false;
         }
-        self.held.queue.push(id, now);
-        self.stored.push(id, now);
+        let kept_from = now.max(self.times.recent);
+        self.held.queue.push(id, kept_from);
+        self.stored.push(id, kept_from);
         true
     }
 }
@@ -172,7 +180,7 @@ pub struct LostIds {
 impl LostIds {
     pub fn of(file: &IdFile, key: IdKey) -> Self {
         let clock = file.clock_before.unwrap_or(LogClock { now: file.oldest, doubts: None });
-        let times = RecordTimes { clock, last: None, ahead: VecDeque::new() };
+        let times = RecordTimes { clock, last: None, recent: 0, ahead: VecDeque::new() };
         Self { key, offsets: file.offsets.clone(), times, found: IdList::default() }
     }
 }
@@ -200,7 +208,7 @@ impl RowGate for RecordedGate {
             && lost.offsets.contains(&offset)
             && let Some(time) = lost.times.advance_to(offset.next())
         {
-            lost.found.push(id, time);
+            lost.found.push(id, time.max(lost.times.recent));
         }
         was_stored
     }

@@ -186,6 +186,8 @@ pub struct IdQueue {
     /// All but the last are full.
     chunks: VecDeque<Chunk>,
     numbers: Range<u64>,
+    /// The ids before this number are not found, though their chunk may still be held.
+    pub expired_before: u64,
     index: Index,
 }
 
@@ -326,7 +328,7 @@ impl IdQueue {
     fn positions_of(&self, block: u16) -> Range<u64> {
         let [from, to] = [0, 1].map(|next| {
             let number = self.index.start + ((u64::from(block) + next) << self.index.block_bits);
-            number.clamp(self.numbers.start, self.numbers.end) - self.numbers.start
+            number.max(self.expired_before).clamp(self.numbers.start, self.numbers.end) - self.numbers.start
         });
         from..to
     }

@@ -36,7 +36,8 @@ impl HeldIds {
         self.marks.drain(..position);
         self.queue.forget_before(window.end.ids, window.kept_from);
         // An id from the future goes with its file.
-        self.queue.forget_before(window.files.first().map_or(window.end.ids, |it| it.numbers.start), Millis::MAX);
+        self.queue.expired_before = window.files.first().map_or(window.end.ids, |it| it.numbers.start);
+        self.queue.forget_before(self.queue.expired_before, Millis::MAX);
         self.count_bytes();
         if let Some(bytes) = self.charge.must_shrink_to() {
             let (start, first_kept) = (self.queue.numbers().start, self.queue.numbers().end - bytes / BYTES_PER_ID);

@@ -15,6 +15,9 @@ struct PartitionTime {
     /// Kafka's last stamp, and those that have had a vote since the first of them became the candidate.
     last_stamp: Millis,
     voters: Vec<Millis>,
+    /// The highest stamp that its reader's clock has borne out, and the highest that two voters have. Ids are kept from then on.
+    live: Millis,
+    reached: Millis,
     /// What a short window has forgotten stays forgotten when it is lengthened.
     forgotten_before: Millis,
 }
@@ -22,7 +25,11 @@ struct PartitionTime {
 impl PartitionTime {
     /// The rule of journal/dedupe-time.md, for a stamp that was read when the wall clock showed `read_at`.
     fn vote(&mut self, stamp: Millis, read_at: Millis, within: Millis) {
-        if std::mem::replace(&mut self.last_stamp, stamp) == stamp || stamp < self.now - within {
+        if (0..=within.min(10_000)).contains(&(read_at - stamp)) {
+            self.live = self.live.max(stamp);
+        }
+        let previous = std::mem::replace(&mut self.last_stamp, stamp);
+        if previous == stamp || stamp < self.now - within {
             return;
         }
         if let Some(&candidate) = self.voters.first() {
@@ -32,9 +39,14 @@ impl PartitionTime {
             if candidate <= read_at && stamp >= candidate + within.min(candidate - self.now) / 4 {
                 self.now = candidate;
             } else if votes >= 0 {
+                let both = stamp.min(previous).max(candidate);
+                if stamp >= candidate && both <= read_at {
+                    self.reached = self.reached.max(both);
+                }
                 return;
             }
         }
+        self.reached = 0;
         self.voters = Vec::from_iter((stamp > self.now).then_some(stamp));
     }
 }
@@ -134,8 +146,9 @@ impl Repeats {
                 return true;
             }
         }
-        copies.push((partition, time.of_record));
-        self.kept_as_late += u64::from(self.stored_at.insert(id, time.of_record).is_some());
+        let kept_from = time.of_record.max(time.live).max(time.reached);
+        copies.push((partition, kept_from));
+        self.kept_as_late += u64::from(self.stored_at.insert(id, kept_from).is_some());
         false
     }
 }
