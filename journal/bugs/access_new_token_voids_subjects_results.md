@@ -10,4 +10,4 @@
 
 **Test.** The script of this name.
 
-**Cost.** Subjects must run again the asynchronous queries that 0.4.0 began. Speed not measured.
+**Cost.** Kept results need format 10 for it. Speed not measured.

@@ -234,7 +234,13 @@ impl Caller {
         let user = self.user.as_ref().filter(|_| self.catalog.format >= Format::V0_4_1);
         let (user, limits) =
             user.map(|(name, user)| (baton_broker::user_tag(&hash(&**name)), user.limits)).unwrap_or_default();
-        QueryOwner { token: self.credential.log_tag(), rights: self.rights_tag(), user, limits }
+        QueryOwner { token: self.credential.log_tag(), rights: self.hash_rights(user != 0), user, limits }
+    }
+
+    /// Whether the caller still has the rights that a long query was begun with. The tag in a record that names no user
+    /// is that of format 9, which does not outlast the user's own token.
+    pub fn has_rights_of(&self, owner: &QueryOwner) -> bool {
+        self.hash_rights(owner.user != 0) == owner.rights
     }
 
     /// Whether the caller is a user who has been dropped in a `later` version, even if another has its name there.
@@ -251,10 +257,14 @@ impl Caller {
     /// A hash of the caller's user record without its limits, and of the row filters that its claims give. It changes
     /// whenever the caller's rights do.
     pub fn rights_tag(&self) -> u64 {
+        self.hash_rights(true)
+    }
+
+    fn hash_rights(&self, outlasts_users_token: bool) -> u64 {
         let Some((_, user)) = &self.user else { return 0 };
         let mut rights = User { limits: Default::default(), ..User::clone(user) };
         // A subject's rights do not come from its user's own token, and outlast that.
-        if self.credential.subject().is_some() {
+        if outlasts_users_token && self.credential.subject().is_some() {
             (rights.token_hash, rights.kept_mark) = (Default::default(), Some(user.mark()));
         }
         let mut encoded = Vec::from(baton_catalog::encode(&rights));

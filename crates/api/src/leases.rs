@@ -12,6 +12,9 @@ use tokio::time::{Instant, sleep};
 /// For how long a broker tries to store and commit a query's outcome. Its lease lapses after about as long.
 pub const OUTCOME_TIMEOUT: Duration = Duration::from_secs(50);
 pub const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a new long query waits for the end of an earlier one to be committed.
+const ENDING_TIMEOUT: Duration = Duration::from_secs(2);
+const ENDING_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A long query runs on for at most this long after its broker has learned that its user was dropped.
 const USER_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,6 +30,24 @@ impl Service {
             sleep(USER_CHECK_INTERVAL).await;
         }
         baton_types::QueryError::Forbidden("the query's user has been dropped".into())
+    }
+
+    /// A query's record outlasts its last row by a commit. So before it refuses, this waits for the owner's records that
+    /// belong to no query which is running here.
+    async fn require_room_for_long_query(&self, owner: baton_catalog::QueryOwner) -> Result<(), ApiError> {
+        let (mut catalog, give_up) = (self.broker.newest(), Instant::now() + ENDING_TIMEOUT);
+        while let Err(refusal) = catalog.require_room_for_query(owner, SystemEnv.now()) {
+            let may_be_ending = catalog.long_queries.iter().any(|(id, query)| {
+                let is_own = query.owner.token == owner.token || owner.user != 0 && query.owner.user == owner.user;
+                is_own && query.is_running() && !self.is_running(*id)
+            });
+            if !may_be_ending || Instant::now() >= give_up {
+                return Err(Code::Overloaded.because(refusal));
+            }
+            sleep(ENDING_CHECK_INTERVAL).await;
+            catalog = self.broker.current().await?;
+        }
+        Ok(())
     }
 
     /// A lease on the version that `caller` was authenticated in, and the op that must be committed before it is used.
@@ -45,7 +66,7 @@ impl Service {
             *caller = self.identify(by).await?;
         }
         let (catalog, owner) = (caller.catalog.clone(), caller.as_query_owner());
-        catalog.require_room_for_query(owner, SystemEnv.now()).map_err(|refusal| Code::Overloaded.because(refusal))?;
+        self.require_room_for_long_query(owner).await?;
         let op = Op::Query(id, QueryOp::Begin { owner, pinned: catalog.version });
         Ok((Lease::new(arrived, id, catalog, !caller.has_row_filter()), op))
     }

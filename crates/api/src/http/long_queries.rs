@@ -162,7 +162,7 @@ fn find<'a>(by: &'a Known, name: &str) -> Result<(QueryId, &'a LongQuery), ApiEr
 
 /// Whether the caller may still be told what the query has read. That includes its error, which can quote a value.
 fn may_see_outcome(by: &Known, query: &LongQuery) -> bool {
-    by.caller.is_admin() || by.caller.rights_tag() == query.owner.rights
+    by.caller.is_admin() || by.caller.has_rights_of(&query.owner)
 }
 
 pub async fn show(by: Known, Name(name): Name) -> Reply {
