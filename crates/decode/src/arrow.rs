@@ -17,7 +17,7 @@ use arrow_array::{
 use arrow_cast::{CastOptions, cast_with_options, display::array_value_to_string};
 use arrow_schema::{ArrowError, DataType, Field};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use baton_types::{convert::TimeUnit, time::DAY};
+use baton_types::{convert::TimeUnit, shaping::Decoding, time::DAY};
 
 /// The size that an Arrow row counts as for its `Allowance`. A row has no payload to measure, so it may grow as much as
 /// the largest record.
@@ -168,9 +168,10 @@ impl Column {
                     "Parquet's VARIANT, BSON and unknown logical types cannot be read; write it as JSON, or leave it out",
                 ));
             }
-            // A column with the format `hex` or `base64` asks for the bytes.
+            // A column with the format `hex` or `base64` asks for the bytes. In JSON, 0.4.0 stores their Base64.
             Values::Bytes(values)
                 if self.annotation == Some(Annotation::Uuid)
+                    && (!place.keeps_all || to.selection.cluster_decoding >= Decoding::V0_4_1)
                     && to.selection.node(place.node).inputs.iter().all(|it| to.inputs[*it].format.is_none()) =>
             {
                 Value::String(to.copy(uuid(values.value(row))?.as_bytes())?)

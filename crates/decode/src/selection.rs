@@ -97,13 +97,21 @@ pub struct Selection {
     /// How many nodes the path of `explode` has. Each value at the last is a row.
     exploded_depths: usize,
     pub decoding: Decoding,
+    /// That of the cluster's format, which is older for a load during an upgrade.
+    pub cluster_decoding: Decoding,
     /// If so, each map gets the member [`crate::MAP_MARK`], and a record that stands for a decimal gives that.
     pub is_for_inference: bool,
 }
 
 impl Selection {
     pub fn new(decoding: Decoding) -> Self {
-        Self { nodes: vec![Node::default(), Node::default()], exploded_depths: 0, decoding, is_for_inference: false }
+        Self {
+            nodes: vec![Node::default(), Node::default()],
+            exploded_depths: 0,
+            decoding,
+            cluster_decoding: decoding,
+            is_for_inference: false,
+        }
     }
 
     /// A selection without inputs, which keeps the whole record as tokens.

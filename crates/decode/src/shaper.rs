@@ -283,6 +283,7 @@ impl Table {
         let columns = spec.columns.declared();
         let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::new(decoding), Vec::new());
+        selection.cluster_decoding = zones;
         for (input, column) in columns.iter().enumerate() {
             let is_computed = column.sql.is_some();
             let origin = match spec.origin_of(column)? {

@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 
-/// Whether a folder's load leaves out a file or a folder of this name, as Spark does. It is a marker such as `_SUCCESS`,
-/// or is still being written.
+/// Whether a folder's load leaves out a file or a folder of this name, as Spark does. It is a marker such as `_SUCCESS`.
 pub fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('=')) || is_unfinished(name)
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
 }
 
 /// The endings by which Hadoop, Flume, Flink, browsers and programs for copying mark a file until they rename it.
 const UNFINISHED_ENDINGS: [&str; 7] =
     ["._COPYING_", ".tmp", ".inprogress", ".part", ".partial", ".filepart", ".crdownload"];
 
-pub fn is_unfinished(name: &str) -> bool {
-    UNFINISHED_ENDINGS.iter().any(|ending| name.ends_with(ending))
+/// Whether a folder's load leaves this out as still being written. A partition's value may end in any way.
+pub fn is_unfinished(name: &str, is_folder: bool) -> bool {
+    !(is_folder && name.contains('=')) && UNFINISHED_ENDINGS.iter().any(|ending| name.ends_with(ending))
 }
 
 /// The note for a file that a folder's load leaves out as [unfinished](is_unfinished).

@@ -7,7 +7,11 @@ use baton_import::load::{self, Holds, plan::Slice};
 use baton_storage::{ForeignBuckets, REQUESTS_AT_ONCE};
 use baton_types::TableSpec;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+};
 
 /// How files are read.
 #[derive(Debug, Default, clap::Args)]
@@ -38,7 +42,7 @@ pub async fn blocking<T: Send + 'static>(
 
 /// Finds the files at all the places. A file that several of them stand for is given once.
 pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
-    let (buckets, mut all, mut seen) = (ForeignBuckets::of_environment(), Listing::default(), BTreeSet::new());
+    let (buckets, mut all, mut seen) = (ForeignBuckets::of_environment(), Listing::default(), BTreeMap::new());
     for place in places {
         let Listing { files, snapshots, notes } = input::find(place, &buckets).await?;
         for file in files {
@@ -48,15 +52,17 @@ pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
             } else {
                 file.name.clone().into()
             };
-            if seen.insert(identity) {
-                all.files.push(file);
+            let position = *seen.entry(identity).or_insert(all.files.len());
+            match all.files.get_mut(position) {
+                Some(known) => known.join(file)?,
+                None => all.files.push(file),
             }
         }
         all.snapshots.extend(snapshots);
         all.notes.extend(notes);
     }
     BTreeSet::from_iter(&all.notes).into_iter().for_each(|note| infer::note(note));
-    let mut facts = std::collections::BTreeMap::new();
+    let mut facts = BTreeMap::new();
     for fact in all.snapshots.iter().flat_map(|it| &it.facts) {
         let agrees = *facts.entry(&fact.name).or_insert(&fact.value) == &fact.value;
         anyhow::ensure!(agrees, "two of the places are versions or copies of one Iceberg table; name only one");

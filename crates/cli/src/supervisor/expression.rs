@@ -60,7 +60,10 @@ impl Typed {
             (Double, Long) => format!("TRY_CAST({sql} AS BIGINT)"),
             // Druid drops a fraction. Whole numbers must not pass through a double, which would round long ones.
             (Text, Long) => {
-                format!("COALESCE(TRY_CAST({sql} AS BIGINT), TRY_CAST(TRY_CAST({sql} AS DOUBLE) AS BIGINT))")
+                let of_boolean = format!("CASE WHEN {sql} = 'true' THEN 1 WHEN {sql} = 'false' THEN 0 END");
+                format!(
+                    "COALESCE(TRY_CAST({sql} AS BIGINT), TRY_CAST(TRY_CAST({sql} AS DOUBLE) AS BIGINT), {of_boolean})"
+                )
             }
             (Long | Text, Double) => format!("TRY_CAST({sql} AS DOUBLE)"),
             _ => return Err(format!("its expression takes a {from} for a {kind}")),

@@ -30,8 +30,9 @@ pub(super) fn local_files(place: &Path, notes: &mut Vec<String>) -> anyhow::Resu
     let mut unfinished = None;
     let is_shown = |it: &DirEntry| {
         let name = it.file_name().to_string_lossy();
-        if it.depth() > 0 && is_unfinished(&name) {
+        if it.depth() > 0 && is_unfinished(&name, it.file_type().is_dir()) {
             unfinished.get_or_insert_with(|| unfinished_note(it.path().display()));
+            return false;
         }
         it.depth() == 0 || !is_hidden(&name)
     };

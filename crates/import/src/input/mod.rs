@@ -83,6 +83,21 @@ pub struct Found {
 }
 
 impl Found {
+    /// Of two paths to one file, keeps the one whose folders give all the fields that the other's do.
+    pub fn join(&mut self, other: Self) -> anyhow::Result<()> {
+        let (own, others) = (folders::fields_of(&self.name)?, folders::fields_of(&other.name)?);
+        if others.iter().any(|(name, value)| own.get(name) != Some(value)) {
+            ensure!(
+                own.iter().all(|(name, value)| others.get(name) == Some(value)),
+                "{} and {} are one file, to which their folders give different fields; load only one of them",
+                self.name,
+                other.name
+            );
+            *self = other;
+        }
+        Ok(())
+    }
+
     pub fn open(self, format: Option<Format>) -> anyhow::Result<Input> {
         let Self { name, source, iceberg } = self;
         if iceberg.is_none() {

@@ -45,7 +45,7 @@ pub fn survey(
     let mut notes = fields.notes();
     if let Layout::Csv(csv) = &input.layout {
         // A job writes such a part for a task that had no rows. Uncompressed, a folder would not even list it.
-        if csv.names.iter().all(|it| it.trim().is_empty()) && input.is_compressed() {
+        if csv.names.iter().all(|it| it.trim().is_empty()) && input.is_compressed() && input.is_blank()? {
             return Ok(Default::default());
         }
         if holds.is_none() {

@@ -132,7 +132,7 @@ impl ForeignBuckets {
         }
         let keys = || found.iter().map(|it| it.location.as_ref());
         let mut listed = listing.iter().flat_map(|it| &it.objects).map(|it| &it.location);
-        notes.extend(listed.find(|it| it.parts().any(|name| is_unfinished(name.as_ref()))).map(unfinished_note));
+        notes.extend(listed.find(|it| has_unfinished_name(it.parts())).map(unfinished_note));
         for log in PossibleLog::of(keys()) {
             match unless_forbidden(exists(&*place.bucket, &log, listing.as_ref()).await).map_err(failed)? {
                 Some(true) => return Err(StoreError::Failed(format!("{address}: {}", log.refusal()))),
@@ -236,6 +236,11 @@ impl ForeignObject {
     }
 }
 
+fn has_unfinished_name<'a>(names: impl Iterator<Item = object_store::path::PathPart<'a>>) -> bool {
+    let names = Vec::from_iter(names);
+    (1..).zip(&names).any(|(depth, name)| is_unfinished(name.as_ref(), depth < names.len()))
+}
+
 /// All objects under a prefix, in order of their keys.
 struct Listing {
     /// It is empty, or ends with a slash.
@@ -283,12 +288,13 @@ async fn matching(
     let folder = Path::parse(folders.collect::<Vec<_>>().join("/"))?;
     let within_names = MatchOptions { require_literal_separator: true, ..MatchOptions::new() };
     let is_wanted = |it: &&ObjectMeta| {
-        let mut names = it.location.prefix_match(&folder).into_iter().flatten();
+        let names = || it.location.prefix_match(&folder).into_iter().flatten();
         // A folder that matches stands for its files, and a last slash matches only folders.
         let key = it.location.as_ref();
         let mut candidates = key.match_indices('/').map(|(at, _)| &key[..at]).chain((!is_folder).then_some(key));
         it.size > 0
-            && !names.any(|name| is_hidden(name.as_ref()))
+            && !names().any(|name| is_hidden(name.as_ref()))
+            && !has_unfinished_name(names())
             && pattern.as_ref().is_none_or(|pattern| candidates.any(|it| pattern.matches_with(it, within_names)))
     };
     let listed = bucket.list(Some(&folder)).try_collect::<Vec<_>>().await;
