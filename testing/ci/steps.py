@@ -33,6 +33,7 @@ STEPS = [
     Step("console-lints", 2, [], "npm --prefix console ci --ignore-scripts --no-audit --no-fund; npm --prefix console run check"),
     Step("model-pin", 1, [], "testing/models/check-pin"),
     Step("rustfmt", 1, [], "cargo fmt --all --check"),
+    Step("known-issues", 1, [], "python3 testing/ci/known_issues.py"),
     Step("features", 1, [], "scripts/check-features"),
     Step("script-lints", 1, ["python"], "scripts/python testing/ci/lint.py"),
     # The simulation's clock is fake, so these may wait for a core as long as they must. Each test starts a thread for every core.
@@ -53,7 +54,7 @@ STEPS = [
     Step("audit-upgrade-0.3.1", 4, [*BUILT, "release-0.3.1"], f'{AUDIT} --short --upgrade-from "$({V0_3_1})"'),
     Step("audit-disks", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --disk-faults 7 --rot 2"),
     Step("audit-episodes", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --relational 1 --prepared 1 --files 1 --replays 2 --users 1"),
-    Step("console", 4, ["kafka", "console-lints"], "npm --prefix console test"),
+    Step("console", 4, ["kafka", "python", "console-lints"], "npm --prefix console test"),
     Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
     Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
