@@ -6,7 +6,7 @@
 
 **Cause.** The dialect does not reserve the word.
 
-**Fix.** `ANY`, `ALL`, `PASTE` and `POSITIONAL` are refused as a table's alias without `AS` or quotes.
+**Fix.** `ANY` and `ALL` are refused as a table's alias without `AS` or quotes.
 
 **Test.** The script of this name.
 

@@ -58,7 +58,8 @@ fn no_node_ends_at_the_greatest_depth_that_is_accepted() {
         }
         // Compiling a formula has a fixed deadline. Half the depth would still overflow a thread's default stack.
         let column = json!({"name": format!("deep{nth}"), "type": "string", "as": nested(kind, in_scan / 2)});
-        computing["columns"].as_array_mut().unwrap().push(column);
+        // A formula takes no nested condition as a value.
+        computing["columns"].as_array_mut().unwrap().extend((kind.0 != "b").then_some(column));
     }
     run(cluster.command(), &["table", "create", "-"], &computing.to_string()).unwrap();
     fill("computing");

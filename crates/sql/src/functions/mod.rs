@@ -17,7 +17,7 @@ pub mod ordered_set;
 pub mod percentile;
 mod printf;
 pub mod quantile;
-mod regexp;
+pub mod regexp;
 mod rounding;
 mod scalar;
 pub mod series;

@@ -180,6 +180,11 @@ pub fn usual_nanos(text_bytes: usize, pattern: Option<&str>) -> usize {
     }
 }
 
+/// Whether the pattern is valid, and within the limits on size.
+pub fn compiles(pattern: &str) -> bool {
+    Compiled::new(pattern).is_ok()
+}
+
 impl Compiled {
     fn new(pattern: &str) -> Result<Self> {
         let too_big = || invalid("the regular expression is too large");

@@ -4,6 +4,7 @@
 pub mod bounds;
 pub mod grammar;
 pub mod shape;
+pub mod slips;
 pub mod syntax;
 pub mod walk;
 
@@ -184,6 +185,7 @@ pub fn expression(text: &str) -> Result<Expr> {
     bounds::check_tree(&expression)?;
     pitfalls::refuse(&expression)?;
     syntax::check(&expression)?;
+    slips::check(&expression)?;
     Ok(expression)
 }
 

@@ -35,7 +35,7 @@ const TAKE_WITHIN_GROUP: &str = "approx_percentile_cont mode percentile_cont per
 /// The aggregates that choose a row by a rule of their own, whatever the order.
 const IGNORE_ORDER: &str = "any_value arg_max arg_min earliest earliest_by latest latest_by max_by min_by";
 /// Other dialects' kinds of join, which the parser takes for an alias of the table before them.
-const JOIN_MODIFIERS: [&str; 4] = ["ALL", "ANY", "PASTE", "POSITIONAL"];
+const JOIN_MODIFIERS: [&str; 2] = ["ALL", "ANY"];
 
 /// Refuses all syntax in `tree` that is not known to be answered rightly.
 pub fn check(tree: &impl Visit) -> Result<()> {
@@ -204,11 +204,6 @@ fn select(select: &Select) -> Result<()> {
     let (None | Some(Distinct::All | Distinct::Distinct | Distinct::On(_))) = distinct;
     let (GroupByExpr::All(modifiers) | GroupByExpr::Expressions(_, modifiers)) = group_by;
     modifiers.first().map_or(Ok(()), refuse)?;
-    if matches!(group_by, GroupByExpr::All(_)) && has_only_constant_keys(projection) {
-        return Err(invalid(
-            "GROUP BY ALL would group only by constants, and so give no row for no input; leave it out",
-        ));
-    }
     for NamedWindowDefinition(_, definition) in named_window {
         match definition {
             NamedWindowExpr::WindowSpec(it) => window(it)?,
@@ -217,24 +212,6 @@ fn select(select: &Select) -> Result<()> {
     }
     projection.iter().try_for_each(select_item)?;
     from.iter().try_for_each(joins)
-}
-
-/// Whether some of the items have no aggregate, and none of those reads a column.
-fn has_only_constant_keys(items: &[SelectItem]) -> bool {
-    let has = |item: &SelectItem, is_it: fn(&Expr) -> bool| {
-        let check = |term: &Expr| if is_it(term) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-        walk::visit_expressions(item, check).is_break()
-    };
-    let is_aggregate = |term: &Expr| {
-        let Expr::Function(call) = term else { return false };
-        functions::aggregate_name(rewrite::function_behind(&call.name.to_string().to_ascii_lowercase())).is_some()
-    };
-    let is_constant = |item: &SelectItem| {
-        matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
-            && !has(item, |term| matches!(term, Expr::Identifier(_) | Expr::CompoundIdentifier(_)))
-    };
-    let keys: Vec<_> = items.iter().filter(|item| !has(item, is_aggregate)).collect();
-    !keys.is_empty() && keys.len() < items.len() && keys.into_iter().all(is_constant)
 }
 
 fn select_item(item: &SelectItem) -> Result<()> {
@@ -266,18 +243,8 @@ fn select_item(item: &SelectItem) -> Result<()> {
 
 fn joins(TableWithJoins { relation: _, joins }: &TableWithJoins) -> Result<()> {
     use JoinOperator as Kind;
-    joins.iter().try_for_each(|Join { relation, global, join_operator }| match join_operator {
+    joins.iter().try_for_each(|Join { relation: _, global, join_operator }| match join_operator {
         _ if *global => refuse("GLOBAL JOIN"),
-        Kind::Join(JoinConstraint::None) | Kind::Inner(JoinConstraint::None)
-            if matches!(
-                relation,
-                TableFactor::Table { args: None, .. }
-                    | TableFactor::Derived { lateral: false, .. }
-                    | TableFactor::NestedJoin { .. }
-            ) =>
-        {
-            Err(invalid("a JOIN needs ON or USING; to pair each row with every other, write CROSS JOIN"))
-        }
         Kind::Join(_) | Kind::Inner(_) | Kind::CrossJoin(JoinConstraint::None) => Ok(()),
         Kind::Left(on) | Kind::LeftOuter(on) | Kind::Right(on) | Kind::RightOuter(on) | Kind::FullOuter(on) => {
             absent([(*on == JoinConstraint::None, "an outer join without ON")])
@@ -417,11 +384,6 @@ fn expression(expr: &Expr) -> Result<()> {
         Expr::BinaryOp { left, op, right } if is_comparison(op) => unchained([left, right]),
         Expr::IsDistinctFrom(left, right) | Expr::IsNotDistinctFrom(left, right) => unchained([left, right]),
         Expr::IsNull(operand) | Expr::IsNotNull(operand) => unchained([operand]),
-        Expr::BinaryOp { left: _, op: BinaryOperator::BitwiseOr, right }
-            if matches!(**right, Expr::BinaryOp { op: BinaryOperator::BitwiseAnd, .. }) =>
-        {
-            Err(invalid("SQLs differ in whether | or & comes first; write brackets"))
-        }
         Expr::BinaryOp { left, op, right } => operator(op).and_then(|()| apart_from_concatenation(op, [left, right])),
         Expr::AnyOp { left, compare_op, right: _, is_some: _ } | Expr::AllOp { left, compare_op, right: _ }
             if is_comparison(compare_op) =>

@@ -419,6 +419,9 @@ impl Planner {
                 resolved.map(|it| (it.logical, it.tables))
             })
         };
+        if view.is_none() {
+            parse::slips::check(&parsed.query)?;
+        }
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);

@@ -1,7 +1,10 @@
 //! PostgreSQL's operators of regular expressions: `~`, `~*`, `!~` and `!~*`.
 
 use super::{Rewriter, string, text};
-use crate::error::{invalid, unsupported};
+use crate::{
+    error::{invalid, unsupported},
+    functions::regexp,
+};
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{BinaryOperator, Expr},
@@ -64,7 +67,7 @@ impl Rewriter<'_> {
         let case = if operator.ignores_case { "i" } else { "" };
         let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
         let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
-        let pattern = self.with_unicode_classes(pattern)?;
+        let pattern = self.with_unicode_classes(&value, pattern)?;
         self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
     }
 
@@ -75,10 +78,8 @@ impl Rewriter<'_> {
             return Err(invalid("SUBSTRING would take this number in quotes for a pattern; leave out the quotes"));
         }
         let group = u8::from(Parser::new().parse(pattern).is_ok_and(|it| has_group(&it)));
-        self.expand(
-            &format!("regexp_extract($1, $2, {group})"),
-            [value, string(format!("(?s){}", with_unicode_classes(pattern)))],
-        )
+        let pattern = self.with_unicode_classes(&value, string(format!("(?s){pattern}")))?;
+        self.expand(&format!("regexp_extract($1, $2, {group})"), [value, pattern])
     }
 
     /// PostgreSQL's `REGEXP_REPLACE(value, pattern, replacement, 'g')`. `literals` are its last two arguments.
@@ -102,17 +103,30 @@ impl Rewriter<'_> {
                 _ => ours.push(character),
             }
         }
-        let pattern = self.with_unicode_classes(pattern)?;
+        let pattern = self.with_unicode_classes(&value, pattern)?;
         self.expand(&format!("regexp_replace($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
     }
 
-    fn with_unicode_classes(&mut self, pattern: Expr) -> Result<Expr> {
+    fn with_unicode_classes(&mut self, value: &Expr, pattern: Expr) -> Result<Expr> {
         if let Some(written) = text(&pattern) {
-            return Ok(string(with_unicode_classes(written)));
+            let wide = with_unicode_classes(written);
+            if wide == written || regexp::compiles(&wide) {
+                return Ok(string(wide));
+            }
+            // Repeated, Unicode's classes are too large. Only a value beyond ASCII needs them, and so only that is refused.
+            let either = r"CASE WHEN regexp_like($1, '[^\x00-\x7F]') THEN $3 ELSE $2 END";
+            return self.expand(either, [value.clone(), pattern, string(wide)]);
         }
-        let replace = |form, (name, members): &(&str, &str)| format!("replace({form}, '[:{name}:]', '{members}')");
-        self.expand(&NAMED_CLASSES.iter().fold("$1".to_owned(), replace), [pattern])
+        let replace = |form, (named, wide): (String, String)| format!("replace({form}, '{named}', '{wide}')");
+        self.expand(&wide_classes().fold("$1".to_owned(), replace), [pattern])
     }
+}
+
+/// Each of [`NAMED_CLASSES`] and its opposite, as it is written and as it is meant.
+fn wide_classes() -> impl Iterator<Item = (String, String)> {
+    NAMED_CLASSES
+        .iter()
+        .flat_map(|(name, members)| ["", "^"].map(|not| (format!("[:{not}{name}:]"), format!("[{not}{members}]"))))
 }
 
 fn with_unicode_classes(pattern: &str) -> String {
@@ -136,10 +150,8 @@ fn with_unicode_classes(pattern: &str) -> String {
     let found = parsed.and_then(|it| visit(&it, Found(Vec::new())).ok()).unwrap_or_default();
     let (mut written, mut rest) = (String::new(), 0);
     for place in found {
-        if let Some((_, members)) =
-            NAMED_CLASSES.iter().find(|(name, _)| pattern[place.clone()] == format!("[:{name}:]"))
-        {
-            written.extend([&pattern[rest..place.start], members]);
+        if let Some((_, wide)) = wide_classes().find(|(named, _)| pattern[place.clone()] == *named) {
+            written.extend([&pattern[rest..place.start], &wide]);
             rest = place.end;
         }
     }

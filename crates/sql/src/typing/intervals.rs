@@ -44,11 +44,11 @@ const OF_TEXT: &str = "interval of";
 /// Reads the text of an interval, such as `1 day 2 hours` or `1 day 02:00:00`. As in PostgreSQL, a number without a unit is seconds.
 pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
     static FRACTION: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(?i)(\d*\.\d+)\s*(?:(w|weeks?)|(y|yrs?|years?)|(decs?|decades?)|c|cent|century|centuries)\b")
+        Regex::new(r"(?i)([-+]?\d*\.\d+)\s*(?:(w|weeks?)|(y|yrs?|years?)|(decs?|decades?)|c|cent|century|centuries)\b")
             .expect("it is valid")
     });
     // Arrow makes hours of a week's fraction, and cuts off a year's. PostgreSQL makes days, and rounds to months.
-    let spelled_out = FRACTION.replace_all(text, |found: &Captures| {
+    let spelled_out = |found: Captures| {
         let (number, is) = (found[1].parse::<f64>().unwrap_or(f64::NAN), |unit| found.get(unit).is_some());
         if is(2) {
             return format!("{:.12} days", 7.0 * number);
@@ -61,8 +61,14 @@ pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
             100.0
         };
         format!("{} months", (12.0 * years * number).round_ties_even())
-    });
-    by_arrow(&spelled_out)
+    };
+    let mut interval = by_arrow(text)?;
+    for found in FRACTION.captures_iter(text) {
+        let (misread, meant) = (by_arrow(&found[0])?, by_arrow(&spelled_out(found))?);
+        let mended = interval.checked_sub(misread).and_then(|it| it.checked_add(meant));
+        interval = mended.ok_or_else(|| invalid("the interval is too long"))?;
+    }
+    Ok(interval)
 }
 
 fn by_arrow(text: &str) -> Result<IntervalMonthDayNano> {
