@@ -399,8 +399,10 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         if ["family:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
             world.count("answers that took both cells and a deletion");
         }
-        if is_restricted && explained.iter().any(|line| line.starts_with("family:")) {
-            world.count("tenants' answers that skipped others' commits");
+        if is_restricted {
+            // The time of such a refresh would show the tenant that others have panels open.
+            assert!(!explained.iter().any(|line| line.starts_with("family:")), "a tenant's answer has used a family");
+            world.count("tenants' answers that shared nothing");
         }
         let table = answer.as_of.catalog.table(TABLE).expect("it was queried");
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();

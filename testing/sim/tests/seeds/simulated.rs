@@ -156,7 +156,7 @@ fn the_promises_hold_when_panels_compare_periods_and_read_ahead() {
         "answers that were cached by period",
         "answers whose start was read ahead",
         "answers whose end was read ahead",
-        "tenants' answers that skipped others' commits",
+        "tenants' answers that shared nothing",
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_BUSY_SEED + 30_000].map(|it| it + COMPARISON_SEEDS.start) {
         assert_promises_hold(first..first + 8, &must_happen, 10);
