@@ -6,8 +6,9 @@
 
 **Cause.** The log knows a key together with its table's id.
 
-**Fix.** The catalog remembers a name's last four dropped tables for a day, and the log is first asked whether one of those took the key.
-Hashing the name in the log would change the ids of the receipts that it has stored.
+**Fix.** The catalog remembers a name's last four dropped tables for a day, and an append gets a 409 if one of those took its key. Giving
+the first reply again was tried, and an independent test showed that it silently lost the events of a job that refills the table with fixed
+keys. Hashing the name in the log would do the same.
 
 **Test.** The script of this name.
 

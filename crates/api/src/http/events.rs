@@ -94,9 +94,7 @@ pub async fn append(
     let sender =
         (by.caller.catalog.format >= Format::V0_4_1).then(|| AppendSender { clock: SystemEnv.now(), names_producer });
     let options = AppendOptions { once, user, user_mark, own_producer, saved: None, in_saved_run, refusal, sender };
-    if let Some(reply) = reply_of_former_table(&by, &table, target.partition, &options, &events).await? {
-        return Ok(reply.into());
-    }
+    refuse_key_of_former_table(&by, &table, target.partition, &options, &events).await?;
     if is_routed {
         let (ranges, logged_at) = send_routed(&by.service, table, options, events.into()).await?;
         return Ok(describe_routed(ranges, logged_at).into());
@@ -114,29 +112,36 @@ fn describe_routed(ranges: Vec<(Partition, Offsets)>, logged_at: Millis) -> serd
     json!({"partitions": ranges, "logged_at": (logged_at > 0).then(|| time::format(logged_at))})
 }
 
-/// The first reply to an append with a key, if that went to a dropped table of this name. A producer, unlike a key, may start
-/// again for the new table.
-async fn reply_of_former_table(
+/// Refuses a key that a dropped table of this name has taken. It may be a late copy, or a job that fills the new table, so
+/// neither a second append nor the first reply is safe. A producer, unlike a key, may start again for the new table.
+async fn refuse_key_of_former_table(
     by: &Known,
     table: &Table,
     partition: Option<u32>,
     options: &AppendOptions,
     events: &[Bytes],
-) -> Result<Option<serde_json::Value>, ApiError> {
+) -> Result<(), ApiError> {
     for former in by.caller.catalog.former_tables(table).filter(|_| options.own_producer.is_some()) {
         let only_repeats = AppendOptions { in_saved_run: false, refusal: Some("it is new".into()), ..options.clone() };
-        let Some(partition) = partition.map(Partition) else {
-            match by.service.log.append_routed(former.id, former.partitions, only_repeats, Vec::new()).await? {
-                RoutedReply::Appended { ranges, logged_at } => return Ok(Some(describe_routed(ranges, logged_at))),
-                _ => continue,
+        let log = &by.service.log;
+        let was_taken = match partition {
+            None => {
+                let reply = log.append_routed(former.id, former.partitions, only_repeats, Vec::new()).await?;
+                matches!(reply, RoutedReply::Appended { .. })
             }
+            Some(partition) => match log.append(former.id, Partition(partition), only_repeats, events).await {
+                Err(LogError::Invalid(_)) => false,
+                offsets => offsets.map(|_| true)?,
+            },
         };
-        match by.service.log.append(former.id, partition, only_repeats, events).await {
-            Err(LogError::Invalid(_)) => {}
-            offsets => return Ok(Some(describe((partition, offsets?)))),
+        if was_taken {
+            return Err(Code::Conflict.because(
+                "this Idempotency-Key was used for a table of this name that has been dropped, so nothing was appended; \
+                 give the new table's events a new key",
+            ));
         }
     }
-    Ok(None)
+    Ok(())
 }
 
 /// What the log must go on from to take a partition's appends.
