@@ -108,8 +108,9 @@ def main():
     with Cluster(*ONE_OF_EACH) as c:
         # PostgreSQL does not run as root.
         as_user, folder = ["unshare", "--user", "--map-user=1000"], f"{c.dir}/postgres"
-        subprocess.run([*as_user, "initdb", "-U", "ann", "-E", "UTF8", "--no-sync", folder], capture_output=True, check=True)
-        c.spawn([*as_user, "postgres", "-D", folder, "-p", "5433", "-k", ""])
+        programs = need(sorted(pathlib.Path("/usr/lib/postgresql").glob("*/bin/initdb")), "PostgreSQL's server is not installed")[-1].parent
+        subprocess.run([*as_user, programs / "initdb", "-U", "ann", "-E", "UTF8", "--no-sync", folder], capture_output=True, check=True)
+        c.spawn([*as_user, programs / "postgres", "-D", folder, "-p", "5433", "-k", ""])
         need(until(lambda: subprocess.call(["pg_isready", "-q", "-d", url(5433)]) == 0), "PostgreSQL did not start")
         for table in ("one", "sink"):
             c.create(table, {name: kind for name, (kind, _, _) in COLUMNS.items()})
