@@ -18,7 +18,7 @@ So the partition's time may lag without making a decision wrong, and can afford 
    unless it is still ahead of the reader's wall clock. That clock can thus only delay forgetting.
 
 At first a late record's id was kept with that lagging time, and so was forgotten as soon as the time caught up after a pause. It is now kept with the
-highest stamp that the reader's clock or a second stamp has borne out.
+highest stamp that the reader's clock has borne out, or the last that has voted for the candidate.
 
 These options were only reasoned about:
 

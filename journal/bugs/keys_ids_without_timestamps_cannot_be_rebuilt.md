@@ -1,15 +1,13 @@
-# Ids without timestamps cannot be rebuilt
+# A lost file of the ids of unstamped records was not rebuilt
 
-**How it showed.** if Kafka records have no timestamps, a lost merged file of ids is not rebuilt from the log, and the partition waits for an
-operator; 0.4.0 rebuilt it.
+**How it showed.** The partition waited for an operator. This came with the fix of `leads_records_without_timestamps_never_age`.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent test of the fixes to `dedupe`.
 
-**Cause.** By reading: such records count as logged when they are read. `IdWindow::merge` in crates/catalog/src/id_window.rs keeps only the last
-input's `read_at`, so `rebuild_ids` in crates/ingest/src/repair.rs finds another `oldest` time, and says that the events give other rows now.
+**Cause.** A rebuild had to give the file's very times, and a merged file knows only when its last records were read.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** For Kafka, the rows' digests and the number of ids decide whether a rebuild is right.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Such ids get the time of the file's last read, so they are kept for up to a quarter of `within` longer.

@@ -6,9 +6,10 @@
 
 **Cause.** Only a record moved a partition's time.
 
-**Fix.** A leader that has measured 1.25 times `within` and `--pack-lifetime` without a record asks the log where it ends. If nothing is
-unread, it commits `IdChange::Expire`. Moving the time by a wall clock was turned down, since a leap would empty the window.
+**Fix.** A leader that has measured 1.25 times `within` and `--pack-lifetime` without a record commits `IdChange::Expire`, if the built-in
+log has nothing unread or the topic is no longer read. Moving the time by a wall clock was turned down, since a leap would empty the window.
+For a topic that is read it stays open: see `keys_quiet_partition_lets_delayed_repeat_through`.
 
 **Test.** The script of this name. The simulation checks that no such commit is early.
 
-**Cost.** A Kafka repeat that arrives later than that counts, whatever its stamp. A new epoch begins the wait again. It needs format 10.
+**Cost.** A new epoch begins the wait again. It needs format 10.

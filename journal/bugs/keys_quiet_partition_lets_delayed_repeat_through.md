@@ -1,15 +1,15 @@
-# Quiet partition lets delayed repeat through
+# A quiet Kafka partition forgot ids that a delayed repeat still needed
 
-**How it showed.** a Kafka batch that is sent again with the same timestamps, after its partition was quiet for 1.25 times `within` plus
-`--pack-lifetime`, counts twice live and once as a backlog; 0.4.0 dropped it. The journal admits this cost, and the guide promises the opposite.
+**How it showed.** A batch that was sent again with its first timestamps counted twice live, and once as a backlog. This came with the fix
+of `keys_quiet_partition_keeps_ids`.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent test of the fixes to `dedupe`.
 
-**Cause.** By reading: `expire_when_quiet` in crates/ingest/src/dedupe/upkeep.rs forgets all ids by measured time, though the log's time has not
-moved.
+**Cause.** Ids expired by measured time, though the log's time had not moved.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** That is undone for topics that are read. To recognise a repeat with any delay, and to forget ids by a deadline, exclude each other,
+and a wrong count is the worse.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A quiet Kafka partition keeps the hashes of its ids, as in 0.4.0: see `keys_quiet_topic_keeps_ids`.

@@ -12,5 +12,4 @@ and stopping would have ended their ingestion.
 
 **Test.** The script of this name.
 
-**Cost.** These records alone go by the ingester's wall clock. A lost file of their ids cannot be rebuilt from the log once it has been
-merged.
+**Cost.** These records alone go by the ingester's wall clock.

@@ -57,7 +57,7 @@ struct Candidate {
     offset: Offset,
     /// Each later stamp adds one, and each earlier one takes one away.
     votes: u8,
-    /// The highest stamp since then that a second one has borne out, or 0.
+    /// The last stamp that has voted for it and was not in the future, or 0.
     reached: Millis,
 }
 
@@ -103,8 +103,7 @@ impl LogClock {
                         (self.now, doubts.set_by) = (self.now.max(it.stamp), it.offset);
                         None
                     } else {
-                        let both = previous.clamp(it.stamp, stamp);
-                        let reached = if both <= doubts.read_at { it.reached.max(both) } else { it.reached };
+                        let reached = if stamp <= doubts.read_at { stamp } else { it.reached };
                         Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), reached, ..it })
                     }
                 }

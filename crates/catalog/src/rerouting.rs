@@ -5,7 +5,7 @@
 //! and the catalog checks that none of those who answered had been replaced. testing/models/rerouting.py has the rules.
 
 use crate::{
-    CheckpointIds, IdWindow, Refusal, Table,
+    CheckpointIds, IdWindow, LogClock, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{Millis, Offset, Partition};
@@ -61,7 +61,12 @@ impl Table {
         if self.spec.dedupe.is_none() {
             return;
         }
-        let forgotten_before = self.windows().filter(|it| it.end.ids > 0).map(|it| it.kept_from).max().unwrap_or(0);
+        // A partition's time lags after a pause, so its window is taken to end with its recent records.
+        let start = |it: &IdWindow| match it.doubts {
+            None => it.kept_from,
+            doubts => it.kept_from.max(LogClock { now: it.clock, doubts }.recent().saturating_sub(it.within)),
+        };
+        let forgotten_before = self.windows().filter(|it| it.end.ids > 0).map(start).max().unwrap_or(0);
         self.rerouting = Some(Rerouting { since: step.at, lasted: 0, forgotten_before });
         self.windows_mut().for_each(|window| _ = window.shared.get_or_insert_default());
         self.restart_readers();

@@ -214,9 +214,10 @@ impl Repairer {
                 return Err(gap.unwrap_or(RepairError::OtherRows));
             }
         }
+        // The times of Kafka's late or unstamped records depend on when they were read, which a merged file knows only roughly.
         let is_whole = |ids: &IdList| {
             ids.count() == file.numbers.end - file.numbers.start
-                && ids.span().is_some_and(|(oldest, newest)| oldest == file.oldest && newest >= file.newest)
+                && (file.clock_before.is_some() || ids.span() == Some((file.oldest, file.newest)))
         };
         lost.map(|lost| lost.found).filter(is_whole).ok_or(RepairError::OtherRows)
     }

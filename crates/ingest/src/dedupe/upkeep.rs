@@ -11,8 +11,8 @@ use crate::{
     config::Config, context::Context, held::WriteKind, pack::UnwrittenFile, partition::PartitionState, policy::Packing,
     save::Saver, source::LogSource,
 };
-use baton_catalog::{IdChange, IdFile, IdWindow, NewIds, SharedWindow, TableOp, Tail};
-use baton_log::{AppendOptions, RoutedRecords, Stream};
+use baton_catalog::{IdChange, IdFile, IdWindow, LogPartition, NewIds, SharedWindow, TableOp, Tail};
+use baton_log::{AppendOptions, RoutedRecords};
 use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId, shaping::Decoding};
 use baton_wire::RoutedReply;
 use std::{error::Error, sync::Arc, time::Duration};
@@ -90,32 +90,27 @@ impl IdKeeper {
             let expirable =
                 |tail: &Tail| tail.ids.as_ref().filter(|it| it.may_expire_whole()).map(|it| (tail.saved, it.within));
             let (saved, within) = state.until(|held| expirable(&held.tail)).await;
-            // A record may reach Kafka long after it was stamped, so this waits as long as the guide to erasure allows.
+            // The log's time may lose a little at a restart, so this waits as long as the guide to erasure allows.
             let wait =
                 Duration::from_millis((within + within / MERGES_PER_WINDOW) as u64) + self.context.config.pack_lifetime;
             let has_record = state.until(|held| (held.tail.saved != saved).then_some(()));
-            if timeout(wait, has_record).await.is_err() && self.log_ends_at(state, saved).await {
+            if timeout(wait, has_record).await.is_err() && self.has_read_the_past(state, saved).await {
                 _ = self.commit(state, epoch, IdChange::Expire { saved }, |now| !now.may_expire_whole()).await;
             }
         }
     }
 
-    /// Whether the log says that it has nothing for the partition to read after `saved`, not even in an open transaction.
-    async fn log_ends_at(&self, state: &PartitionState, saved: Offset) -> bool {
+    /// Whether every record that the partition may yet read after `saved` will be stamped from now on. That cannot be known of a topic
+    /// that is read, since a producer may send a batch again with its first stamps at any time.
+    async fn has_read_the_past(&self, state: &PartitionState, saved: Offset) -> bool {
         let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
-        if !tail.log_partition(&spec, state.partition).is_read_by(&spec) {
-            return true;
+        let log = tail.log_partition(&spec, state.partition);
+        if log != LogPartition::Builtin {
+            return !log.is_read_by(&spec);
         }
-        let (saved, log) = (tail.log_offset(saved), &self.source.log);
-        let end = match Stream::of_partition(state.table, &spec, state.partition, &tail) {
-            (Stream::Builtin(table), partition) => log.builtin_contents().await.ok().map(|contents| {
-                contents.ends.iter().find(|it| (it.0, it.1) == (table, partition)).map_or(saved, |(.., end)| *end)
-            }),
-            (topic, number) => {
-                log.written_ends(&topic).await.ok().and_then(|(_, ends)| ends.get(number.0 as usize).copied())
-            }
-        };
-        tail.stop.is_none() && end == Some(saved)
+        let Ok(contents) = self.source.log.builtin_contents().await else { return false };
+        let end = contents.ends.iter().find(|it| (it.0, it.1) == (state.table, state.partition));
+        tail.stop.is_none() && end.is_none_or(|(.., end)| *end == tail.log_offset(saved))
     }
 
     async fn keep_merging(&self, state: &PartitionState, epoch: Epoch) {

@@ -146,7 +146,6 @@ impl Model {
             TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
                 files.iter().for_each(|file| self.repeats.pass(*heir, file.newest, None));
             }
-            TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } => self.repeats.expire(*partition),
             TableOp::Partitions(count) => self.repeats.find_partitions(*count),
             TableOp::AdvanceRerouting { from: None, .. } => self.repeats.end_rerouting(),
             TableOp::Skip { partition, resume, .. } => {

@@ -15,7 +15,7 @@ struct PartitionTime {
     /// Kafka's last stamp, and those that have had a vote since the first of them became the candidate.
     last_stamp: Millis,
     voters: Vec<Millis>,
-    /// The highest stamp that its reader's clock has borne out, and the highest that two voters have. Ids are kept from then on.
+    /// The highest stamp that its reader's clock has borne out, and the last that has voted for the candidate. Ids are kept from then on.
     live: Millis,
     reached: Millis,
     /// What a short window has forgotten stays forgotten when it is lengthened.
@@ -39,9 +39,8 @@ impl PartitionTime {
             if candidate <= read_at && stamp >= candidate + within.min(candidate - self.now) / 4 {
                 self.now = candidate;
             } else if votes >= 0 {
-                let both = stamp.min(previous).max(candidate);
-                if stamp >= candidate && both <= read_at {
-                    self.reached = self.reached.max(both);
+                if stamp >= candidate && stamp <= read_at {
+                    self.reached = stamp;
                 }
                 return;
             }
@@ -98,15 +97,6 @@ impl Repeats {
 
     pub fn end_rerouting(&mut self) {
         self.rerouted_at = None;
-    }
-
-    /// Forgets the ids of a partition that has had no record for longer than `within`.
-    pub fn expire(&mut self, partition: Partition) {
-        self.stored_at.retain(|(of, ..), _| *of != Some(partition));
-        self.copies.values_mut().for_each(|copies| copies.retain(|(of, _)| *of != partition));
-        if let Some(time) = self.times.get_mut(&partition).filter(|_| self.routing.is_some()) {
-            time.forgotten_before = time.now + 1;
-        }
     }
 
     /// Takes note of a timestamp in the partition's log. One of Kafka comes with its reader's wall clock.
