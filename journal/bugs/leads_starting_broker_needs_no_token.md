@@ -8,6 +8,7 @@
 **Cause.** A broker starts with an empty catalog, which looks like that of a cluster without users.
 
 **Fix.** Every early check of a credential goes through `Service::last_known_users`, which waits for a current version if the broker has read none.
+That left the routes which a node serves while it waits for deep storage, and the script then failed in some runs. A broker now has no `/metrics` there.
 
 **Test.** The script of this name.
 

@@ -7,7 +7,6 @@ Cause: `leave_out_loaded` in crates/cli/src/load/objects.rs asks only about the 
 Right: the load is refused or says that loaded objects have gone, or the guide warns of objects that are compacted.
 """
 import os
-import pathlib
 
 from _connect_kit import SMALL, Bucket, lines, said
 from harness import Cluster, need, promised, run
@@ -26,8 +25,7 @@ def main():
             os.remove(f"{bucket.dir}/sales/part-{number}.json")
         done = c.cli("load", "t", "s3://baton/sales/", check=False)
         total = c.rows("SELECT SUM(amount) FROM t")
-        is_told = "note:" in done.stderr or "compact" in pathlib.Path("docs/guides/lake.md").read_text()
-        promised(total == [[11]] or is_told, f"the folder's amounts sum to 11, and the table's to {total}: {said(done)}")
+        promised(total == [[11]], f"the folder's amounts sum to 11, and the table's to {total}: {said(done)}")
 
 
 run(main)

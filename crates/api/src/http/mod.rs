@@ -52,6 +52,10 @@ use strict::{Route, delete, get, post, put};
 
 const START_QUERY: &str = "/v1/queries";
 
+pub fn health() -> routing::MethodRouter {
+    routing::get(async || "ok\n")
+}
+
 /// Adds `/health`, `/ready` and `/metrics` to `others`, and an error for unknown routes. A broker passes its `service`,
 /// which checks the right to read its metrics.
 pub fn probes<F: Future<Output = String> + Send + 'static>(
@@ -68,7 +72,7 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
         Ok::<_, ApiError>(metrics().await)
     };
     others
-        .route("/health", routing::get(async || "ok\n"))
+        .route("/health", health())
         .route("/ready", routing::get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
         .route("/metrics", routing::get(metrics))
         .fallback(async |uri: Uri| -> ApiError {

@@ -165,7 +165,8 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     let (leaving, stop) = (CancellationToken::new(), CancellationToken::new());
     let serve = async {
         let host_names = security.host_names(args.advertise.as_deref());
-        let site = Site { router: starting::routes(metrics.clone()), tls: tls.clone(), host_names, service: None };
+        let site =
+            Site { router: starting::routes(role, metrics.clone()), tls: tls.clone(), host_names, service: None };
         let starting = starting::turn_clients_away(&clients, postgres.as_ref(), site.clone(), args.settings.memory())?;
         let admit = admission::admit(&node, &args, node_tls.clone());
         let Some(admitted) = stop.run_until_cancelled(admit).await else { return Ok(()) };

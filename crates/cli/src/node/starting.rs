@@ -5,6 +5,7 @@ use baton_api::{
     ApiError, Code,
     http::{self, Site},
 };
+use baton_catalog::Role;
 use futures::future::OptionFuture;
 use std::{future::ready, io, os::fd::AsFd, time::Duration};
 use tokio::{net::TcpListener, time::sleep};
@@ -13,11 +14,15 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 /// A usual start takes less than this, and its first clients would rather wait than be refused.
 const QUIET_START: Duration = Duration::from_secs(1);
 
-pub fn routes(metrics: impl Fn() -> String + Clone + Send + Sync + 'static) -> Router {
+/// A broker serves no metrics yet, since it cannot tell who may read them.
+pub fn routes(role: Role, metrics: impl Fn() -> String + Clone + Send + Sync + 'static) -> Router {
     let refuse = any(async || -> ApiError {
         Code::Unavailable.because("this node is starting, and waits for deep storage or the catalog")
     });
     let refusals = Router::new().route("/", refuse.clone()).route("/{*path}", refuse);
+    if role == Role::Broker {
+        return refusals.route("/health", http::health());
+    }
     http::probes(|| false, move || ready(metrics()), None, refusals)
 }
 
