@@ -1,14 +1,13 @@
-# Json parameter beside written string is refused
+# A JSON parameter beside a string was refused
 
-**How it showed.** an INSERT that gives a string column a JSON parameter in one row and a string in another is refused; 0.4.0 stored both.
+**How it showed.** An `INSERT` of both into one string column failed. No release had this.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `inserted_types` in crates/api/src/postgres/runner.rs leaves out each column that has a written string. The same list says
-which JSON parameters go to a string column as text, so this one stays JSON. (Why a bound string has the same effect was not traced.)
+**Cause.** The parameter stayed JSON while the statement was described, and beside a written string also when it ran.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** A JSON parameter for a string column is text in both.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None.

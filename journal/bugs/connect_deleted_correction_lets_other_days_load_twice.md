@@ -1,15 +1,13 @@
-# Deleted correction lets other days load twice
+# A deleted correction let an object's other days load twice
 
-**How it showed.** after one day of an object was corrected by `--replace` and then deleted, the object is loaded again whole, and its other days
-count twice; 0.4.0 left it out.
+**How it showed.** The first day's row was there twice. No release had this.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: in crates/catalog/src/loaded_objects.rs, a correction whose own time is deleted removes the object from those found, without
-asking whether the earlier load has rows outside the time that was replaced.
+**Cause.** The fix of `connect_deleted_correction_revives_old_version` freed an object whose first load still had rows.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** That fix is undone, since its bug was only a refusal.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** That refusal is back.

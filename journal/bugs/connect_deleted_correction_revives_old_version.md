@@ -6,8 +6,9 @@
 
 **Cause.** Without the freed load, the one that it had replaced decided.
 
-**Fix.** A freed load also frees the other versions of its objects in earlier loads, and is kept for as long as those are.
+**Fix.** Open. Letting a deleted correction free its object was built and [undone](connect_deleted_correction_lets_other_days_load_twice.md). A sound fix must
+remember which of a load's time has been replaced.
 
-**Test.** The script of this name.
+**Test.** The script of this name, which is expected to fail.
 
-**Cost.** Not measured.
+**Cost.** None so far.

@@ -1,15 +1,13 @@
-# Formula with named class rejects accented events
+# A formula with a named class rejected accented events
 
-**How it showed.** a table with a computed column that has `name ~ '^[[:alnum:]_]{3,30}$'` is accepted, and then each acknowledged event whose name
-has a character beyond ASCII goes to `sys.rejected` ("too large"); 0.4.0 stores them. Same cause as `sql_one_accent_refuses_pattern_with_named_class`.
+**How it showed.** They went to `sys.rejected`. No release had this.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `with_unicode_classes` in crates/sql/src/rewrite/patterns.rs puts a pattern that it knows not to compile into a CASE for such
-values, so the formula passes the check of the table's file and fails on the row.
+**Cause.** That of [sql_one_accent_refuses_pattern_with_named_class](sql_one_accent_refuses_pattern_with_named_class.md).
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** The same.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None of its own.

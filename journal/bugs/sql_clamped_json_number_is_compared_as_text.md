@@ -1,14 +1,13 @@
-# Clamped json number is compared as text
+# A clamped JSON number was compared as text
 
-**How it showed.** `LEAST(GREATEST(JSON_VALUE(j, '$.a'), 0), 50)` makes 50 of 9 and leaves 200, since the inner call's result is compared as text.
+**How it showed.** `LEAST(GREATEST(JSON_VALUE(...), 0), 50)` made 50 of 9.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `compare` in crates/sql/src/typing/json_scalars.rs wraps the inner call in `json_scalar_of_sort_key`, whose result is a plain
-string and no JSON scalar. So a further `LEAST`, or a comparison with another `JSON_VALUE`, goes by the text.
+**Cause.** The inner call's rewritten result no longer counted as a JSON scalar.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** It does.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None.

@@ -1,15 +1,13 @@
-# Copies of with query number unnested rows differently
+# Uses of a WITH query numbered unnested rows differently
 
-**How it showed.** a `WITH` query with `ROW_NUMBER() OVER ()` over `t, UNNEST(...)` that is used twice gives each use other numbers, so a join on them
-pairs the wrong rows (wrong in 0.4.0, fixed, and back with the fix for lists' order).
+**How it showed.** A join on the numbers paired strangers.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `has_given_order` in crates/sql/src/optimizer/ties.rs takes every `Unnest` for ordered. That holds for the elements of one
-list, but not for the table's rows below it, whose order differs between copies that read other columns.
+**Cause.** Every `UNNEST` counted as ordered, although the table's rows below it are not.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** It counts so only for a window with partitions, which may be single lists.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A sort for such windows. A partition that holds several lists still goes by arrival.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of the named classes wrote far larger classes, without brackets.
 
-**Fix.** They have brackets. If the wide pattern is too large, values within ASCII are matched by the narrow one, which is exact for them.
+**Fix.** They have brackets. [A later entry](sql_one_accent_refuses_pattern_with_named_class.md) has the size.
 
 **Test.** The script of this name.
 
-**Cost.** Such a pattern is refused once it meets a value beyond ASCII, which 0.4.0 answered wrongly.
+**Cost.** None.

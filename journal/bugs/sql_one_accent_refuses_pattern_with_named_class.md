@@ -1,14 +1,15 @@
-# One accent refuses pattern with named class
+# One accent got a pattern refused
 
-**How it showed.** `name ~ '^[[:alnum:]_]{3,30}$'`, which 0.4.0 answers, fails as "too large" once any row has a character beyond ASCII.
+**How it showed.** `^[[:alnum:]_]{3,30}$` failed once a row had an é. No release had this.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `with_unicode_classes` in crates/sql/src/rewrite/patterns.rs gives such a row the pattern with Unicode's classes, although it
-knows that this one does not compile.
+**Cause.** The first repair matched values within ASCII by the narrow pattern, and left the others to one that was too large.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** Such a search first replaces each character beyond ASCII by one of its kind, so its classes need only eleven more members. Where that cannot
+be exact, as in an extraction, the pattern is refused when it is planned, whatever the rows are. Raising the limit was turned down, since it bounds a
+search's time.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Eleven replacements for each value of such a search. Not measured.

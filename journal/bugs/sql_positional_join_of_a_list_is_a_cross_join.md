@@ -1,14 +1,13 @@
-# Positional join of a list is a cross join
+# POSITIONAL JOIN of a list was a cross join
 
-**How it showed.** `t POSITIONAL JOIN UNNEST(...)` or `generate_series(...)` is silently a cross join again, as in 0.4.0; it had been refused.
+**How it showed.** Each row was paired with every element.
 
-**Found by** a later independent test of the clients and connectors.
+**Found by** an independent check of that fix.
 
-**Cause.** By reading: `JOIN_MODIFIERS` in crates/sql/src/parse/syntax.rs no longer has `POSITIONAL` and `PASTE`, so the word is the table's alias.
-The check for a missing `ON` in parse/slips.rs, which is to catch them, leaves out lists and table functions.
+**Cause.** The word was taken for an alias, and a join of a list needs no `ON`.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** That alias is refused before a bare `JOIN` without a condition, as is `PASTE`.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None.

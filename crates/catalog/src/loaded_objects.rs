@@ -55,19 +55,7 @@ pub enum Loaded {
     Changed,
 }
 
-impl ObjectTag {
-    fn replaces(&self, earlier: &Self) -> bool {
-        !self.is_marker && self != earlier
-    }
-}
-
 impl LoadedObjects {
-    /// Whether it has another version of one of the `earlier` load's objects.
-    fn corrects(&self, earlier: &Self) -> bool {
-        let find = |name| Some(earlier.objects[earlier.objects.binary_search_by_key(name, |it| it.0).ok()?].1);
-        self.objects.iter().any(|(name, tag)| find(name).is_some_and(|it| tag.replaces(&it)))
-    }
-
     fn shared_with(&self, asked: &ObjectTags) -> Vec<(ObjectName, ObjectTag)> {
         if self.objects.len() < asked.0.len() {
             return self.objects.iter().filter(|(name, _)| asked.0.contains_key(name)).copied().collect();
@@ -96,17 +84,15 @@ impl Table {
         for load in &self.loaded_objects {
             let shared = load.shared_with(asked);
             let freeing = self.tombstones.iter().filter(|it| self.frees_objects(it));
-            let is_freed = !shared.is_empty() && Tombstone::time_left(&load.time, load.version, freeing).is_empty();
+            if shared.is_empty() || Tombstone::time_left(&load.time, load.version, freeing).is_empty() {
+                continue;
+            }
             for (name, tag) in shared {
-                if !is_freed {
-                    found.insert(name, tag);
-                } else if found.get(&name).is_some_and(|earlier| tag.replaces(earlier)) {
-                    found.remove(&name);
-                }
+                let verdict = if asked.0[&name] == tag { Loaded::Same } else { Loaded::Changed };
+                found.insert(name, verdict);
             }
         }
-        let verdict = |(name, tag)| (name, if asked.0[&name] == tag { Loaded::Same } else { Loaded::Changed });
-        found.into_iter().map(verdict).collect()
+        found
     }
 
     /// Refuses to finish a load that would append objects which another load has brought since this one began.
@@ -193,14 +179,7 @@ impl Table {
             for load in self.loaded_objects.iter_mut() {
                 load.time = Tombstone::time_left(&load.time, load.version, &total);
             }
-            // A correction without rows stays, so that the versions which it replaced do not count again.
-            let keeps_corrections = !self.forgets_as_0_4_0();
-            for load in std::mem::take(&mut self.loaded_objects) {
-                if !load.time.is_empty() || keeps_corrections && self.loaded_objects.iter().any(|it| load.corrects(it))
-                {
-                    self.loaded_objects.push_back(load);
-                }
-            }
+            self.loaded_objects.retain(|load| !load.time.is_empty());
         }
     }
 

@@ -4,7 +4,7 @@ Baton cannot tell that from old objects that expired while new ones came, and it
 the hourly load, promises to refuse changed objects, and does not name this case.
 Promise: LD15 (docs/guides/lake.md): "you can load a growing folder every hour. If such an object has changed, the load is refused."
 Cause: `leave_out_loaded` in crates/cli/src/load/objects.rs asks only about the objects that are there, and never misses a loaded one.
-Right: the load is refused or says that loaded objects have gone, or the guide warns of objects that are compacted.
+Right: the load is refused, or leaves the compacted rows out.
 """
 import os
 

@@ -20,6 +20,9 @@ def main():
         control(c, QUERY, [["anna7"]])
         c.load("t", [{"__time": "2026-01-01", "name": "José Luis"}])
         right(c, QUERY, [["anna7"]])
+        c.load("t", [{"__time": "2026-01-01", "name": name} for name in ["München", "Київ", "東京都", "é", "a€b"]])
+        right(c, QUERY, [["anna7"], ["München"], ["Київ"], ["東京都"]])
+        right(c, "SELECT name FROM t WHERE name ~ '^[[:upper:]][[:lower:]]{1,200}$'", [["München"], ["Київ"]])
 
 
 run(main)

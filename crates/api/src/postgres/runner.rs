@@ -98,14 +98,18 @@ impl Runner {
         let casts = off_network_thread(sql.text.len(), || arguments::casts(&sql.text));
         let mut known = declared.to_vec();
         let inserted = self.inserted_types(sql).await?;
-        let places = casts.keys().chain(inserted.iter().map(|(place, _)| place));
+        let places = casts.keys().chain(inserted.iter().map(|(place, ..)| place));
         known.resize(declared.len().max(places.max().map_or(0, |place| place + 1)), None);
         for (place, cast) in casts.iter().filter(|(_, cast)| cast.is_final) {
             known[*place].get_or_insert(cast.kind);
         }
-        let mut inserted_longs = Vec::new();
-        for (place, kind) in inserted {
-            if known[place].is_none() && *known[place].insert(kind) == Type::INT8 {
+        let (mut inserted_longs, mut json_as_text) = (Vec::new(), Vec::new());
+        for (place, kind, is_beside_string) in inserted {
+            if kind == Type::TEXT && matches!(known[place], Some(Type::JSON | Type::JSONB)) {
+                json_as_text.push((place, known[place].replace(kind)));
+            }
+            // All rows must give a column one type, so a parameter beside a written string is one too.
+            if !is_beside_string && known[place].is_none() && *known[place].insert(kind) == Type::INT8 {
                 inserted_longs.push(place);
             }
         }
@@ -122,6 +126,9 @@ impl Runner {
             description = self.infer(sql, &settled).await?;
         }
         description.long_quantities.extend(inserted_longs);
+        for (place, declared) in json_as_text {
+            description.parameters[place] = declared;
+        }
         for place in off_network_thread(sql.text.len(), || arguments::patterns(&sql.text)) {
             if description.long_quantities.remove(&place) {
                 description.parameters[place] = Some(Type::TEXT);
@@ -134,17 +141,21 @@ impl Runner {
         Ok(description)
     }
 
-    /// The places of the parameters that an `INSERT` stores as they are, each with its column's type.
-    async fn inserted_types(&self, sql: &Sql) -> Result<Vec<(usize, Type)>, ApiError> {
+    /// The places of the parameters that an `INSERT` stores as they are, each with its column's type, and whether another
+    /// row has a written string there.
+    async fn inserted_types(&self, sql: &Sql) -> Result<Vec<(usize, Type, bool)>, ApiError> {
         let Some(Change { name, columns, .. }) = sql.fills.as_deref() else { return Ok(Vec::new()) };
         let caller = self.identify().await?;
         let Some(table) = caller.catalog.table(name).filter(|_| caller.knows(name)) else { return Ok(Vec::new()) };
-        let mut values = off_network_thread(sql.text.len(), || destinations(&sql.text, columns, &table.spec));
-        // All rows must give a column one type, so a parameter beside a written string is one too.
+        let values = off_network_thread(sql.text.len(), || destinations(&sql.text, columns, &table.spec));
         let written = values.iter().filter(|(value, _)| value.text.ends_with(['\'', '$']));
         let written: BTreeSet<_> = written.map(|&(_, to)| &to.name).collect();
-        values.retain(|(_, to)| !written.contains(&to.name));
-        Ok(values.iter().filter_map(|(value, to)| Some((value.parameter()?, type_of(&to.kind.field(""))))).collect())
+        Ok(values
+            .iter()
+            .filter_map(|(value, to)| {
+                Some((value.parameter()?, type_of(&to.kind.field("")), written.contains(&to.name)))
+            })
+            .collect())
     }
 
     /// Describes a query, with the parameters' types as far as they are `known` or can be inferred.
@@ -245,7 +256,7 @@ impl Runner {
         let mut arguments = Cow::from(arguments);
         if arguments.iter().any(|it| matches!(it, Argument::Json(_))) {
             // A string column gets the text of JSON as it was sent.
-            for (place, kind) in self.inserted_types(sql).await? {
+            for (place, kind, _) in self.inserted_types(sql).await? {
                 if let (Type::TEXT, Some(Argument::Json(text))) = (kind, arguments.get(place).cloned()) {
                     arguments.to_mut()[place] = Argument::One(text);
                 }

@@ -47,11 +47,13 @@ fn chooses(node: &LogicalPlan) -> bool {
 }
 
 /// Whether the query gives these rows an order, by `ORDER BY` or as the elements of a list. A call without its own follows that.
-fn has_given_order(rows: &LogicalPlan) -> bool {
+/// Lists order only their own elements, so they count only for a call that `may_see_one_list`.
+fn has_given_order(rows: &LogicalPlan, may_see_one_list: bool) -> bool {
     match rows {
-        LogicalPlan::Sort(_) | LogicalPlan::Unnest(_) | LogicalPlan::Values(_) => true,
+        LogicalPlan::Sort(_) => true,
+        LogicalPlan::Unnest(_) | LogicalPlan::Values(_) if may_see_one_list => true,
         LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
-        _ => rows.inputs().into_iter().any(has_given_order),
+        _ => rows.inputs().into_iter().any(|it| has_given_order(it, may_see_one_list)),
     }
 }
 
@@ -63,7 +65,7 @@ fn takes_keys(call: &WindowFunction, rows: &LogicalPlan) -> bool {
         && frame.start_bound.is_unbounded()
         && frame.end_bound == WindowFrameBound::CurrentRow;
     depends_on_ties(call)
-        && (has_own_order(call) || !has_given_order(rows))
+        && (has_own_order(call) || !has_given_order(rows, !call.params.partition_by.is_empty()))
         && (BY_POSITION.contains(&name) || frame.units == WindowFrameUnits::Rows || is_whole(frame) || is_first_of_all)
 }
 
@@ -141,7 +143,7 @@ fn extend_order(mut term: Expr, keys: &[SortExpr], rows: &LogicalPlan) -> Transf
         Expr::AggregateFunction(call)
             if ORDERED_AGGREGATES.contains(&call.func.name())
                 && !call.params.distinct
-                && !(call.params.order_by.is_empty() && has_given_order(rows)) =>
+                && !(call.params.order_by.is_empty() && has_given_order(rows, true)) =>
         {
             &mut call.params.order_by
         }

@@ -1,7 +1,7 @@
 //! Refuses forms that have a meaning, but are likelier to be a slip. A stored view is not checked again, since it may mean them.
 
 use crate::{
-    error::{flow, invalid},
+    error::{flow, invalid, unsupported},
     functions,
     parse::walk,
     rewrite,
@@ -57,6 +57,17 @@ fn joins(tables: &TableWithJoins) -> Result<()> {
                     | TableFactor::NestedJoin { .. }
             )
     };
+    let relations = [&tables.relation].into_iter().chain(tables.joins.iter().map(|it| &it.relation));
+    for (before, join) in relations.zip(&tables.joins) {
+        // The parser takes these kinds of join for an alias of the table before them.
+        if let TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } = before
+            && !alias.explicit
+            && ["PASTE", "POSITIONAL"].iter().any(|it| alias.name.value.eq_ignore_ascii_case(it))
+            && join.join_operator == JoinOperator::Join(JoinConstraint::None)
+        {
+            return Err(unsupported(format!("{} JOIN is not supported", alias.name)));
+        }
+    }
     if tables.joins.iter().any(lacks_condition) {
         return Err(invalid("a JOIN needs ON or USING; to pair each row with every other, write CROSS JOIN"));
     }

@@ -10,7 +10,7 @@ use datafusion::{
     sql::sqlparser::ast::{BinaryOperator, Expr},
 };
 use regex_syntax::ast::{AssertionKind, Ast, ClassSetItem, Visitor, parse::Parser, visit};
-use std::ops::Range;
+use std::{convert::identity, ops::Range};
 
 /// A longer pattern, or one that spells out more texts, stays a regular expression.
 const MAX_PLAIN_BYTES: usize = 1 << 10;
@@ -30,6 +30,22 @@ const NAMED_CLASSES: [(&str, &str); 10] = [
     ("space", r"\s"),
     ("upper", r"\p{Uppercase}"),
     ("word", r"\w"),
+];
+
+/// Each kind of character that those classes tell apart, and one of that kind. A character is of the first kind that has it.
+/// A search whose value has only these beyond ASCII needs far smaller classes.
+const STAND_INS: [(&str, &str); 11] = [
+    (r"\p{Uppercase}", "Ä"),
+    (r"\p{Lowercase}", "ä"),
+    (r"\p{Alphabetic}", "\u{5D0}"),
+    (r"\d", "\u{660}"),
+    (r"\w", "\u{300}"),
+    (r"[\s&&\p{Cc}]", "\u{85}"),
+    (r"[\p{Zl}\p{Zp}]", "\u{2028}"),
+    (r"\s", "\u{A0}"),
+    (r"\p{Cc}", "\u{84}"),
+    (r"\p{Cn}", "\u{378}"),
+    (r"\S", "¡"),
 ];
 
 #[derive(Clone, Copy)]
@@ -67,7 +83,16 @@ impl Rewriter<'_> {
         let case = if operator.ignores_case { "i" } else { "" };
         let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
         let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
-        let pattern = self.with_unicode_classes(&value, pattern)?;
+        let (value, pattern) = match text(&pattern).filter(|it| needs_stand_ins(it)) {
+            Some(written) => {
+                let kept: String = [r"\x00-\x7F"].into_iter().chain(STAND_INS.map(|(_, it)| it)).collect();
+                let replace =
+                    |form, (kind, stand_in)| format!("regexp_replace({form}, '[{kind}&&[^{kept}]]', '{stand_in}')");
+                let value = self.expand(&STAND_INS.into_iter().fold("$1".to_owned(), replace), [value])?;
+                (value, string(with_classes(written, |wide| format!("[{wide}&&[{kept}]]"))))
+            }
+            None => (value, self.with_unicode_classes(pattern)?),
+        };
         self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
     }
 
@@ -78,7 +103,7 @@ impl Rewriter<'_> {
             return Err(invalid("SUBSTRING would take this number in quotes for a pattern; leave out the quotes"));
         }
         let group = u8::from(Parser::new().parse(pattern).is_ok_and(|it| has_group(&it)));
-        let pattern = self.with_unicode_classes(&value, string(format!("(?s){pattern}")))?;
+        let pattern = self.with_unicode_classes(string(format!("(?s){pattern}")))?;
         self.expand(&format!("regexp_extract($1, $2, {group})"), [value, pattern])
     }
 
@@ -103,19 +128,19 @@ impl Rewriter<'_> {
                 _ => ours.push(character),
             }
         }
-        let pattern = self.with_unicode_classes(&value, pattern)?;
+        let pattern = self.with_unicode_classes(pattern)?;
         self.expand(&format!("regexp_replace($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
     }
 
-    fn with_unicode_classes(&mut self, value: &Expr, pattern: Expr) -> Result<Expr> {
+    fn with_unicode_classes(&mut self, pattern: Expr) -> Result<Expr> {
         if let Some(written) = text(&pattern) {
-            let wide = with_unicode_classes(written);
-            if wide == written || regexp::compiles(&wide) {
-                return Ok(string(wide));
+            let wide = with_classes(written, identity);
+            if wide != written && regexp::compiles(written) && !regexp::compiles(&wide) {
+                return Err(invalid(
+                    "the regular expression repeats a named class too often; write + or * for the count",
+                ));
             }
-            // Repeated, Unicode's classes are too large. Only a value beyond ASCII needs them, and so only that is refused.
-            let either = r"CASE WHEN regexp_like($1, '[^\x00-\x7F]') THEN $3 ELSE $2 END";
-            return self.expand(either, [value.clone(), pattern, string(wide)]);
+            return Ok(string(wide));
         }
         let replace = |form, (named, wide): (String, String)| format!("replace({form}, '{named}', '{wide}')");
         self.expand(&wide_classes().fold("$1".to_owned(), replace), [pattern])
@@ -129,7 +154,15 @@ fn wide_classes() -> impl Iterator<Item = (String, String)> {
         .flat_map(|(name, members)| ["", "^"].map(|not| (format!("[:{not}{name}:]"), format!("[{not}{members}]"))))
 }
 
-fn with_unicode_classes(pattern: &str) -> String {
+/// Whether the pattern is too large with Unicode's classes, and tells characters beyond ASCII apart only by those.
+fn needs_stand_ins(pattern: &str) -> bool {
+    let wide = with_classes(pattern, identity);
+    let names_others = !pattern.is_ascii() || [r"\p", r"\P", r"\x", r"\u", r"\U"].iter().any(|it| pattern.contains(it));
+    wide != pattern && !names_others && !regexp::compiles(&wide)
+}
+
+/// The pattern with each named class replaced by what `write` makes of Unicode's.
+fn with_classes(pattern: &str, write: impl Fn(String) -> String) -> String {
     struct Found(Vec<Range<usize>>);
     impl Visitor for Found {
         type Output = Vec<Range<usize>>;
@@ -151,7 +184,7 @@ fn with_unicode_classes(pattern: &str) -> String {
     let (mut written, mut rest) = (String::new(), 0);
     for place in found {
         if let Some((_, wide)) = wide_classes().find(|(named, _)| pattern[place.clone()] == *named) {
-            written.extend([&pattern[rest..place.start], &wide]);
+            written.extend([&pattern[rest..place.start], &write(wide)]);
             rest = place.end;
         }
     }
