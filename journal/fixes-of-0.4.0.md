@@ -1,0 +1,53 @@
+# The fixes of 0.4.0's bugs
+
+[The list](../testing/bugs/0.4.0/README.md) had 281 scripts. Each bug has its own file in [bugs](bugs). This page has what concerns them all.
+
+## The format
+
+0.4.1 has format 10, and still runs beside nodes of 0.3.1, where the rule had been to go back only one format. Several bugs lay in the upgrade from 0.3.1
+itself. Had that upgrade needed a stop at 0.4.0, no fix could have reached them. So `Format::check` has two schemas, and the gates for format 9 stay.
+
+## What the independent checks found
+
+Three new searches of 92073b48 covered the core, the clients and connectors, and the operator's tools, and found 46 more bugs.
+Five checks of the merged fixes then found 44, of which 38 had come with a fix. Nearly all of those were of three kinds:
+
+- **A new refusal met stored or ordinary input,** such as a view with `JOIN ... WHERE`, or a pattern that Unicode's classes made too large.
+- **A text compiled to something new,** so rolled-up days no longer answered it. Such changes now wait for the finish.
+- **A rule for erasure met one for counting once,** as in the expiry of quiet partitions' ids. That was undone for Kafka, as was the freeing of corrected objects.
+
+Each kind was found by running the same input on the released binary. The repairs of the last seven, and the last change to `dedupe`, have had no check of their own.
+
+The record of clients' requests under faults (`core_record_under_faults.py`) showed no loss and no wrong answer:
+
+| Build | Runs | Faults | Answers |
+|---|---|--:|--:|
+| 92073b48 | Five: plain, etcd, S3 and Kafka | 99 | 50,200 |
+| bf311d09 | Seeds 751903 (plain), 752817 (etcd) and 753641 (Kafka) | 71 | 23,196 |
+
+## Tests that were changed
+
+A second reader found these as strict as before: the transactions in `clients.py` and `statements.py`, the cases and `lowered.txt`, `reference.rs`, `families.rs`, `turns.rs`,
+`hostile.rs`, `samples.rs`, `lake.rs`, the simulation's tenants, and the scripts of the lost snapshot, the changelog's step and the two listed differences from Druid.
+
+These are not settled:
+
+- The simulation's checker of repeats at first accepted any expiry, and now ignores expiries. It copies the product's rule for the log's time, so it cannot check that rule.
+  All its rejected Kafka records are now stamped a century ahead, where only some should be.
+- `clients_abandoned_insert_is_listed_until_settled` follows a new step of the reference. It has had no second reader, so the script that it was to replace stays open.
+- `connect_compacted_objects_are_loaded_again` no longer passes on a sentence in the guide.
+
+Four scripts object to what a second reader agreed is no bug: `keys_replacement_hides_insert_made_after_it_began`, `leads_join_rewrites_decide_whether_a_query_fails`,
+`sql_latest_above_join_takes_other_tables_time` and `connect_deleted_days_stay_loaded`. They stay in the README, since each can surprise a user.
+
+## What failed on the way
+
+The first whole run of CI, at c4630680, failed for seven reasons. A worker crashed when it was swapped out. Summaries of `PARSE_JSON` went unanswered during an upgrade.
+`dedupe`'s window had moved by one at its edge. `clients.py` went on inside a failed transaction. A simulation still demanded a shortcut that had been removed as a leak.
+The new tests of deep expressions and of a keyed table in the console each asked for something that Baton refuses. All are mended.
+
+## Not begun
+
+The failing seeds and the 30,000 fresh ones; new attempts at K1 to K4, K9 and K13; the large runs' failures; an outcome for each item of `KNOWN.md`; `audit-ageing` and the
+other weak checks; the promises that the documents lost; and one list of promises in place of two. The scripts that need 0.2 or 0.3.0 were not run, though the samples
+of formats 6 to 9 open.
