@@ -2,6 +2,22 @@
 
 [The list](../testing/bugs/0.4.0/README.md) had 281 scripts. Each bug has its own file in [bugs](bugs). This page has what concerns them all.
 
+## What they cost the main job
+
+92073b48 and 62618bfc ran in turn, three times each, on 32 cores of an AMD EPYC that ran nothing else: `scripts/soak BATON 60 full`, and `scripts/soak BATON 45 portal`.
+No checked answer was wrong (61 and 85 in each run), and no query failed. These are medians and ranges, in milliseconds.
+
+| | Full, before | Full, after | Portal, before | Portal, after |
+|---|---|---|---|---|
+| CPU a query | 2.50 (2.41–2.54) | 2.50 (2.41–2.57) | 4.37 (4.26–4.46) | 4.61 (4.52–4.83) |
+| Dashboards' p50 | 0.91 (0.80–0.97) | 0.94 (0.85–0.96) | 3.36 (3.26–3.47) | 3.64 (3.52–3.77) |
+| Dashboards' p99 | 5.00 (4.97–5.19) | 5.18 (4.91–5.24) | 8.58 (8.39–8.62) | 9.14 (8.97–9.31) |
+| Analysts' p99 | 27.4 (26.6–29.2) | 27.7 (26.0–29.9) | 30.3 (29.2–30.8) | 32.1 (30.1–34.3) |
+| Until visible, p99 | 1,177 (1,172–1,178) | 1,174 (1,171–1,175) | 1,188 (1,186–1,193) | 1,187 (1,185–1,189) |
+
+The plain job costs the same. The portal takes 5.5% more CPU, and which fix causes that was not traced. One guess is that tenants' panels no longer skip commits.
+Neither load reads Kafka, so the check of each Kafka key is not measured. Nor are the few commits after 62618bfc.
+
 ## The format
 
 0.4.1 has format 10, and still runs beside nodes of 0.3.1, where the rule had been to go back only one format. Several bugs lay in the upgrade from 0.3.1
