@@ -77,6 +77,8 @@ pub struct Asked {
     pub at: Duration,
     /// The head when it was asked. If its broker polled, the newest version that had been witnessed or acknowledged.
     pub head: Version,
+    /// The newest version that had been witnessed or acknowledged when it was asked.
+    pub witnessed: Version,
     /// How many queries had been answered by then.
     pub answers_before: usize,
     pub outcome: Result<Answered, QueryError>,

@@ -129,8 +129,12 @@ fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Resul
     if answered.is_of_old_version() {
         ensure!(asked.options.allow_stale, FORWARDS, "an unwanted answer from an old version");
         // The version was current at most MAX_STALE ago, so it has what any query before then had to have.
-        let long_ago = history.queries.iter().filter(|earlier| earlier.at + MAX_STALE < asked.at);
-        let needed = long_ago.map(|earlier| earlier.head).max().unwrap_or_default();
+        // One that was still waiting may have had a head that only a newcomer knew, and that no client had been shown.
+        let long_ago = history.queries.iter().enumerate().filter(|(_, earlier)| earlier.at + MAX_STALE < asked.at);
+        let least = |(place, earlier): (usize, &Asked)| {
+            if place < asked.answers_before { earlier.head } else { earlier.witnessed }
+        };
+        let needed = long_ago.map(least).max().unwrap_or_default();
         ensure!(version >= needed, FORWARDS, "it is of version {version}, though {needed} is older than the bound");
         return Ok(());
     }

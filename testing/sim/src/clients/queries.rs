@@ -439,6 +439,17 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     });
     // A query that failed, or got an old version, may have neither polled nor read the head.
     let is_current = outcome.as_ref().is_ok_and(|answered| !answered.is_of_old_version());
-    let head = if is_current { head } else { witnessed }.max(acknowledged.unwrap_or_default());
-    cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });
+    let witnessed = witnessed.max(acknowledged.unwrap_or_default());
+    let head = if is_current { head.max(witnessed) } else { witnessed };
+    cluster.history.lock().queries.push(Asked {
+        shape,
+        sample,
+        window,
+        options,
+        at,
+        head,
+        witnessed,
+        answers_before,
+        outcome,
+    });
 }
