@@ -62,6 +62,10 @@ The first whole run of CI, at c4630680, failed for seven reasons. A worker crash
 `dedupe`'s window had moved by one at its edge. `clients.py` went on inside a failed transaction. A simulation still demanded a shortcut that had been removed as a leak.
 The new tests of deep expressions and of a keyed table in the console each asked for something that Baton refuses. All are mended.
 
+The second, at 2659646c, failed in seed 800014: a stale answer had version 55, and the checker demanded 57. A new coordinator had committed 57 and been paused
+before any witness knew of it, so polls rightly gave 55. The demand came from a query that began then, and was answered only after the stale one. The checker now
+takes from such a query only what had been witnessed or acknowledged. The seed's run is unchanged.
+
 ## Not begun
 
 The failing seeds and the 30,000 fresh ones; new attempts at K1 to K4, K9 and K13; the large runs' failures; an outcome for each item of `KNOWN.md`; `audit-ageing` and the

@@ -1,15 +1,14 @@
-# Unfinished upgrade refuses old zones
+# An unfinished upgrade refused old zones
 
-**How it showed.** Until an upgrade is finished, deletions, grants and table files that name São Paulo or Vancouver are refused, as are updates beside
-a summary of LATEST.
+**How it showed.** Deletions, grants and table files that named São Paulo or Vancouver were refused as new.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: `Engine::filter`, `row_filter` and `value` (crates/sql/src/engine) compile for the newest format, as summaries do. Only queries
-set the cluster's format by `FormatGuard`. `Format::check` then refuses the commit.
+**Cause.** Stored SQL was compiled for the newest format, and only queries for the cluster's.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** It is compiled for the format in use, as [ops_unfinished_upgrade_refuses_json_of_0_4](ops_unfinished_upgrade_refuses_json_of_0_4.md) needed
+too. An unchanged summary is not compiled at all.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None.
