@@ -64,7 +64,9 @@ The new tests of deep expressions and of a keyed table in the console each asked
 
 The second, at 2659646c, failed in seed 800014: a stale answer had version 55, and the checker demanded 57. A new coordinator had committed 57 and been paused
 before any witness knew of it, so polls rightly gave 55. The demand came from a query that began then, and was answered only after the stale one. The checker now
-takes from such a query only what had been witnessed or acknowledged. The seed's run is unchanged.
+takes from such a query only what had been witnessed or acknowledged. The seed's run is unchanged. A second reader agreed that the checker was wrong, and
+named two gaps: a head that is witnessed while its query waits is demanded only if another query follows, and a query that ends just before the stale one can still
+raise a false alarm. Recording when each version was first witnessed would close both.
 
 ## Not begun
 
