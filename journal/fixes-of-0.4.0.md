@@ -68,6 +68,8 @@ takes from such a query only what had been witnessed or acknowledged. The seed's
 named two gaps: a head that is witnessed while its query waits is demanded only if another query follows, and a query that ends just before the stale one can still
 raise a false alarm. Recording when each version was first witnessed would close both.
 
+In the third, `cluster_two_hung_servers` could not tell, since a thread ended while its set-up listed the threads. It now skips those. That has had no second reader.
+
 ## Not begun
 
 The failing seeds and the 30,000 fresh ones; new attempts at K1 to K4, K9 and K13; the large runs' failures; an outcome for each item of `KNOWN.md`; `audit-ageing` and the

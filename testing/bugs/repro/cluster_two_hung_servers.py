@@ -14,6 +14,14 @@ from _cluster import *
 ROWS, LOADS, PTRACE_SEIZE, PTRACE_INTERRUPT = 4_000_000, 30, 0x4206, 0x4207
 
 
+def is_scan_thread(path):
+    """Other threads may end between the listing and the read. Those of scans never do."""
+    try:
+        return open(path).read().startswith("scan")
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 def main():
     never = "1000000000"
     with Cluster(*SMALL, "--servers", "3", "--compaction", "false", "--summary-rows", never, "--sample-rows", never, "--tuning-rows", never) as c:
@@ -30,7 +38,7 @@ def main():
 
         need(ask(99) == 200, "the healthy cluster does not answer")
         tasks = [path for server in c.role("server")[:2] for path in glob.glob(f"/proc/{server['pid']}/task/*/comm")]
-        threads = [int(path.split("/")[4]) for path in tasks if open(path).read().startswith("scan")]
+        threads = [int(path.split("/")[4]) for path in tasks if is_scan_thread(path)]
         ptrace = ctypes.CDLL(None).ptrace
         need(threads and all(ptrace(request, thread, 0, 0) == 0 for thread in threads for request in [PTRACE_SEIZE, PTRACE_INTERRUPT]), "cannot stop threads")
         # Each scan prefers other servers.
