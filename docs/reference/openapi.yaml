@@ -473,6 +473,19 @@ paths:
           application/json:
             schema: {type: object, required: [now], properties: {now: {type: string, format: date-time}}}
       responses: *destroyed
+  /v1/tables/{table}/hold:
+    parameters: [*table]
+    post:
+      summary: Reads the table only up to some offsets, so that after a restore a change can be repeated there
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [offsets]
+              properties:
+                offsets: {type: [array, "null"], items: *integer, description: One for each partition. Null ends the hold}
+      responses: *committed
   /v1/tables/{table}/give-up:
     parameters: [*table]
     post:

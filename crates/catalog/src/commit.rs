@@ -304,6 +304,8 @@ pub enum TableOp {
         load: LoadId,
         objects: crate::ObjectTags,
     },
+    /// Lets the partitions be read only up to these offsets of the log, and further partitions not at all. `None` ends that.
+    Hold(Option<Vec<Offset>>),
 }
 
 /// Why an op changed nothing.

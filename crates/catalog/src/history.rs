@@ -13,7 +13,7 @@ use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 impl Table {
     /// Each partition's `saved` offset. A tombstone or a replacement with this fence spares all events that are saved
     /// later.
-    pub(crate) fn fence(&self) -> Vec<Offset> {
+    pub fn fence(&self) -> Vec<Offset> {
         self.tails.iter().map(|tail| tail.saved).collect()
     }
 
@@ -95,17 +95,24 @@ impl Table {
             );
             self.require_applicable(interval, &Filter::TRUE)?;
         }
+        let (fence, began) = match replace.and_then(|interval| self.interrupted_replacement(interval)) {
+            Some(first) => (first.fence.clone(), first.began),
+            None => {
+                self.require_saved_to_hold()?;
+                (self.fence(), step.version_since_0_3_1())
+            }
+        };
         self.loads.insert(
             id,
             Load {
                 replace,
                 sampled,
-                fence: self.fence(),
+                fence,
                 files: Default::default(),
                 uploads: Default::default(),
                 objects: Default::default(),
                 at: step.at,
-                began: step.version_since_0_3_1(),
+                began,
             },
         );
         Ok(())
@@ -218,6 +225,7 @@ impl Table {
     /// Makes the checks that every kind of deletion needs. Returns the part of the interval in which rows can be.
     pub(crate) fn check_deletion(&self, interval: Interval, step: &Step) -> Result<Interval, Refusal> {
         self.require_own_version(step)?;
+        self.require_saved_to_hold()?;
         let interval = interval.intersect(Interval::ALL);
         require!(!interval.is_empty(), Invalid, "the interval is empty");
         Ok(interval)

@@ -20,6 +20,7 @@ mod expiry;
 mod forget;
 mod former_tables;
 mod history;
+mod hold;
 mod id_window;
 mod keyed;
 mod landmark;

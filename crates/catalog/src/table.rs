@@ -276,7 +276,9 @@ impl Table {
     }
 
     pub(crate) fn perform(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
-        if self.keyed.is_some() { self.perform_with_key(op, step) } else { self.perform_on_files(op, step) }
+        if self.keyed.is_some() { self.perform_with_key(op, step) } else { self.perform_on_files(op, step) }?;
+        self.hold_new_partitions();
+        Ok(())
     }
 
     pub(crate) fn perform_on_files(&mut self, op: TableOp, step: &mut Step) -> Result<(), Refusal> {
@@ -325,6 +327,7 @@ impl Table {
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
+            TableOp::Hold(offsets) => self.hold(offsets),
             TableOp::RecordRun(run) => self.record_run(run),
             TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
             TableOp::AdvanceRerouting { since, lasted, from } => self.advance_rerouting(since, lasted, from, step),

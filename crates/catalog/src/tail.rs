@@ -67,6 +67,9 @@ pub struct Tail {
     /// The last checkpoint's [`KeyFormatChange::findings_after`].
     #[serde(with = "Since0_4_1")]
     pub key_findings: Option<KeyFindings>,
+    /// No checkpoint commits beyond this offset. It is set in all of a table's partitions or in none.
+    #[serde(with = "Since0_4_1")]
+    pub held_at: Option<Offset>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -575,6 +578,7 @@ impl Table {
         });
         let tail = self.owned_tail(partition, epoch)?;
         require!(tail.stop.is_none(), Stale, "the partition has stopped");
+        require!(tail.held_at.is_none_or(|held_at| offsets.end <= held_at), Stale, "the table is held");
         // An overlap would count events twice, and a gap would lose them.
         require!(offsets.start == tail.saved, Stale, "a checkpoint must start at offset {}", tail.saved);
         require!(offsets.start < offsets.end, Invalid, "a checkpoint must advance");

@@ -9,6 +9,7 @@ mod client;
 mod demo;
 mod estimate;
 mod export;
+mod hold;
 mod infer;
 mod load;
 mod load_worker;

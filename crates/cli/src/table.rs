@@ -97,6 +97,8 @@ enum Command {
         /// Like 2030-01-31T12:00:00Z. Take it from a calendar, not from a machine whose clock may be wrong
         now: String,
     },
+    /// Reads a table only up to some offsets, so that after a restore a load or a deletion can be repeated there
+    Hold(crate::hold::Hold),
     /// Gives up the saved events whose files have no good copy left, so that a partition's handoffs go on
     GiveUp { table: String, partition: u32 },
 }
@@ -194,6 +196,7 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             let request = post(&table, "set-clock", json!({"now": now}));
             ("set the clock".into(), destroy(client, request, yes, says).await?)
         }
+        Command::Hold(hold) => hold.run(client).await?,
         Command::GiveUp { table, partition } => {
             let loss = |it: &Value| {
                 let [interval, from, to] = ["interval", "from", "to"].map(|field| terminal::cell(&it[field]));

@@ -185,6 +185,7 @@ pub(crate) async fn run(
         let outcome = if draft.ops().is_empty() {
             confirm(context, base).await
         } else {
+            crate::change_log::note(&base, &draft);
             append(context, committer, draft, &notify).await
         };
         let Ok(catalog) = outcome else { return };

@@ -21,6 +21,7 @@
 //! leader cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
 mod caught_up;
+mod change_log;
 mod cold_scrub;
 mod commit;
 mod condemned;

@@ -104,6 +104,11 @@ impl PartitionLeader {
                 stopper.review(&tail, stop).await;
                 continue;
             }
+            if tail.has_reached_hold() {
+                state.status.lock().reading = Some(Ingestion::Full(ReadError::Held.to_string()));
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
             if let Some(window) = tail.ids.as_ref().filter(|window| window.awaits_ids) {
                 let parent = window.routing.parent_of(state.partition);
                 let why = format!("it is new, and waits until partition {parent} has caught up and handed it its ids");
@@ -152,6 +157,7 @@ impl PartitionLeader {
                         sleep(UNCLEAR_KEY_PAUSE).await;
                     }
                 }
+                Ok(((), ReadError::Held)) => {}
                 Ok(((), error)) => state.status.lock().cannot_read(error.to_string()),
                 Err(error) => {
                     tracing::warn!(table = %state.table, partition = %state.partition, why = error.to_string(), "reading again");

@@ -97,6 +97,8 @@ pub enum ReadError {
     Key(#[from] UnclearKey),
     #[error(transparent)]
     Encoding(#[from] baton_segment::Error),
+    #[error("it is held at this offset, until `baton table hold --end`")]
+    Held,
 }
 
 /// When the events that have been gathered become a checkpoint.
@@ -140,6 +142,7 @@ impl Checkpointer {
         let mut log_clock = tail.ids.as_ref().map(|window| LogClock { now: window.clock, doubts: window.doubts });
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
+        cursor.limit = tail.held_at;
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         let mut keys_shown = tail.keys_shown();
@@ -185,6 +188,9 @@ impl Checkpointer {
             }
             pace = pace.after_checkpoint(is_paced, Instant::now());
             gathered?;
+            if cursor.is_at_limit() {
+                return Err(ReadError::Held);
+            }
         }
     }
 
@@ -263,7 +269,7 @@ impl Checkpointer {
         let mut tick = self.next_tick();
         let spec = state.held.borrow().spec.clone();
         let is_routed = spec.dedupe.is_some() && spec.source.kafka.is_none();
-        while charge.bytes() < self.context.config.checkpoint_bytes {
+        while charge.bytes() < self.context.config.checkpoint_bytes && !cursor.is_at_limit() {
             let has_some = cursor.position > start;
             let backlog = cursor.end.0.saturating_sub(start.0);
             let most = pace.most_events(usual, backlog, self.context.config.checkpoint_interval, Instant::now());

@@ -39,7 +39,7 @@ impl LogSource {
             Place::at(tail.read_at(from), tail.log)
         };
         let reader = self.log.reader(&stream, partition, place);
-        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from }
+        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from, limit: None }
     }
 
     /// The schemas that the fetched records name, if the source has a registry.
@@ -68,6 +68,8 @@ pub struct Cursor {
     pub caught_up: Option<Instant>,
     /// How far the log reaches.
     pub end: Offset,
+    /// No fetch goes beyond this offset, and none may begin at it.
+    pub limit: Option<Offset>,
 }
 
 impl Cursor {
@@ -76,12 +78,19 @@ impl Cursor {
         Offset(logs.0.saturating_add_signed(self.shift))
     }
 
+    pub fn is_at_limit(&self) -> bool {
+        self.limit.is_some_and(|limit| limit <= self.position)
+    }
+
     /// Fetches the next records, and moves `position` past them. Cancelling the call loses none.
     pub async fn fetch(&mut self) -> Result<Fetched, LogError> {
         let fetched = timeout(FETCH_TIMEOUT, self.reader.fetch()).await;
         let mut fetched = fetched.map_err(|_| LogError::Unavailable("the log does not answer".into()))??;
         if self.our_offset(fetched.offsets.start) != self.position {
             return Err(LogError::Invalid("the log's reader lost its place".into()));
+        }
+        if let Some(limit) = self.limit {
+            fetched.truncate(Offset(limit.0.saturating_sub_signed(self.shift)));
         }
         fetched.offsets = self.position..self.our_offset(fetched.offsets.end);
         self.position = fetched.offsets.end;

@@ -181,6 +181,21 @@ pub struct Fetched {
 }
 
 impl Fetched {
+    /// Drops the records from `end` on. The reader is beyond them, and so of no further use.
+    pub fn truncate(&mut self, end: Offset) {
+        self.offsets.end = self.offsets.end.min(end);
+        let kept = self.records.partition_point(|(offset, _)| *offset < end);
+        if kept < self.records.len() {
+            self.records.truncate(kept);
+            self.envelopes.truncate(kept);
+            self.times.retain(|(offset, _)| *offset < end);
+            self.valueless.retain(|offset| *offset < end);
+            // The built-in log's bookmark holds for each of its records. Kafka's does not, so these are left to the next one.
+            let of_run = self.bookmark.filter(|bookmark| bookmark.digest == Digest::default());
+            self.bookmark = of_run.zip(self.records.last()).map(|(it, (offset, _))| Bookmark { offset: *offset, ..it });
+        }
+    }
+
     /// The records' Kafka keys, each with whether its record has a value.
     pub fn keys(&self) -> impl Iterator<Item = (&[u8], bool)> {
         let records = self.records.iter().zip(&self.envelopes);

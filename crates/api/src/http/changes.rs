@@ -242,6 +242,18 @@ pub async fn set_clock(
     Ok(json!({"rows": unless_missing(count(&access, expiring, Filter::TRUE).await)?}).into())
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hold {
+    /// Null ends the hold. It cannot be left out, since what has been read cannot be unread.
+    #[serde(deserialize_with = "Option::deserialize")]
+    offsets: Option<Vec<Offset>>,
+}
+
+pub async fn hold(access: TableAdmin, Json(Hold { offsets }): Json<Hold>) -> Reply {
+    access.change(if offsets.is_some() { "a hold" } else { "the end of a hold" }, TableOp::Hold(offsets)).await
+}
+
 /// Returns the leading coordinator's report on a partition, and the partition's tail.
 async fn partition(access: &TableAdmin, partition: Partition) -> Result<(PartitionReport, &Tail), ApiError> {
     let status = super::cluster::leader_status(&access.service).await?;

@@ -116,6 +116,7 @@ fn routes() -> Vec<(&'static str, Route)> {
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),
         ("/v1/tables/{table}/skip", post(changes::skip)),
+        ("/v1/tables/{table}/hold", post(changes::hold)),
         ("/v1/tables/{table}/set-clock", post(changes::set_clock)),
         ("/v1/tables/{table}/give-up", post(changes::give_up)),
         ("/v1/tables/{table}/replay", post(replay::replay)),

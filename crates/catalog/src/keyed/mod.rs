@@ -123,7 +123,7 @@ impl Table {
             Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
             Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
             Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } => op,
-            Stop { .. } | Skip { .. } | ChangeIds { .. } | AdvanceRerouting { .. } => op,
+            Stop { .. } | Skip { .. } | Hold(_) | ChangeIds { .. } | AdvanceRerouting { .. } => op,
         };
         let measured = |table: &Self| table.expiry.clock.map_or(0, crate::PacedClock::measured);
         let before_tick = matches!(op, Tick(_)).then(|| measured(self));

@@ -167,6 +167,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/infer", "", json!({"file": sampled_file, "hints": {"time_column": "at"}}), 200);
     call("post /v1/tables/{table}/skip", "", json!({"partition": 0}), 409);
     call("post /v1/tables/{table}/set-clock", "", json!({"now": "2020-01-01T00:00:00Z"}), 200);
+    call("post /v1/tables/{table}/hold", "", json!({"offsets": null}), 200);
     call("post /v1/tables/{table}/give-up", "", json!({"partition": 0}), 409);
     call("post /v1/tables/{table}/events", "?partition=0", "no JSON".into(), 200);
     wait_for("a replay", || {

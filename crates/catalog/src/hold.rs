@@ -1,0 +1,80 @@
+//! Holds a table's reading at given offsets. After a restore, a load or a deletion can so be repeated between the same events as
+//! the first time. See docs/guides/catalog.md.
+
+use crate::{Load, Refusal, Table, Tail, commit::require, tombstone::fence_of};
+use baton_types::{Interval, Offset};
+use std::sync::Arc;
+
+impl Tail {
+    /// Whether it has saved all that its table's hold allows.
+    pub fn has_reached_hold(&self) -> bool {
+        self.held_at.is_some_and(|held_at| held_at <= self.saved)
+    }
+}
+
+impl Table {
+    /// A fence in the log's own offsets, as operators see it and as `baton table hold` takes it.
+    pub fn describe_fence(&self, fence: &[Offset]) -> String {
+        let offsets = fence.iter().zip(&self.tails).map(|(end, tail)| tail.read_until(*end).to_string());
+        offsets.collect::<Vec<_>>().join(",")
+    }
+
+    pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>) -> Result<(), Refusal> {
+        let (given, partitions) = (offsets.as_ref().map_or(0, Vec::len), self.tails.len());
+        require!(given <= partitions, Invalid, "there are {given} offsets, but the table has {partitions} partitions");
+        for (index, tail) in self.tails.iter_mut().map(Arc::make_mut).enumerate() {
+            tail.held_at = offsets.as_ref().map(|all| all.get(index).map_or(Offset(0), |it| tail.our_offset(*it)));
+        }
+        self.restart_readers();
+        if self.replacements_begun_at_hold().next().is_some() {
+            return Ok(());
+        }
+        for (partition, tail) in self.partitions() {
+            require!(
+                tail.held_at.is_none_or(|held_at| tail.saved <= held_at),
+                Stale,
+                "partition {partition} has been read up to offset {} already",
+                tail.log_offset(tail.saved)
+            );
+        }
+        Ok(())
+    }
+
+    /// Partitions that are added to a held table lie wholly beyond its hold.
+    pub(crate) fn hold_new_partitions(&mut self) {
+        if self.tails.first().is_some_and(|tail| tail.held_at.is_some()) {
+            for tail in self.tails.iter_mut().rev().take_while(|tail| tail.held_at.is_none()) {
+                Arc::make_mut(tail).held_at = Some(Offset(0));
+            }
+        }
+    }
+
+    /// Refuses a change to a held table's rows that would take effect at other offsets than those of the hold.
+    pub(crate) fn require_saved_to_hold(&self) -> Result<(), Refusal> {
+        for (partition, tail) in self.partitions() {
+            let Some(held_at) = tail.held_at else { continue };
+            require!(
+                tail.saved == held_at,
+                Stale,
+                "partition {partition} is held at offset {}, but has been read up to {}; wait for it, or see `baton table hold`",
+                tail.log_offset(held_at),
+                tail.log_offset(tail.saved)
+            );
+        }
+        Ok(())
+    }
+
+    /// The replacement of `interval` that was under way at the backup, if the table is held where it began. It has kept the later
+    /// events apart, so its repeat can take over its fence.
+    pub(crate) fn interrupted_replacement(&self, interval: Interval) -> Option<&Load> {
+        self.replacements_begun_at_hold().find(|load| load.replace.is_some_and(|it| it.covers(interval)))
+    }
+
+    fn replacements_begun_at_hold(&self) -> impl Iterator<Item = &Load> {
+        self.loads.values().filter(|load| {
+            let is_held_there =
+                |(partition, tail): (_, &Arc<Tail>)| tail.held_at == Some(fence_of(&load.fence, partition));
+            load.replace.is_some() && !self.tails.is_empty() && self.partitions().all(is_held_there)
+        })
+    }
+}

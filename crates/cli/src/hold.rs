@@ -1,0 +1,51 @@
+//! `baton table hold`, with which a restore repeats loads and deletions between the right events.
+
+use crate::{client::Client, terminal};
+use anyhow::ensure;
+use baton_types::Span;
+use reqwest::Method;
+use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+#[derive(clap::Args)]
+pub struct Hold {
+    table: String,
+    /// One for each partition, as in the coordinator's log. Without them, the table is held where it is
+    #[arg(long, value_name = "OFFSETS", value_delimiter = ',')]
+    at: Option<Vec<u64>>,
+    /// Lets the table be read on
+    #[arg(long, conflicts_with = "at")]
+    end: bool,
+    /// How long to wait until the table has been read that far
+    #[arg(long, value_name = "DURATION", default_value = "1h")]
+    wait: Span,
+}
+
+impl Hold {
+    /// Returns what has been done, and the reply.
+    pub async fn run(self, client: &Client) -> anyhow::Result<(String, Value)> {
+        let offsets = match &self.at {
+            None if !self.end => Some(self.saved(client).await?),
+            at => at.clone(),
+        };
+        let request = client.request(Method::POST, &["tables", &self.table, "hold"]);
+        let reply = client.change(request.json(&json!({"offsets": offsets}))).await?;
+        let Some(offsets) = offsets else { return Ok(("ended the hold".into(), reply)) };
+        let started = Instant::now();
+        while let Some(partition) = self.saved(client).await?.iter().zip(&offsets).position(|(saved, at)| saved < at) {
+            ensure!(
+                started.elapsed() < self.wait.duration(),
+                "the table is held, but partition {partition} has not been read that far yet; see `baton status`"
+            );
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
+        terminal::note(&format!("note: no later event is read until `baton table hold {} --end`", self.table));
+        Ok(("held".into(), reply))
+    }
+
+    async fn saved(&self, client: &Client) -> anyhow::Result<Vec<u64>> {
+        let request = || client.request(Method::GET, &["tables", &self.table, "offsets"]);
+        let partitions = client.send_with_retries(Duration::from_secs(60), request).await?;
+        Ok((0..).map_while(|partition: u32| partitions[partition.to_string()]["saved"].as_u64()).collect())
+    }
+}
