@@ -8,9 +8,19 @@ it, although the log kept them all.
 **Cause.** By reading: a replacement's fence is always the present `saved` (`begin_load` in crates/catalog/src/history.rs), and step 6 has the
 operator repeat it only when all later events are saved. The guide does not say what that costs, and a load cannot be given its fence.
 
-**Fix.** Open. An exact repeat needs the first replacement's offsets, which nothing outside the lost catalog records, and a load that can be given
-them. The guide now says what each order of the steps costs, which is no fix.
+**Fix.** The same went for a deletion, which took later events with it, and with a key for any load, which outranked later changes. So the leading
+coordinator logs the offsets of every load and deletion before it commits it, and `baton table hold` reads a table exactly that far. The change is
+repeated there by its usual command. While a held table is elsewhere, loads and deletions are refused. A replacement that was under way at the backup
+has kept the later events apart, so its repeat takes over its fence.
 
-**Test.** The script of this name, which is expected to fail.
+Giving a load its fence was considered first. Compaction forgets offsets, so the fence would have to lie ahead of what is read, and with a key
+deletions and loads go by versions, which a fence does not order. A time in the place of offsets is not exact, since saving lags.
 
-**Cost.** None so far.
+Left: a deletion that ran during a replacement is repeated after it, and so also applies to its rows. With `dedupe`, a partition that was added since
+the backup waits for its parent to catch up, which a hold can prevent; the command then times out and nothing is lost.
+
+**Test.** The script of this name follows the guide for five tables: plain, with a key, with a key on Kafka, with `dedupe`, and with a replacement
+across the backup.
+
+**Cost.** One operation and one field of a tail in format 10, and a line in the log for each load. Operators must keep the coordinators' logs. The
+Kafka records of the fetch that a hold cuts get no bookmark of their own.
