@@ -68,7 +68,7 @@ paths:
                 properties: {state: {enum: [running, done, failed]}, progress: {type: number}, code: {type: string}, message: {type: string}}
         default: *error
     delete:
-      summary: Cancels an asynchronous query or removes its result; or cancels a query on this broker, by its id or label
+      summary: Cancels an asynchronous query or removes its result; or cancels a query on any broker, by its id or label
       responses: {"202": {description: It is being cancelled}, default: *error}
   /v1/queries/{id}/result:
     parameters: *queryId
@@ -325,11 +325,31 @@ paths:
                   items:
                     type: object
                     required: [name, etag]
-                    properties: {name: *string, etag: *string, marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}}
+                    properties:
+                      name: *string
+                      etag: *string
+                      marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}
+                      least_rows: {type: array, items: *integer, description: "The least hashes of its rows, as `baton load` computes them"}
+                folder: &folder
+                  type: object
+                  required: [name, whole_loads, allows_repeats]
+                  properties:
+                    name: {type: integer, description: A hash of the addresses that were listed}
+                    whole_loads: {type: array, items: *integer, description: The versions of the loads whose objects are all still there}
+                    allows_repeats: {type: boolean}
       responses:
         "200":
           description: Their states in the same order
-          content: {application/json: {schema: {type: object, properties: {objects: {type: array, items: {enum: [new, loaded, changed]}}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  objects: {type: array, items: {enum: [new, loaded, changed]}}
+                  loads:
+                    type: array
+                    description: For each load that has some of them, how many of them it has, and how many objects in all
+                    items: {type: object, properties: {version: *integer, asked: *integer, objects: *integer}}
         default: *error
   /v1/tables/{table}/loads/{load}/objects:
     parameters: *load
@@ -347,6 +367,7 @@ paths:
               properties:
                 command: {type: string, description: The client's own name for the load}
                 holds_rows: {type: boolean}
+                folder: *folder
                 access:
                   type: object
                   properties:

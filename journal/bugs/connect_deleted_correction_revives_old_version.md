@@ -6,9 +6,9 @@
 
 **Cause.** Without the freed load, the one that it had replaced decided.
 
-**Fix.** Open. Letting a deleted correction free its object was built and [undone](connect_deleted_correction_lets_other_days_load_twice.md). A sound fix must
-remember which of a load's time has been replaced.
+**Fix.** Letting a deleted correction free its object was built and [undone](connect_deleted_correction_lets_other_days_load_twice.md). Now a load remembers the
+interval that it replaced, and an object is free once none of its versions has any time left.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, and that of the first attempt.
 
-**Cost.** None so far.
+**Cost.** An interval for each replacement in the catalog, from format 10 on.

@@ -1,4 +1,4 @@
-# Spaces after commas stayed in strings unmentioned
+# Spaces after commas stayed in strings
 
 **How it showed.** A filter on `Leeds` found nothing.
 
@@ -6,9 +6,8 @@
 
 **Cause.** By RFC 4180 they belong to the cells.
 
-**Fix.** A note says so if the whole header is spaced. Trimming was turned down, since tables already hold such values, and new rows would
-no longer match them.
+**Fix.** At first only a note said so, which left the values wrong. Now the spaces belong to the separator if the header has one after each.
 
 **Test.** The script of this name.
 
-**Cost.** Not measured.
+**Cost.** A table that already holds such values gets new ones without the space. The changelog says so.

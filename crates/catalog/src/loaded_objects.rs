@@ -8,7 +8,7 @@ use crate::{
     Cause, Load, Refusal, Table, Tombstone,
     commit::{Step, require},
 };
-use baton_types::{Interval, Intervals, LoadId, Version, shaping::Decoding};
+use baton_types::{Interval, Intervals, LoadId, Version, format::Since0_4_1, shaping::Decoding};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
@@ -33,6 +33,22 @@ pub struct ObjectTag {
     /// A marker has no rows, so several loads may have it, as long as they agree on its ETag. An Iceberg table has one
     /// that changes when its files are rewritten.
     pub is_marker: bool,
+    #[serde(with = "Since0_4_1")]
+    pub least_row: Option<RowMark>,
+}
+
+impl ObjectTag {
+    fn is_same_version(&self, other: &Self) -> bool {
+        (self.etag, self.is_marker) == (other.etag, other.is_marker)
+    }
+}
+
+/// The hashes of a row, and of the folder that it was loaded from. If objects are merged, the least row of one of them is
+/// among the least of a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RowMark {
+    pub row: [u8; 8],
+    pub folder: [u8; 8],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -46,6 +62,9 @@ pub(crate) struct LoadedObjects {
     time: Intervals,
     /// In order of their names.
     objects: Arc<Vec<(ObjectName, ObjectTag)>>,
+    /// The interval in which it has replaced the rows of its objects' earlier versions.
+    #[serde(with = "Since0_4_1")]
+    replaced: Option<Interval>,
 }
 
 /// How an object compares with the latest of its name in the loads that are in force.
@@ -78,21 +97,46 @@ impl Table {
         self.spec.decoding < Decoding::V0_4_1
     }
 
-    /// Those of the objects whose names are in a load that is in force.
+    /// The time of a load's rows that keeps it in force.
+    fn time_in_force(&self, load: &LoadedObjects) -> Intervals {
+        Tombstone::time_left(&load.time, load.version, self.tombstones.iter().filter(|it| self.frees_objects(it)))
+    }
+
+    /// For each load that has some of the objects: its version, how many of them it has, and how many in all.
+    pub fn loads_among(&self, asked: &ObjectTags) -> impl Iterator<Item = (Version, usize, usize)> {
+        let loads = self.loaded_objects.iter().map(|it| (it.version, it.shared_with(asked).len(), it.objects.len()));
+        loads.filter(|(_, shared, _)| *shared > 0)
+    }
+
+    /// The least row of each object in the chosen loads that are in force.
+    pub fn loaded_rows(&self, is_chosen: impl Fn(Version) -> bool) -> impl Iterator<Item = RowMark> {
+        let loads =
+            self.loaded_objects.iter().filter(move |it| is_chosen(it.version) && !self.time_in_force(it).is_empty());
+        loads.flat_map(|load| load.objects.iter().filter_map(|(_, tag)| tag.least_row))
+    }
+
+    /// Those of the objects whose names are in a load that is in force, in time that no later version of them has replaced.
     pub fn loaded_among(&self, asked: &ObjectTags) -> BTreeMap<ObjectName, Loaded> {
         let mut found = BTreeMap::new();
         for load in &self.loaded_objects {
             let shared = load.shared_with(asked);
-            let freeing = self.tombstones.iter().filter(|it| self.frees_objects(it));
-            if shared.is_empty() || Tombstone::time_left(&load.time, load.version, freeing).is_empty() {
+            if shared.is_empty() {
                 continue;
             }
+            let (own, replaced) = (self.time_in_force(load), Intervals::from_iter(load.replaced));
             for (name, tag) in shared {
-                let verdict = if asked.0[&name] == tag { Loaded::Same } else { Loaded::Changed };
-                found.insert(name, verdict);
+                let (verdict, time) = found.entry(name).or_insert((Loaded::Same, Intervals::default()));
+                *time = time.subtract(&replaced).union(&own).coarsen(MAX_SPANS);
+                if !own.is_empty() {
+                    *verdict = if asked.0[&name].is_same_version(&tag) { Loaded::Same } else { Loaded::Changed };
+                }
             }
         }
         found
+            .into_iter()
+            .filter(|(_, (_, time))| !time.is_empty())
+            .map(|(name, (verdict, _))| (name, verdict))
+            .collect()
     }
 
     /// Refuses to finish a load that would append objects which another load has brought since this one began.
@@ -132,7 +176,7 @@ impl Table {
         require!(
             loads(Ordering::Less)
                 .flat_map(|load| load.shared_with(&markers))
-                .all(|(name, tag)| markers.0[&name] == tag),
+                .all(|(name, tag)| markers.0[&name].is_same_version(&tag)),
             Stale,
             "appends to an Iceberg table have been loaded on top of it, and do not fit the rows that it replaced; load the \
              snapshot that you want with --replace"
@@ -147,7 +191,11 @@ impl Table {
         }
         let load = self.open_load(id)?;
         load.at = step.at;
-        load.objects.0.extend(objects.0);
+        for (name, tag) in objects.0 {
+            // Several workers may each have read a part of the object.
+            let known = load.objects.0.get(&name).filter(|it| it.is_same_version(&tag)).and_then(|it| it.least_row);
+            load.objects.0.insert(name, ObjectTag { least_row: known.into_iter().chain(tag.least_row).min(), ..tag });
+        }
         Ok(())
     }
 
@@ -161,7 +209,8 @@ impl Table {
         }
         if !load.objects.0.is_empty() && !time.is_empty() {
             let objects = Arc::new(load.objects.0.clone().into_iter().collect());
-            self.loaded_objects.push_back(LoadedObjects { version, time, objects });
+            let replaced = load.replace.filter(|it| *it != Interval::ALL && !self.forgets_as_0_4_0());
+            self.loaded_objects.push_back(LoadedObjects { version, time, objects, replaced });
         }
     }
 
@@ -179,7 +228,12 @@ impl Table {
             for load in self.loaded_objects.iter_mut() {
                 load.time = Tombstone::time_left(&load.time, load.version, &total);
             }
-            self.loaded_objects.retain(|load| !load.time.is_empty());
+            // A replacement that has lost its own time still says which time its objects' earlier versions have lost.
+            let mut earlier = Intervals::default();
+            self.loaded_objects.retain(|load| {
+                earlier = earlier.union(&load.time).coarsen(MAX_SPANS);
+                !load.time.is_empty() || load.replaced.is_some_and(|it| earlier.overlaps(it))
+            });
         }
     }
 

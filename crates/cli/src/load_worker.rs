@@ -12,7 +12,7 @@ use baton_import::load::{
 use baton_segment::Segment;
 use baton_storage::{ForeignBuckets, S3Access};
 use baton_types::{format, panics, sample::DrawGenerator};
-use baton_wire::RunLoadPart;
+use baton_wire::{LeastRows, RunLoadPart};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -41,6 +41,7 @@ pub enum WorkerReport {
     Segment(Bytes),
     Done {
         filtered: u64,
+        least_rows: LeastRows,
     },
     Failed {
         why: String,
@@ -72,15 +73,15 @@ fn serve() -> anyhow::Result<()> {
     let buckets = access.buckets();
     let read = panics::contain(|| read(part, &buckets, sorting_bytes));
     report(&match read.unwrap_or_else(|_| Err(anyhow!("a file could not be read; it may be damaged"))) {
-        Ok(filtered) => WorkerReport::Done { filtered },
+        Ok(done) => done,
         Err(error) => {
             WorkerReport::Failed { why: access.hide_in(format!("{error:#}")), may_pass: buckets.had_passing_failure() }
         }
     })
 }
 
-/// Reports the part's segments, and returns how many records gave no row.
-fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) -> anyhow::Result<u64> {
+/// Reports the part's segments, and returns the last report.
+fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) -> anyhow::Result<WorkerReport> {
     let RunLoadPart { load, part, spec, format, file_bytes, one_in, work, .. } = request;
     let work: PartWork =
         serde_json::from_str(&work).context("the servers do not understand this release's loads; add --on-client")?;
@@ -105,7 +106,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
     let mut gatherer = Gatherer::new(&context)?;
     gatherer.begin_run(part as usize);
     work.run(buckets, runtime.handle(), &mut gatherer, |bytes| report(&WorkerReport::Read(bytes)))?;
-    Ok(context.filtered.load(Relaxed))
+    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), least_rows: gatherer.least_rows })
 }
 
 /// Fails once the server has gone, which ends the worker.

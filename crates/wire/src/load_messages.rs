@@ -1,9 +1,13 @@
 //! The requests of a load that runs on servers.
 
 use crate::Owners;
-use baton_types::{Format, LoadId, SegmentMeta, TableId, TableSpec, Version};
+use baton_types::{Format, LoadId, SegmentMeta, TableId, TableSpec, Version, format::Since0_4_1};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    sync::Arc,
+};
 
 /// A client's credentials for a bucket, as JSON. No log shows them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,11 +38,16 @@ pub struct RunLoadPart {
     pub access: LentSecret,
 }
 
+/// By an object's name and ETag: the least hashes of those of its rows that were read.
+pub type LeastRows = BTreeMap<(String, String), BTreeSet<u64>>;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadPartDone {
     pub files: Vec<SegmentMeta>,
     /// The number of records that gave no row.
     pub filtered: u64,
+    #[serde(with = "Since0_4_1")]
+    pub least_rows: LeastRows,
 }
 
 /// Asks a server how far it has come with the parts of a load.

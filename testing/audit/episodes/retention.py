@@ -64,7 +64,7 @@ class Ledger:
         counted = status["rejected"], status.get("too_old", 0)
         return counted != (self.invalid, self.too_old) and f"(rejected, too_old) is {counted}, not {self.invalid, self.too_old}"
 
-    def stream(self, time, must_be_stored):
+    def stream(self, time, must_be_stored, is_a_time=True):
         size, invalid = self.rng.randrange(50, 500), self.rng.randrange(5)
         number, lines = self.table.batch(size, time)
         victim = self.rng.choice(self.nemesis.cluster.of("ingester", "coordinator"))
@@ -73,7 +73,9 @@ class Ledger:
         fault.join()
         stored = self.table.counts().get(number, 0)
         require(stored == size or not must_be_stored, "stored-or-counted", f"{stored} of {size} events within the retention are stored")
-        self.invalid, self.too_old = self.invalid + invalid, self.too_old + size - stored
+        require(is_a_time or not stored, "stored-or-counted", f"{stored} events are stored whose number may not be milliseconds")
+        rejected = 0 if is_a_time else size
+        self.invalid, self.too_old = self.invalid + invalid + rejected, self.too_old + size - stored - rejected
         try:
             wait("the status has counted them", lambda: not self.uncounted(), 20)
         except TimeoutError:
@@ -93,7 +95,8 @@ def ledger(nemesis):
         book, month_ago = Ledger(nemesis, table), now_ms() - 30 * DAY
         book.stream(now_ms(), True)
         book.stream(month_ago, False)
-        book.stream(now_ms() // 1000, False)  # Seconds by mistake, which are read as 1970.
+        book.stream(now_ms() // 1000, False, is_a_time=False)  # Seconds by mistake, which are rejected.
+        book.stream(now_ms() - 40 * YEAR_SECONDS * 1000, False)
         book.load(month_ago, False)
         status, reply = definite(table.cluster, table.path, table.file | dict(retention="365d"), method="PUT")
         require(status == 200, "honest-errors", f"a longer retention got {reply}")

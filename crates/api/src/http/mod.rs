@@ -33,6 +33,7 @@ pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
+pub use loaded_objects::Folder;
 pub use message::interval;
 pub(crate) use message::{UploadShare, UploadShares};
 pub use server_loads::MAX_PARTS_BYTES;

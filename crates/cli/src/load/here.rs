@@ -2,6 +2,7 @@
 
 use super::{
     input::Surveyed,
+    objects::{self, Folder},
     open::{FinishedLoad, OpenLoad},
 };
 use crate::{
@@ -20,6 +21,7 @@ use baton_import::{
 };
 use baton_segment::Segment;
 use baton_types::Format;
+use baton_wire::LeastRows;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
@@ -64,6 +66,7 @@ pub async fn run(
     load: &OpenLoad,
     Surveyed { declared, spec, inputs, slices, nulls }: Surveyed,
     Limits { cluster_format, file_bytes, memory }: Limits,
+    folder: &Folder,
     interrupt: &CancellationToken,
 ) -> anyhow::Result<FinishedLoad> {
     let memory = memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
@@ -89,7 +92,9 @@ pub async fn run(
         filtered: 0.into(),
     });
     let checked = async {
-        build(&context, inputs, nulls, &bar).await?;
+        for least_rows in build(&context, inputs, nulls, &bar).await? {
+            objects::name_rows_in(load, folder, least_rows).await?;
+        }
         load.check_definition(&declared).await
     };
     if let Err(error) = interrupt.run_until_cancelled(checked).await.unwrap_or_else(|| Err(anyhow!("interrupted"))) {
@@ -117,7 +122,7 @@ async fn build(
     inputs: Vec<Input>,
     nulls: NullMarkers,
     bar: &ProgressBar,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<LeastRows>> {
     let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
     for _ in 0..context.plan.workers {
         let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
@@ -134,11 +139,12 @@ async fn build(
                 }
                 gatherer.write()?;
             }
-            anyhow::Ok(())
+            anyhow::Ok(gatherer.least_rows)
         });
     }
+    let mut least_rows = Vec::new();
     while let Some(ended) = workers.join_next().await {
-        ended.context("a file could not be read; it may be damaged")??;
+        least_rows.push(ended.context("a file could not be read; it may be damaged")??);
     }
-    Ok(())
+    Ok(least_rows)
 }

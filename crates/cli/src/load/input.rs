@@ -84,7 +84,7 @@ pub async fn open_all(
 ) -> anyhow::Result<Vec<Input>> {
     let open = |file: Found| {
         let markers = null.clone();
-        blocking(move || Ok(file.open(format)?.with_quoting(quoting).with_null_folders(&markers)))
+        blocking(move || file.open(format)?.with_quoting(quoting).with_null_folders(&markers))
     };
     stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
 }

@@ -27,7 +27,7 @@ use baton_import::{
 };
 use baton_types::{Format, TableSpec, format};
 use input::{Reading, Surveyed};
-use objects::ListedObject;
+use objects::{Folder, ListedObject};
 use on_servers::{Outcome, Servers};
 use open::{FinishedLoad, OpenLoad, definition_request, nothing_loaded};
 use reqwest::Method;
@@ -66,6 +66,10 @@ pub struct Args {
     /// Read objects of S3 on this machine, as all other files are, and not on the servers
     #[arg(long)]
     on_client: bool,
+    // This is for a folder that is emptied after each load, and in which different events can be equal in every column.
+    /// Load objects even if they have rows of loaded ones that have left their folder, as compacted or renamed objects have
+    #[arg(long)]
+    allow_repeats: bool,
     /// Taken for symmetry: a replacement can be undone, so it does not ask
     #[arg(long, hide = true)]
     yes: bool,
@@ -88,6 +92,7 @@ impl Args {
             hints: Hints::default(),
             memory: None,
             on_client: false,
+            allow_repeats: false,
             yes: false,
             connection,
         }
@@ -123,11 +128,13 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         });
     }
 
+    let mut folder = objects::folder_of(&run.args.files, run.args.allow_repeats || run.args.replace.is_some());
     let has_attached = run.attach().await?;
     if run.args.replace.is_none() {
         listing.require_files()?;
         // Objects may have come since the load that was attached to began.
-        let note = run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing)).await?;
+        let note =
+            run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing, &mut folder)).await?;
         note.filter(|_| !has_attached).inspect(|note| infer::note(note));
     } else if has_attached {
         return Ok(());
@@ -149,7 +156,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let is_new = run.args.replace.is_none() && run.prepare(create::if_absent(&run.client, &run.args, &inputs)).await?;
     // A table that was inferred from the files is made to read them as events.
     run.args.holds = if is_new { Some(Holds::Events) } else { run.args.holds };
-    let loaded = run.load(inputs, &objects).await;
+    let loaded = run.load(inputs, &objects, &folder).await;
     // Others may be writing to the new table by now, so dropping it is left to the user.
     if is_new && loaded.is_err() {
         let table = &run.args.table;
@@ -221,7 +228,7 @@ impl Run {
         Ok(Surveyed { declared, spec, inputs, slices, nulls })
     }
 
-    async fn load(&self, inputs: Vec<Input>, objects: &[ListedObject]) -> anyhow::Result<()> {
+    async fn load(&self, inputs: Vec<Input>, objects: &[ListedObject], folder: &Folder) -> anyhow::Result<()> {
         let Self { client, args, interrupt, .. } = self;
         let (surveyed, servers) = (self.prepare(self.survey(inputs)).await?, self.servers().await?);
         let mut begin = json!({"replace": args.replace});
@@ -249,8 +256,10 @@ impl Run {
             }
         }
         let is_deduplicated = surveyed.spec.dedupe.is_some();
+        let (holds_rows, known_folder) =
+            (args.holds == Some(Holds::Rows), (limits.cluster_format >= Format::V0_4_1).then_some(folder));
         let on_servers = match servers {
-            Some(servers) => Some(servers.run(&load, &surveyed, args.holds == Some(Holds::Rows), interrupt).await?),
+            Some(servers) => Some(servers.run(&load, &surveyed, holds_rows, known_folder, interrupt).await?),
             None => None,
         };
         if let Some(Outcome::NotRun(why)) = &on_servers {
@@ -258,7 +267,7 @@ impl Run {
         }
         self.report(&match on_servers {
             Some(Outcome::Finished(finished)) => finished,
-            _ => here::run(&load, surveyed, limits, interrupt).await?,
+            _ => here::run(&load, surveyed, limits, folder, interrupt).await?,
         });
         if is_deduplicated {
             infer::note(baton_types::dedupe::Dedupe::NOTE_FOR_LOADS);

@@ -7,14 +7,21 @@ use crate::{
     terminal,
 };
 use anyhow::{bail, ensure};
+pub use baton_api::http::Folder;
 use baton_import::input::{Found, Listing};
+use baton_wire::LeastRows;
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::json;
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 /// With names of the greatest length, this many fit the body of one request.
 const OBJECTS_PER_REQUEST: usize = 1_000;
+/// Only so many of the latest loads are named as whole, which bounds a request. The rows of older ones are compared in any case.
+const MAX_WHOLE_LOADS: usize = 10_000;
 
 #[derive(Serialize)]
 pub struct ListedObject {
@@ -30,8 +37,7 @@ pub struct ListedObject {
 /// Markers for each Iceberg table, and the files that are remembered: objects in buckets, and all files of Iceberg tables.
 pub fn of(listing: &Listing) -> Vec<ListedObject> {
     let of_file = |file: &Found| {
-        let version = file.source.object_version();
-        let etag = version.and_then(|it| it.bare_etag()).map_or_else(|| file.source.bytes().to_string(), String::from);
+        let (version, etag) = (file.source.object_version(), file.source.tag());
         let object = ListedObject { name: file.name.clone(), etag, marker: false, change: String::new() };
         (version.is_some() || file.iceberg.is_some()).then_some(object)
     };
@@ -44,16 +50,40 @@ pub fn of(listing: &Listing) -> Vec<ListedObject> {
     markers.chain(listing.files.iter().filter_map(of_file)).collect()
 }
 
+/// The folder that these places are, however their ends are written.
+pub fn folder_of(places: &[PathBuf], allows_repeats: bool) -> Folder {
+    let names =
+        BTreeSet::from_iter(places.iter().map(|it| it.to_string_lossy().trim_end_matches(['/', '*']).to_owned()));
+    Folder {
+        name: xxhash_rust::xxh3::xxh3_64(json!(names).to_string().as_bytes()),
+        whole_loads: BTreeSet::new(),
+        allows_repeats,
+    }
+}
+
 /// Takes the objects that are loaded already out of the listing, and returns a note on them. It fails if one has
 /// changed since it was loaded.
-pub async fn leave_out_loaded(client: &Client, table: &str, listing: &mut Listing) -> anyhow::Result<Option<String>> {
-    let (mut loaded, mut knows_a_table) = (BTreeSet::new(), false);
+pub async fn leave_out_loaded(
+    client: &Client,
+    table: &str,
+    listing: &mut Listing,
+    folder: &mut Folder,
+) -> anyhow::Result<Option<String>> {
+    let (mut loaded, mut knows_a_table, mut listed) = (BTreeSet::new(), false, BTreeMap::new());
     for objects in of(listing).chunks(OBJECTS_PER_REQUEST) {
         let reply = match client.post(&["tables", table, "loads", "look-up"], &json!({"objects": objects})).await {
             // There is no such table yet. Should there be another reason, the load's commit checks again.
             Err(Failure::Refused(_)) => return Ok(None),
             reply => reply?,
         };
+        for load in items(&reply["loads"]) {
+            let [version, asked, all] = ["version", "asked", "objects"].map(|it| load[it].as_u64().unwrap_or(0));
+            let listed = listed.entry(version).or_insert(0);
+            *listed += asked;
+            if *listed == all && folder.whole_loads.insert(version) && folder.whole_loads.len() > MAX_WHOLE_LOADS {
+                folder.whole_loads.pop_first();
+            }
+        }
         for (ListedObject { name, marker, change, .. }, state) in objects.iter().zip(items(&reply["objects"])) {
             if state == "changed" {
                 ensure!(
@@ -78,6 +108,17 @@ pub async fn leave_out_loaded(client: &Client, table: &str, listing: &mut Listin
     listing.files.retain(|file| !loaded.contains(&file.name));
     let objects = terminal::count(loaded.len() as u64, "object");
     Ok(loaded.first().map(|first| format!("left out {objects} already loaded, such as {first}")))
+}
+
+/// Tells the table of the objects' rows. It refuses those that it has from an object which has left the folder.
+pub async fn name_rows_in(load: &OpenLoad, folder: &Folder, least_rows: LeastRows) -> Result<(), Failure> {
+    let objects =
+        least_rows.into_iter().map(|((name, etag), rows)| json!({"name": name, "etag": etag, "least_rows": rows}));
+    for objects in Vec::from_iter(objects).chunks(OBJECTS_PER_REQUEST / 2) {
+        let body = json!({"objects": objects, "folder": folder});
+        load.client.change(load.request(Method::POST, &["objects"]).json(&body)).await?;
+    }
+    Ok(())
 }
 
 pub async fn name_in(load: &OpenLoad, objects: &[ListedObject]) -> Result<(), Failure> {

@@ -142,6 +142,10 @@ pub struct Splitter<'a> {
     escape: Option<Escape>,
     /// Which cell of a record has its time, if that is known.
     pub time_place: Option<usize>,
+    /// Whether the spaces after a delimiter belong to it.
+    pub is_spaced: bool,
+    /// Whether a delimiter has had no space after it.
+    has_tight_delimiter: bool,
     lines: u64,
     /// The lines of the present record.
     raw: Vec<u8>,
@@ -150,7 +154,23 @@ pub struct Splitter<'a> {
 impl<'a> Splitter<'a> {
     pub fn new(text: &'a mut dyn BufRead, delimiter: u8, quoting: Option<Quoting>) -> Self {
         let escape = (quoting == Some(Quoting::Backslash)).then_some(Escape::Backslash);
-        Self { text, delimiter, quoting, escape, time_place: None, lines: 0, raw: Vec::new() }
+        Self {
+            text,
+            delimiter,
+            quoting,
+            escape,
+            time_place: None,
+            is_spaced: false,
+            has_tight_delimiter: false,
+            lines: 0,
+            raw: Vec::new(),
+        }
+    }
+
+    /// Whether the header has a space after each of its delimiters, as in `id, city`.
+    pub fn has_spaced_header(mut self) -> bool {
+        self.is_spaced = true;
+        self.header().is_ok_and(|header| header.len() > 1) && !self.has_tight_delimiter
     }
 
     /// Reads the first record that is not empty. Quotes count there in any case.
@@ -212,6 +232,11 @@ impl<'a> Splitter<'a> {
                 break;
             }
             at += 1;
+            if self.is_spaced {
+                let spaces = self.raw[at..].iter().take_while(|it| **it == b' ').count();
+                self.has_tight_delimiter |= spaces == 0;
+                at += spaces;
+            }
         }
         // The cells are joined without their delimiters, so the halves of a character could meet there.
         let is_whole = |text: &String| record.ends.iter().all(|(end, _)| text.is_char_boundary(*end));

@@ -31,6 +31,9 @@ const ESCAPED_NULL: &str = "\\N";
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Csv {
     pub delimiter: u8,
+    /// Its header has a space after each delimiter, so such spaces are no part of a cell.
+    #[serde(default)]
+    is_spaced: bool,
     pub quoting: Option<Quoting>,
     pub names: Vec<String>,
     /// Its first record has its time as `baton export` writes it, or its header has an export's mark.
@@ -96,6 +99,8 @@ impl Csv {
     pub fn of(start: &[u8], is_named_tsv: bool, text: &mut dyn BufRead) -> anyhow::Result<Self> {
         let delimiter = delimiter(start, is_named_tsv).unwrap_or(DELIMITERS[0]);
         let mut splitter = Splitter::new(text, delimiter, Some(Quoting::On));
+        let is_spaced = Splitter::new(&mut &*start, delimiter, Some(Quoting::On)).has_spaced_header();
+        splitter.is_spaced = is_spaced;
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
         let header = splitter.header()?;
         for (number, Cell { text: name, .. }) in (1..).zip(header.iter()) {
@@ -114,7 +119,7 @@ impl Csv {
         let is_like_an_export =
             splitter.next(&mut first).is_ok() && (is_marked || names.iter().zip(first.iter()).any(is_the_time));
         let quotes_all_text = header.iter().all(|name| name.is_quoted) && quotes_all_text(first, &mut splitter);
-        Ok(Self { delimiter, quoting: None, names, is_like_an_export, quotes_all_text })
+        Ok(Self { delimiter, is_spaced, quoting: None, names, is_like_an_export, quotes_all_text })
     }
 
     /// Reads the records after the header. An empty one counts only if it has as many cells as the header.
@@ -126,6 +131,7 @@ impl Csv {
         mut each: impl FnMut(&Cells) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<()> {
         let (mut splitter, mut record) = (Splitter::new(text, self.delimiter, self.quoting), Cells::default());
+        splitter.is_spaced = self.is_spaced;
         splitter.header()?;
         let first = |is_it: fn(&str) -> bool| self.names.iter().position(|name| is_it(name));
         splitter.time_place = match spec {
@@ -146,14 +152,6 @@ impl Csv {
             }
         }
         Ok(())
-    }
-
-    /// A note for a file whose header has a space after each delimiter, if the table takes strings from it.
-    pub fn note_on_spaces(&self, spec: &TableSpec) -> Option<String> {
-        let is_spaced = self.names.iter().skip(1).all(|name| name.starts_with(' '));
-        (is_spaced && self.taken_as_strings(spec).iter().skip(1).any(|it| *it)).then(|| {
-            "strings keep the space after each separator, and any quotes after it; save the file without those spaces".into()
-        })
     }
 
     fn binding<'a>(&self, spec: &'a TableSpec) -> Binding<'a> {
@@ -367,9 +365,6 @@ impl NullMarkers {
             _ = input.with_text(|text| csv.read(text, Some(spec), search));
             input.source.check_reads().with_context(|| input.name.clone())?;
         }
-        // DuckDB names the folder of its nulls so, while Hive and Spark mean the text.
-        let folders = inputs.iter().flat_map(|it| &it.folder_fields).filter(|it| it.1.as_deref() == Some("NULL"));
-        found.extend(folders.map(|(name, _)| ("NULL", Use::Text, name)));
         let column = |marker, used| found.iter().find(|it| (it.0, it.1) == (marker, used)).map(|it| it.2);
         let note = |marker| match (
             column(marker, Use::Typed).or(column(marker, Use::Double)),

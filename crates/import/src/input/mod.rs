@@ -245,14 +245,6 @@ impl Input {
         self
     }
 
-    /// Makes the fields of its folders null where they are among these markers.
-    pub fn with_null_folders(mut self, markers: &[String]) -> Self {
-        for value in self.folder_fields.values_mut() {
-            value.take_if(|it| markers.contains(it));
-        }
-        self
-    }
-
     /// Says that the file holds a table's own rows, in which CSV's `NaN` is a double.
     pub fn set_exported(&mut self) {
         if let Layout::Csv(csv) = &mut self.layout {

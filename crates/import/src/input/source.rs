@@ -103,6 +103,11 @@ impl Source {
         if let Place::Bucket(object, _) = &self.place { Some(&object.version) } else { None }
     }
 
+    /// What a table tells this version of the file from others by.
+    pub fn tag(&self) -> String {
+        self.object_version().and_then(|it| it.bare_etag()).map_or_else(|| self.bytes().to_string(), String::from)
+    }
+
     /// Prepares a range that is about to be read in many small reads, by so many `columns` side by side. A bucket is asked for
     /// a short range at once, and for a long one in a block for each column.
     pub fn prefetch(&self, range: Range<u64>, columns: usize) -> io::Result<Self> {

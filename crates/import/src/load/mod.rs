@@ -42,7 +42,7 @@ pub fn survey(
         );
     }
     fields.refuse_former_names()?;
-    let mut notes = fields.notes();
+    let notes = fields.notes();
     if let Layout::Csv(csv) = &input.layout {
         // A job writes such a part for a task that had no rows. Uncompressed, a folder would not even list it.
         if csv.names.iter().all(|it| it.trim().is_empty()) && input.is_compressed() && input.is_blank()? {
@@ -51,7 +51,6 @@ pub fn survey(
         if holds.is_none() {
             csv.refuse_unclear_nan(input, spec)?;
         }
-        notes.extend(csv.note_on_spaces(spec));
     }
     let time = time_field(spec);
     let time_in_file = time.as_ref().and_then(|time| fields.in_file(time));
@@ -78,6 +77,7 @@ fn text_slices(input: &Input, position: usize, spec: &TableSpec) -> Vec<Slice> {
 }
 
 pub fn read(input: &Input, slice: &Slice, nulls: &NullMarkers, into: &mut Gatherer) -> anyhow::Result<()> {
+    into.begin_input(input);
     if input.format() == Format::Parquet {
         return columnar::read(input, slice, into);
     }

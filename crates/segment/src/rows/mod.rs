@@ -4,11 +4,13 @@
 mod arrow;
 mod changes;
 mod digest;
+mod least;
 mod load;
 mod runs;
 mod values;
 mod words;
 
+pub use least::keep_least;
 pub(crate) use load::{Keys, Loaded, Renumbering, renumbering};
 pub use values::{RowBuffer, RowValue};
 pub use words::Head;

@@ -4,7 +4,13 @@
 //! all files of one attempt are staged in one operation, which the catalog takes only once for each part.
 
 use super::{PartOfLoad, Watched, servers};
-use crate::{ApiError, Code, http::guard::TableWriter};
+use crate::{
+    ApiError, Code,
+    http::{
+        guard::TableWriter,
+        loaded_objects::{Folder, NamedObjects},
+    },
+};
 use baton_broker::Broker;
 use baton_catalog::{Load, Op, RequestKey, TableOp};
 use baton_types::{LoadId, SegmentMeta, TableSpec};
@@ -36,6 +42,7 @@ pub struct Driver<'a> {
     spec: Arc<TableSpec>,
     one_in: u32,
     parts: Vec<PartOfLoad>,
+    folder: Folder,
     watched: &'a Watched,
     /// The parts that are neither staged nor running.
     waiting: Mutex<VecDeque<u32>>,
@@ -86,6 +93,7 @@ impl<'a> Driver<'a> {
         id: LoadId,
         holds_rows: bool,
         parts: Vec<PartOfLoad>,
+        folder: Folder,
         watched: &'a Watched,
     ) -> Self {
         let (load, spec) = (by.table.loads[&id].clone(), &by.table.physical.spec);
@@ -103,6 +111,7 @@ impl<'a> Driver<'a> {
             by,
             id,
             parts,
+            folder,
             watched,
         };
         driver.note_read(staged.iter().map(|part| (*part, u64::MAX)).collect());
@@ -218,7 +227,12 @@ impl Attempt<'_> {
             work: driver.parts[part as usize].work.clone(),
             access,
         };
-        let LoadPartDone { mut files, filtered } = broker.transport().call(address, request, PART_TIMEOUT).await?;
+        let LoadPartDone { mut files, filtered, least_rows } =
+            broker.transport().call(address, request, PART_TIMEOUT).await?;
+        if !least_rows.is_empty() {
+            let objects = NamedObjects::of(least_rows, driver.folder.clone()).checked(&driver.by.table)?;
+            driver.propose(TableOp::NameObjects { load: driver.id, objects }).await?;
+        }
         pool_ranges(&mut files);
         let rows = rows_of(&files);
         driver.propose(TableOp::StagePart { load: driver.id, key: key_of(part), files }).await?;
