@@ -11,6 +11,7 @@ from _life import update
 from harness import Cluster, need, now_ms, promised, run
 
 CASES = [("string[]", "json", ["ann"], "JSON_VALUE(who, '$[0]') = 'ann'"), ("long", "string", 7, "LOWER(who) = '7'")]
+CASES += [("double", "string", 7.5, "SPLIT_PART(who, '.', 1) = '7'"), ("string[]", "json", ["ann"] * 100_000, "JSON_VALUE(who, '$[0]') = 'ann'")]
 
 
 def erases(c, name, kinds, value, condition):
@@ -24,9 +25,9 @@ def erases(c, name, kinds, value, condition):
 
 def main():
     with Cluster("--threads", "2", "--memory", "2GiB") as c:
-        for narrow, wide, value, condition in CASES:
-            need(erases(c, f"always_{wide}", (wide, wide), value, condition), f"the control refused {condition}")
-            erased = erases(c, f"widened_{wide}", (narrow, wide), value, condition)
+        for number, (narrow, wide, value, condition) in enumerate(CASES):
+            need(erases(c, f"always_{number}", (wide, wide), value, condition), f"the control refused {condition}")
+            erased = erases(c, f"widened_{number}", (narrow, wide), value, condition)
             promised(erased, f"after a widening from {narrow} to {wide}, no row can be deleted by {condition}")
 
 

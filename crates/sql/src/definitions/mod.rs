@@ -3,3 +3,4 @@
 pub mod claims;
 pub mod formulas;
 pub mod summary;
+pub mod widened;

@@ -1,7 +1,10 @@
 //! Compiles a condition or a value over one table, outside any query.
 
 use super::Engine;
-use crate::pushdown::{FormatGuard, format_of};
+use crate::{
+    definitions::widened::judged_as_columns,
+    pushdown::{FormatGuard, format_of},
+};
 use baton_types::{
     QueryError, TableSpec,
     scan::{Expr, Filter},
@@ -12,7 +15,9 @@ impl Engine {
     /// Translates a trusted `WHERE` clause into a filter that a scan can evaluate. Conditions on time stay in the
     /// filter.
     pub fn filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
-        crate::run::workers::with_deep_stack(|| for_table(table, || self.plans.planner.filter(text, table)))
+        crate::run::workers::with_deep_stack(|| {
+            for_table(table, || self.plans.planner.filter(text, table).map(|it| judged_as_columns(it, table)))
+        })
     }
 
     /// [`Self::filter`] for a client's text, within the limits of a query.
@@ -26,7 +31,10 @@ impl Engine {
     /// [`Self::filter`] for a grant, whose condition may have claims. See [`crate::bind_claims`].
     pub fn row_filter(&self, text: &str, table: &TableSpec) -> Result<Filter, QueryError> {
         crate::run::workers::with_deep_stack(|| {
-            for_table(table, || crate::definitions::claims::compile(&self.plans.planner, text, table))
+            for_table(table, || {
+                crate::definitions::claims::compile(&self.plans.planner, text, table)
+                    .map(|it| judged_as_columns(it, table))
+            })
         })
     }
 
