@@ -178,7 +178,16 @@ impl Registry {
         }
     }
 
+    /// Drops the queries that ended longer ago than the query log may keep their literals.
+    pub fn forget_old(&self) {
+        let (retention, mut queries) = (self.broker.query_log_retention(), self.queries.lock());
+        let is_old =
+            |it: &mut QueryRecord| it.end.is_some_and(|end| it.started.elapsed().saturating_sub(end.took) >= retention);
+        while queries.ended.pop_back_if(is_old).is_some() {}
+    }
+
     pub fn list_here(&self, ListQueries { owners }: &ListQueries) -> Vec<ListedQuery> {
+        self.forget_old();
         let queries = self.queries.lock();
         let all = queries.running.values().map(|(record, _)| record).chain(&queries.ended);
         all.filter(|record| record.user.is_among(owners)).map(QueryRecord::listed).collect()

@@ -152,7 +152,7 @@ impl Service {
         let registry = Arc::new(Registry::new(broker.clone()));
         let renewals = Renewals::default();
         tokio::spawn(renewals.clone().keep_renewing(broker.clone()));
-        Arc::new(Self {
+        let service = Arc::new(Self {
             renewals,
             broker,
             engine,
@@ -166,7 +166,22 @@ impl Service {
             seconds,
             complete,
             overloaded: metrics::counter!("baton_queries_total", "outcome" => Code::Overloaded.name()),
-        })
+        });
+        tokio::spawn(Self::keep_forgetting(Arc::downgrade(&service)));
+        service
+    }
+
+    /// Ages out what is kept of past queries, since they may have named or read a value that has been erased.
+    async fn keep_forgetting(service: std::sync::Weak<Self>) {
+        const LOOKS_PER_AGE: u32 = 24 * 60;
+        for look in (1..=LOOKS_PER_AGE).cycle() {
+            tokio::time::sleep(Broker::MAX_CACHE_AGE / LOOKS_PER_AGE).await;
+            let Some(service) = service.upgrade() else { return };
+            service.registry.forget_old();
+            if look == LOOKS_PER_AGE {
+                service.engine.forget();
+            }
+        }
     }
 
     /// The credential of a client that has sent `token`, and perhaps a user's name. A signed token is refused only by

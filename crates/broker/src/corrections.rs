@@ -50,6 +50,10 @@ impl Weighter<ErasedRowsKey, Segment> for ByBytes {
 pub(crate) struct ErasedRowsCache(Cache<ErasedRowsKey, Segment, ByBytes, FixedState>);
 
 impl ErasedRowsCache {
+    pub fn forget(&self) {
+        self.0.clear();
+    }
+
     pub fn new() -> Arc<Self> {
         let options = quick_cache::OptionsBuilder::new()
             .shards(1)

@@ -93,6 +93,10 @@ impl ClassCache {
     /// It gets the memory for cached partials divided by this.
     pub const SHARE: u64 = 4;
 
+    pub fn forget(&self) {
+        self.0.clear();
+    }
+
     pub fn new(bytes: u64) -> Self {
         let mut options = OptionsBuilder::new();
         options.weight_capacity(bytes).estimated_items_capacity(bytes as usize / (16 * ENTRY_BYTES) + 1).shards(1);

@@ -19,6 +19,7 @@ mod background;
 mod edge;
 mod family;
 mod feed;
+mod forgetting;
 mod history;
 mod lending;
 mod margins;
@@ -67,7 +68,7 @@ const EDGES: [(Millis, Millis); 4] = [(DAY, HOUR), (HOUR, MINUTE), (10 * MINUTE,
 const LARGEST_SHARE: u64 = 8;
 /// No entry is used for longer than this. That ends a wrong partial which no checksum can find, such as one that a
 /// fault of memory has changed.
-const MAX_AGE: Duration = Duration::from_secs(24 * 3_600);
+const MAX_AGE: Duration = Broker::MAX_CACHE_AGE;
 
 /// A query waits this long for another whose window ends over a minute later, and then reads for itself.
 const LONGEST_NEEDLESS_WAIT: Duration = Duration::from_millis(200);
@@ -162,6 +163,7 @@ pub(crate) struct WindowCache {
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
+    broker.env.start(forgetting::keep_forgetting(broker.clone()));
     broker.env.start(feed::keep_reviewing(broker.clone()));
     broker.env.start(feed::keep_folding(broker.clone()));
     broker.env.start(background::keep_refreshing(broker.clone()));
@@ -266,6 +268,11 @@ impl WindowCache {
             prefetches: Schedule::new(bytes),
             started: Instant::now(),
         }
+    }
+
+    /// Drops the windows that are too old to be used. One that is locked is in use, and its next query empties it.
+    pub fn forget_old(&self) {
+        self.cache.retain(|_, entry| !entry.window.try_lock().is_ok_and(|it| it.created.elapsed() >= MAX_AGE));
     }
 
     /// Whether commits are waiting to be folded, or windows are overdue for their background refresh.

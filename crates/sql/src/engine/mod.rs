@@ -98,6 +98,13 @@ impl Engine {
         Self::with_plan_cache(limits, PLAN_CACHE_BYTES)
     }
 
+    /// Empties the caches that can have a query's literals or a table's values.
+    pub fn forget(&self) {
+        self.plans.forget();
+        self.indexes.forget();
+        self.processes.iter().for_each(process::Pool::end_idle);
+    }
+
     pub(crate) fn with_plan_cache(limits: Limits, bytes: usize) -> Self {
         Self {
             plans: Arc::new(PlanCache::new(bytes)),

@@ -116,6 +116,10 @@ impl PlanCache {
         Self { planner: Planner::new(), entries: Cache::with_weighter(EXPECTED_PLANS, bytes as u64, EstimatedBytes) }
     }
 
+    pub fn forget(&self) {
+        self.entries.clear();
+    }
+
     /// Binds the statement's cached plan, if there is a valid one. This function never plans.
     pub fn cached(&self, statement: &Statement, snapshot: &dyn Snapshot) -> Option<BoundPlan> {
         self.bind_shape(statement, Lookup::CachedOnly, snapshot)

@@ -113,6 +113,10 @@ impl KeyIndexes {
         Self(Cache::with_weighter(EXPECTED_INDEXES, bytes as u64, Bytes))
     }
 
+    pub fn forget(&self) {
+        self.0.clear();
+    }
+
     pub fn of(&self, keys: &[ArrayRef], rows: usize) -> Result<Arc<KeyIndex>> {
         if rows < MIN_CACHED_ROWS || keys.is_empty() {
             return KeyIndex::new(keys, rows).map(Arc::new);

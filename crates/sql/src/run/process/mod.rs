@@ -450,6 +450,12 @@ impl Pool {
         idle + self.busy_bytes.lock().values().sum::<usize>()
     }
 
+    /// Ends the idle workers, and with them the plans that they have cached.
+    pub fn end_idle(&self) {
+        let idle = std::mem::take(&mut *self.idle.lock());
+        drop(idle);
+    }
+
     fn idle_or_new(&self) -> Result<Child, QueryError> {
         while let Some(mut child) = { self.idle.lock().pop() } {
             if child.is_alive() {
