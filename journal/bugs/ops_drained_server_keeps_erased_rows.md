@@ -8,8 +8,10 @@ disk keeps every row, also those erased later.
 **Cause.** By reading: `gather` in crates/coordinator/src/status.rs calls a server drained once the catalog places nothing on it. Its copies are
 deleted only `--release-delay` later, by which time the operator has stopped it, as the command advises.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** A server that is up counts as drained only once an inventory during this drain has found no file. That inventory also empties and turns off
+its cache of cold rows on the disk. A server that is down cannot be asked, so its problem and the command say that its disk may still have rows.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A drain takes `--release-delay` longer, and as long as the server needs to check each original before it deletes its copy. Before `baton
+upgrade finish`, the cache of cold rows stays for up to an hour.

@@ -8,8 +8,12 @@ so a person's email stays in live segments after the erasure has ended.
 **Cause.** By reading: compaction leaves `Table::purgeable_columns` out, but the jobs that write and purge the samples of rolled-up days copy them
 (crates/coordinator/src/upkeep). And `delete` in crates/api/src/http/changes.rs refuses to forget a dropped column.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** Roll-ups and the rewrites of leaves leave out the same dropped columns as compaction. That cannot help where a rolled-up summary or a
+sample's order still uses the column, so `--forget` also takes the name of a dropped column, and covers all the columns that were ever stored under a
+name. A column that was renamed before its drop goes by its first name, which the refusal lists.
 
-**Test.** The script of this name, which is expected to fail.
+Blanking all dropped columns unasked was rejected: it would change what a pending deletion by such a column matches.
 
-**Cost.** None so far.
+**Test.** The script of this name.
+
+**Cost.** None.

@@ -8,8 +8,10 @@ for good, and the runbook can only advise to delete that time.
 **Cause.** By reading: the job "renew summary" (crates/coordinator/src/upkeep/summarise.rs) reads the former summary, fails since that does not exist,
 and is tried again for ever. Nothing dissolves a derived file that has no copy left.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** A file that a job or a move could not read was already checked by its holders. If none has a good copy, none is merely away, and three reads
+find the original missing or damaged, a summary, sample or second copy is now dissolved, as the scrub does with cold ones. Upkeep then builds it
+again.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None.

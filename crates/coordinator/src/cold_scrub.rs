@@ -109,6 +109,11 @@ async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
     _ = term.commit(table, vec![op]).await;
 }
 
+/// Whether deep storage has lost the file, or has it only damaged.
+pub(crate) async fn is_damaged(term: &Term, file: FileRef) -> bool {
+    matches!(read(term, file).await, CheckResult::Damaged(_))
+}
+
 /// Has a server read the file. This asks the servers in turn, and waits for as long as none answers.
 async fn read(term: &Term, file: FileRef) -> CheckResult {
     let mut turn = term.env.random() as usize;

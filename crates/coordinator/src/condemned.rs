@@ -1,7 +1,8 @@
 //! The files that are to be deleted from deep storage, and when each may go. `garbage.rs` finds and deletes them.
 
 use baton_catalog::Catalog;
-use baton_types::{FileId, Version};
+use baton_types::{FileId, FileRef, Version};
+use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeSet, VecDeque},
     time::Duration,
@@ -14,6 +15,25 @@ const MIN_SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONDEMNED: usize = 2_000_000;
 /// Each this many files in deep storage add half a grace period between sweeps.
 const FILES_PER_STEP: usize = 100_000;
+/// So many of the oldest files outlast a restart, which keeps [`SavedGarbage`] at a few megabytes.
+const MAX_SAVED: usize = 100_000;
+
+/// A [`Garbage`] for the next process. It has ages in the place of times, so the time between two processes does not count.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedGarbage {
+    condemned: Vec<(Duration, FileId, Version)>,
+    heads: Vec<(Duration, Version)>,
+    until_sweep: Duration,
+}
+
+impl SavedGarbage {
+    /// Drops what the catalog contradicts, so that no file of a damaged or foreign folder has a say over data that is in use.
+    pub fn keep_what_holds_in(&mut self, head: &Catalog) {
+        let used: BTreeSet<_> = head.files().flat_map(FileRef::objects).collect();
+        self.condemned.retain(|(_, file, unused_since)| *unused_since <= head.version && !used.contains(file));
+        self.heads.retain(|(_, version)| *version <= head.version);
+    }
+}
 
 /// The queue of files to delete, and the record of versions that says how far the floor may rise. It does no I/O.
 pub(crate) struct Garbage {
@@ -27,6 +47,7 @@ pub(crate) struct Garbage {
     /// Versions and when each was the head, starting with the newest that is at least a grace period old.
     heads: VecDeque<(Instant, Version)>,
     pub next_sweep: Instant,
+    started: Instant,
 }
 
 impl Garbage {
@@ -38,7 +59,32 @@ impl Garbage {
             known: BTreeSet::new(),
             heads: VecDeque::new(),
             next_sweep: now + grace / 2,
+            started: now,
         }
+    }
+
+    pub fn save(&self, now: Instant) -> SavedGarbage {
+        let leased = self.leased.iter().map(|&(file, unused_since)| (self.grace, file, unused_since));
+        let waiting =
+            self.condemned.iter().map(|&(at, file, unused_since)| (self.grace.min(now - at), file, unused_since));
+        SavedGarbage {
+            condemned: leased.chain(waiting).take(MAX_SAVED).collect(),
+            heads: self.heads.iter().map(|&(at, version)| (now - at, version)).collect(),
+            until_sweep: self.next_sweep.saturating_duration_since(now),
+        }
+    }
+
+    /// Puts what an earlier process had before all that this one has noted.
+    pub fn inherit(&mut self, SavedGarbage { condemned, heads, until_sweep }: SavedGarbage) {
+        let started = self.started;
+        let time = |age| started.checked_sub(age).unwrap_or(started);
+        for (age, file, unused_since) in condemned.into_iter().rev() {
+            if self.known.insert(file) {
+                self.condemned.push_front((time(age), file, unused_since));
+            }
+        }
+        heads.into_iter().rev().for_each(|(age, version)| self.heads.push_front((time(age), version)));
+        self.next_sweep = self.next_sweep.min(started + until_sweep.min(self.grace));
     }
 
     /// How many files wait to be deleted.

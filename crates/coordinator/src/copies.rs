@@ -34,6 +34,21 @@ pub(crate) struct Copies {
 impl Copies {
     /// Makes as many copies as the table asks for and the servers allow, and at least one.
     pub async fn make(placer: &Arc<Placer>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
+        Self::make_in_place_of(placer, table, file, None).await
+    }
+
+    /// With the `former` holders of what the file replaces, one copy is made even if all servers are full.
+    async fn make_in_place_of(
+        placer: &Arc<Placer>,
+        table: TableId,
+        file: &SegmentMeta,
+        former: Option<&[NodeId]>,
+    ) -> Result<Self, CallError> {
+        let reserve = |have: &[NodeId], tried: &[NodeId]| {
+            let mut placement = placer.placement();
+            let with_room = placement.reserve(table, file, have, tried, Instant::now());
+            with_room.or_else(|| placement.reserve_in_place_of(table, file, former.filter(|_| have.is_empty())?, tried))
+        };
         let started = Instant::now();
         let mut copies = Self {
             placer: Arc::downgrade(placer),
@@ -54,8 +69,7 @@ impl Copies {
         while copies.holders.len() < wanted {
             while candidates.len() < wanted + hedges
                 && copies.asked.len() < wanted + SPARE_TRIES
-                && let Some(server) =
-                    placer.placement().reserve(table, file, &candidates, &copies.asked, Instant::now())
+                && let Some(server) = reserve(&candidates, &copies.asked)
             {
                 copies.asked.push(server);
                 candidates.push(server);
@@ -124,13 +138,15 @@ pub(crate) async fn hold(placer: &Placer, server: NodeId, file: FileRef) -> Resu
     held
 }
 
-/// Has `files` loaded, and then commits `ops` together with where they are.
+/// Has `files` loaded, and then commits `ops` together with where they are. See [`Copies::make_in_place_of`] for `former`.
 pub(crate) async fn load_and_commit(
     placer: &Arc<Placer>,
     table: TableId,
     files: &[SegmentMeta],
+    former: Option<&[NodeId]>,
     ops: Vec<TableOp>,
 ) -> Result<(), CallError> {
-    let copies = futures::future::try_join_all(files.iter().map(|file| Copies::make(placer, table, file))).await?;
+    let making = files.iter().map(|file| Copies::make_in_place_of(placer, table, file, former));
+    let copies = futures::future::try_join_all(making).await?;
     placer.term.commit(table, ops.into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
 }

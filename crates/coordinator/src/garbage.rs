@@ -125,8 +125,12 @@ pub(crate) async fn delete(context: Arc<Context>) {
                 failed => tracing::debug!(files = paths.len(), ?failed, "cannot delete files"),
             }
         }
-        sleep((context.config.garbage_grace / DELETIONS_PER_GRACE).max(PAUSE)).await;
+        sleep(deletion_interval(&context)).await;
     }
+}
+
+pub(crate) fn deletion_interval(context: &Context) -> Duration {
+    (context.config.garbage_grace / DELETIONS_PER_GRACE).max(PAUSE)
 }
 
 /// Lists deep storage from time to time, to find files that were written but never committed, and those that an earlier
@@ -135,7 +139,11 @@ pub(crate) async fn sweep(collector: Arc<Collector>) {
     let term = &collector.term;
     loop {
         let due = term.garbage.lock().next_sweep;
-        sleep_until(due).await;
+        if Instant::now() < due {
+            // What an earlier process has left may yet bring it forward.
+            sleep_until(due.min(Instant::now() + deletion_interval(term))).await;
+            continue;
+        }
         let before_listing = term.catalog();
         let listed = timeout(LIST_TIMEOUT, term.deep.list(FileId::FOLDER)).await;
         let paths = listed.unwrap_or_else(|_| Err(StoreError::Failed("it does not answer".into())));

@@ -44,7 +44,7 @@ async fn hand_off(placer: &Arc<Placer>, table: TableId, partition: Partition, ta
         let seals = &seals[..seals.len().min(count)];
         let to = seals.last().expect("a seal is waiting").offsets.end;
         let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
-        load_and_commit(placer, table, &files, vec![TableOp::Handoff { partition, to }]).await
+        load_and_commit(placer, table, &files, None, vec![TableOp::Handoff { partition, to }]).await
     };
     // A seal with a damaged file must get to the front, which is where ingesters look for one to repair.
     let outcome = match first(SEALS_AT_ONCE).await {

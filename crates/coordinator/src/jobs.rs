@@ -504,7 +504,8 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             outputs = done?.files;
         }
         let (ops, files) = task.conclude(outputs);
-        load_and_commit(&scheduler.placer, table, &files, ops).await
+        let former = term.catalog().tables.get(&table).and_then(|table| task.holders_relieved(table));
+        load_and_commit(&scheduler.placer, table, &files, former.as_deref(), ops).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {

@@ -32,6 +32,7 @@ mod cpu_budget;
 mod election;
 mod extra_copies;
 mod garbage;
+mod garbage_file;
 mod handoff;
 mod jobs;
 mod leadership;
@@ -122,6 +123,7 @@ impl Coordinator {
             measured_time,
         });
         context.env.start(garbage::delete(context.clone()));
+        context.env.start(garbage_file::follow(context.clone(), folder.clone()));
         let this = Arc::new(Self { context, leader, leadership: Arc::default() });
         let (context, leadership) = (this.context.clone(), this.leadership.clone());
         this.context.env.start(async move {

@@ -11,7 +11,7 @@ use crate::{
     term::{TICK, Term},
 };
 use baton_catalog::{Role, TableOp};
-use baton_types::{FileId, NodeId};
+use baton_types::{FileId, Format, NodeId};
 use baton_wire::{CallError, Inventory, Ping, Release, TransportExt};
 use futures::future::join_all;
 use std::{
@@ -145,7 +145,8 @@ async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
     let term = &repair.placer.term;
     loop {
         let before = term.catalog();
-        let Ok(files) = term.call(server, Inventory { epoch: term.epoch }, TIMEOUT).await else {
+        let empties_cache = before.draining.contains(&server) && before.format >= Format::V0_4_1;
+        let Ok(files) = term.call(server, Inventory { epoch: term.epoch, empties_cache }, TIMEOUT).await else {
             sleep(RETRY_PAUSE).await;
             continue;
         };
@@ -164,6 +165,13 @@ async fn audit(repair: Arc<Repair>, server: NodeId, incarnation: u64) {
         let since = Instant::now();
         while since.elapsed() < pause && problem() == known {
             sleep(10 * TICK).await;
+            // The end of a drain waits for it.
+            if term.catalog().draining.contains(&server) {
+                let holding = repair.placer.placement().holding(server);
+                if holding.is_empty && !holding.has_empty_disk {
+                    break;
+                }
+            }
         }
     }
 }

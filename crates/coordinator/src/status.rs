@@ -16,6 +16,8 @@ const FULL: &str = "it holds all that its --disk-capacity allows, and is given n
                     shorten a table's keep.local";
 const STUCK_DRAIN: &str = "its drain cannot end, since the servers that could take its segments are full or away; add \
                            servers or disk, bring those back, or run `baton node undrain`";
+const DRAINED_UNSEEN: &str =
+    "it is down, and its disk may still have rows; wipe its --dir, and run `baton node forget`";
 const UNREACHABLE: &str =
     "its heartbeats arrive, but the leading coordinator cannot reach it; check its --advertise and the firewalls";
 
@@ -36,9 +38,13 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         let is_empty = member.node.role != Role::Log
             && holding.is_empty
             && !tails.any(|it| [it.leader, it.follower].contains(&Some(member.id)));
+        // The disk of a server that is stopped too early would keep rows which are erased later.
+        let is_emptying = member.node.role == Role::Server
+            && matches!(member.liveness, Liveness::Up | Liveness::Awaited)
+            && !holding.has_empty_disk;
         let holds_data = matches!(member.node.role, Role::Server | Role::Ingester);
         let state = match member.liveness {
-            _ if member.draining && is_empty => NodeState::Drained,
+            _ if member.draining && is_empty && !is_emptying => NodeState::Drained,
             Liveness::Lost => NodeState::Lost,
             Liveness::Away | Liveness::Awaited => NodeState::Away,
             Liveness::Up if member.draining => NodeState::Draining,
@@ -50,6 +56,8 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
         let is_unreachable = member.liveness == Liveness::Lost && members.beat(&member.node.name).is_some();
         let problem = problem.or_else(|| is_unreachable.then(|| UNREACHABLE.into()));
+        let may_have_files = state == NodeState::Drained && member.node.role == Role::Server && !holding.has_empty_disk;
+        let problem = problem.or_else(|| may_have_files.then(|| DRAINED_UNSEEN.into()));
         let Holding { segments, bytes, .. } = holding;
         let build = members.beat(&member.node.name).map(|beat| beat.build.clone());
         NodeStatus { id: member.id, node: (*member.node).clone(), state, segments, bytes, problem, build }

@@ -1,7 +1,8 @@
 //! Has suspect files checked. A file that cannot be loaded or read may be damaged in deep storage, and then its holders
-//! can restore it from their copies.
+//! can restore it from their copies. If none can, a summary, a sample or a second copy is dropped, and so built again.
 
-use crate::term::Term;
+use crate::{cold_scrub, members::Liveness, term::Term};
+use baton_catalog::{SegmentEntry, TableOp};
 use baton_types::{FileId, TableId};
 use baton_wire::VerifyOriginals;
 use parking_lot::Mutex;
@@ -36,11 +37,22 @@ pub(crate) async fn run(term: Arc<Term>, suspects: Arc<Suspects>) {
             let Some(segment) = term.catalog().tables.get(&table).and_then(|it| it.timeline.get(id).cloned()) else {
                 continue;
             };
-            for holder in &segment.holders {
-                if term.call(*holder, VerifyOriginals { files: vec![segment.file.file] }, TIMEOUT).await.is_ok() {
-                    break;
-                }
-            }
+            check(&term, table, &segment).await;
         }
+    }
+}
+
+async fn check(term: &Term, table: TableId, segment: &SegmentEntry) {
+    let file = segment.file.file;
+    for holder in &segment.holders {
+        if term.call(*holder, VerifyOriginals { files: vec![file] }, TIMEOUT).await.is_ok() {
+            return;
+        }
+    }
+    let mut holders = segment.holders.iter().filter_map(|holder| term.member(*holder));
+    let may_come_back = holders.any(|it| matches!(it.liveness, Liveness::Away | Liveness::Awaited));
+    if segment.is_derived() && !may_come_back && cold_scrub::is_damaged(term, file).await {
+        tracing::warn!(file = %file.id, "a file has no good copy left, and is built again from its rows");
+        _ = term.commit(table, vec![TableOp::Dissolve(file.id)]).await;
     }
 }

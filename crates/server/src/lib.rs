@@ -273,8 +273,9 @@ impl Handler for Server {
                 let release = |(id, in_use)| self.segment_cache.release(id, in_use, (epoch, turn));
                 answer::<Release>(for_all(files.collect(), release).await?)
             }
-            Request::Inventory(Inventory { epoch }) => {
+            Request::Inventory(Inventory { epoch, empties_cache }) => {
                 self.check_epoch(epoch)?;
+                self.ranges.set_disk_cache_off(empties_cache).await;
                 answer::<Inventory>(self.segment_cache.inventory().await)
             }
             Request::VerifyOriginals(VerifyOriginals { files }) => {

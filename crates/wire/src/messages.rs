@@ -568,6 +568,9 @@ pub struct Release {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub epoch: Epoch,
+    /// Whether it is being drained, and so keeps nothing of cold files on its disk until the next inventory.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub empties_cache: bool,
 }
 
 /// Asks a holder to check these files in deep storage, and to restore from its own copy those that are damaged or

@@ -21,13 +21,15 @@ def segments_with_address(c, name):
     return [file for file, in listed if ADDRESS.encode() in Path(c.dir, "c/deep/segments", file).read_bytes()]
 
 
-def left_after_erasure(c, name, steps):
-    table = c.create(name, {"user_id": "long", "email": "string"})
+def left_after_erasure(c, name, steps, **settings):
+    table = c.create(name, {"user_id": "long", "email": "string"}, **settings)
     c.load(name, [{"__time": TODAY - 9 * DAY, "user_id": n % 2, "email": ADDRESS if n % 2 else "x"} for n in range(4000)])
     need(segments_with_address(c, name), "the address cannot be found in the loaded file")
     for step in steps:
         if step == "drop":
-            update(c, table, columns=table["columns"][:2])
+            update(c, table, columns=table["columns"][:2], summaries=None)
+        elif step == "add again":
+            update(c, table, columns=[*table["columns"], {"name": "email", "type": "string"}])
         else:
             update(c, table, keep=KEEP)
             rolled_up(c, name)
@@ -45,6 +47,9 @@ def main():
         promised(not left, f"the erasure has rewritten the sample and ended, but the dropped column's address is in {left}")
         left = left_after_erasure(c, "early", ["drop", "roll up"])
         promised(not left, f"a day that was rolled up after the drop has the erased person's address in {left}")
+        summary = {"by": ["user_id", "email"], "aggregates": ["COUNT(*)"]}
+        left = left_after_erasure(c, "again", ["roll up", "drop", "add again"], summaries=[summary])
+        promised(not left, f"a rolled-up summary by a column that was dropped and added again has the address in {left}")
 
 
 run(main)

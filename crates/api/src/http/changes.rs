@@ -9,7 +9,7 @@ use arrow_array::{cast::AsArray, types::Int64Type};
 use baton_broker::QueryOptions;
 use baton_catalog::{Cause, Forget, ForgetOutcome, Op, Table, TableOp, Tail, check_stored_filter};
 use baton_types::{
-    Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
+    Column, Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
     scan::{Filter, Scan},
     time,
 };
@@ -73,6 +73,8 @@ pub(super) async fn count(
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
     query.options.is_of_stored_rows = true;
+    // Its condition may name the very value that is about to be erased.
+    query.options.is_logged = false;
     let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
     Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
 }
@@ -135,9 +137,7 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
     if let Some(names) = what.forget {
         let mut columns = Vec::new();
         for name in names {
-            let unknown = || Code::BadRequest.because(format!("{name:?} is no column that can be forgotten"));
-            let stored = access.table.spec.columns.find(&name).ok_or_else(unknown)?.stored_columns();
-            columns.extend(stored.into_iter().map(|it| it.name));
+            columns.extend(stored_as(&access.table, &name)?);
         }
         return forget(
             access,
@@ -155,6 +155,23 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
     }
     let probe = access.service.broker.probe(access.table.id, interval, &filter).await;
     commit_deletion(&access, TableOp::Delete { interval, filter, probe }, json!({})).await
+}
+
+/// The stored columns in which the values of `name` are to be forgotten. Files may still have dropped columns of that name.
+fn stored_as(table: &Table, name: &str) -> Result<Vec<String>, ApiError> {
+    let columns = &table.spec.columns;
+    let current = columns.find(name).into_iter().flat_map(|it| it.stored_columns());
+    // Later columns of one name are stored as `name#2` and so on.
+    let is_number = |suffix: &str| suffix.strip_prefix('#').is_some_and(|it| it.parse::<u32>().is_ok());
+    let has_name = |column: &&Column| column.name.strip_prefix(name).is_some_and(|it| it.is_empty() || is_number(it));
+    let stored: Vec<_> = current.chain(columns.dropped().iter().filter(has_name).cloned()).map(|it| it.name).collect();
+    if stored.is_empty() {
+        let dropped: Vec<_> = columns.dropped().iter().map(|it| it.name.as_str()).collect();
+        let hint =
+            if dropped.is_empty() { String::new() } else { format!("; the dropped ones are {}", dropped.join(", ")) };
+        return Err(Code::BadRequest.because(format!("{name:?} is no column that can be forgotten{hint}")));
+    }
+    Ok(stored)
 }
 
 /// Commits a deletion, and finishes its probe in the background. The client need not wait for that, since the probe

@@ -39,7 +39,11 @@ impl Target {
                 client.send_with_retries(Duration::from_secs(60), || client.request(Method::GET, &["status"])).await?;
             let node = items(&status["nodes"]).find(|node| node["name"] == *self.node).context("it was forgotten")?;
             if node["state"] == "drained" {
-                terminal::report(&format!("{} holds nothing, and can be stopped\n", self.node));
+                let outcome = match node["problem"].as_str().filter(|_| node["role"] == "server") {
+                    Some(problem) => format!("has no work left, but {problem}"),
+                    None => "holds nothing, and can be stopped".into(),
+                };
+                terminal::report(&format!("{} {outcome}\n", self.node));
                 return Ok(());
             }
             if started.elapsed() >= self.wait.duration() {

@@ -31,6 +31,8 @@ use tokio::time::Instant;
 
 /// A server that has failed to load a file is avoided for this long.
 const AVOID_AFTER_FAILURE: Duration = Duration::from_secs(3);
+/// For a job that frees room, a server may pass its capacity by that divided by this. By default, its disk has twice as much.
+const SLACK_SHARE: u64 = 8;
 
 /// Identifies a segment. Keys sort with the newest data first, which is the order of repair.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +80,8 @@ struct Server {
     missing: BTreeSet<FileId>,
     /// Whether `missing` is known for this incarnation.
     audited: bool,
+    /// Whether an audit during its present drain has found no file, and it has been given none since.
+    has_empty_disk: bool,
     surplus: Surplus,
     avoided_until: Instant,
     /// Whether the last move to it has failed. The copies that it lacks are then made elsewhere, if they can be.
@@ -134,6 +138,8 @@ pub struct Holding {
     pub bytes: u64,
     /// Whether no segment is there or on its way.
     pub is_empty: bool,
+    /// Whether it has been seen to have deleted its former copies too.
+    pub has_empty_disk: bool,
 }
 
 /// The index of segments by server, and the segments that need something done.
@@ -248,6 +254,7 @@ impl Placement {
                 expected: 0,
                 missing: BTreeSet::new(),
                 audited: false,
+                has_empty_disk: false,
                 surplus: Surplus::default(),
                 avoided_until: self.now,
                 has_failed_move: false,
@@ -383,6 +390,7 @@ impl Placement {
             });
             let server = self.server_mut(member.id);
             server.audited &= server.incarnation == member.incarnation;
+            server.has_empty_disk &= member.draining;
             changed |= server.steady != member.steady;
             server.steady = member.steady;
             server.damping.slowdown = member.repair_slowdown;
@@ -441,11 +449,30 @@ impl Placement {
         Some(server)
     }
 
+    /// As [`Self::reserve`], for the first copy of a file that takes the place of those on `former` holders. It may go to a full
+    /// server, or nothing could ever make room there: to one that gets the room back, or that is not far beyond its capacity.
+    pub fn reserve_in_place_of(
+        &mut self,
+        table: TableId,
+        file: &SegmentMeta,
+        former: &[NodeId],
+        tried: &[NodeId],
+    ) -> Option<NodeId> {
+        let has_slack = |it: &Server| {
+            it.load() + it.surplus.spare_bytes() < it.capacity_bytes.saturating_add(it.capacity_bytes / SLACK_SHARE)
+        };
+        let untried = self.servers.iter().filter(|it| it.is_available() && !tried.contains(&it.id));
+        let server = untried.filter(|it| former.contains(&it.id) || has_slack(it)).min_by_key(|it| it.load())?.id;
+        self.expect(SegmentKey::of(table, file), file.file.bytes, server);
+        Some(server)
+    }
+
     /// Notes that a copy is on its way to the server.
     fn expect(&mut self, key: SegmentKey, bytes: u64, server: NodeId) {
         *self.reserved.entry(key.id).or_default() += 1;
         let server = self.server_mut(server);
         server.incoming.insert(key);
+        server.has_empty_disk = false;
         server.expected += bytes as i64;
         server.surplus.cancel(key.id);
     }
@@ -504,6 +531,7 @@ impl Placement {
         let changed: Vec<_> = server.segments.iter().filter(differs).copied().collect();
         let mut wanted: Vec<_> = server.segments.iter().chain(&server.incoming).map(|key| key.id).collect();
         wanted.sort_unstable();
+        server.has_empty_disk = files.is_empty() && wanted.is_empty() && asked_at.draining.contains(&id);
         files.retain(|file| wanted.binary_search(file).is_err() && !server.surplus.contains(*file));
         let lacking = missing.len();
         server.missing = missing;
@@ -531,7 +559,8 @@ impl Placement {
     pub fn holding(&self, server: NodeId) -> Holding {
         let (segments, bytes, incoming) =
             self.server(server).map_or((0, 0, 0), |it| (it.segments.len(), it.bytes, it.incoming.len()));
-        Holding { segments: segments as u64, bytes, is_empty: segments + incoming == 0 }
+        let has_empty_disk = self.server(server).is_some_and(|it| it.audited && it.has_empty_disk);
+        Holding { segments: segments as u64, bytes, is_empty: segments + incoming == 0, has_empty_disk }
     }
 
     pub fn is_full(&self, server: NodeId) -> bool {

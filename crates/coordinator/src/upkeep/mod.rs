@@ -310,6 +310,24 @@ impl UpkeepTask {
         self
     }
 
+    /// If the task removes rows or values, some holders of the files that its outputs replace.
+    pub(crate) fn holders_relieved(&self, table: &Table) -> Option<Vec<NodeId>> {
+        let first = table.timeline.get(self.locks[0]);
+        let loses_rows = || {
+            let mut locked = self.locks.iter().filter_map(|id| table.timeline.get(*id));
+            locked.any(|it| has_tombstones(table, it) || !table.kept().covers(it.file.spans.hull()))
+        };
+        let replaced = match &self.work {
+            Work::RollUp { .. } | Work::Split { .. } => first,
+            Work::Compact { .. } if loses_rows() => first,
+            Work::Summarise { absorbs, .. } if !absorbs.is_empty() && loses_rows() => first,
+            Work::Repack(files) => table.timeline.get(files[0]),
+            Work::Fold { base, .. } => table.segments_of(base).next(),
+            _ => return None,
+        };
+        Some(replaced.map_or_else(Vec::new, |segment| segment.holders.to_vec()))
+    }
+
     /// The request for a server, or `None` if the task takes only a commit. `table` must be the version that it was planned from.
     pub fn job(&self, table: &Table) -> Option<RunJob> {
         let locked = if let Work::Fold { .. } = self.work { &[][..] } else { &self.locks };
@@ -318,16 +336,17 @@ impl UpkeepTask {
         let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
         let spans = spans.coarsen(SegmentMeta::MAX_SPANS);
         let mut spec = table.physical.spec.clone();
+        let rewrites_rows = matches!(self.work, Work::Compact { .. } | Work::RollUp { .. } | Work::Split { .. });
+        if rewrites_rows && !spec.columns.dropped().is_empty() {
+            let purged = table.purgeable_columns();
+            Arc::make_mut(&mut spec).columns.retain(|column| !purged.contains(&column));
+        }
         let mut limits = self.limits;
         let mut samples = sample::sources(table, &self.samples, &segments);
         let job = match &self.work {
             &Work::Compact { cut } => {
                 let kept = table.kept().into();
                 let inputs = segments.iter().filter_map(|segment| table.rows_of(segment, &kept)).collect();
-                if !spec.columns.dropped().is_empty() {
-                    let purged = table.purgeable_columns();
-                    Arc::make_mut(&mut spec).columns.retain(|column| !purged.contains(&column));
-                }
                 Job::Compact { inputs, cut }
             }
             Work::Summarise { summaries, absorbs } => {

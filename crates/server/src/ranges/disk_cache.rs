@@ -47,12 +47,14 @@ struct Index {
     by_age: VecDeque<(FileRef, Arc<CacheFile>)>,
     /// The weight of all cache files that may be on the disk, with those that are being written or deleted.
     weight: u64,
+    /// Whether all cache files are to go, and no more are written.
+    is_off: bool,
 }
 
 impl Index {
     /// Takes out the oldest bundle, if it is too old or the weight is above `most_weight`.
     fn evict(&mut self, most_weight: u64) -> Option<Arc<CacheFile>> {
-        let is_heavy = self.weight > most_weight;
+        let is_heavy = self.weight > most_weight || self.is_off;
         let (file, cache_file) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= MAX_AGE)?;
         let of_file = self.by_file.get_mut(&file).expect("both list every cache file");
         of_file.pop_front();
@@ -104,6 +106,17 @@ impl RangeCache {
         }
     }
 
+    /// Turns the cache off or on again. If off, it returns once the disk has no cache file.
+    pub async fn set_off(&self, is_off: bool) {
+        let has_files = |index: &mut Index| {
+            index.is_off = is_off;
+            index.weight > 0
+        };
+        while self.index.lock().as_mut().is_none_or(has_files) && is_off {
+            sleep(EVICTION_INTERVAL).await;
+        }
+    }
+
     async fn delete(&self, path: &str) {
         while self.disk.delete(path).await.is_err() {
             sleep(EVICTION_INTERVAL).await;
@@ -131,7 +144,7 @@ impl RangeCache {
         }
         let Some(memory) = self.write_memory.try_reserve(2 * bytes) else { return };
         match self.index.lock().as_mut() {
-            Some(index) if index.weight + weight <= self.capacity_bytes => index.weight += weight,
+            Some(index) if !index.is_off && index.weight + weight <= self.capacity_bytes => index.weight += weight,
             _ => return,
         }
         let path = format!("{FOLDER}/{:016x}", self.env.random());

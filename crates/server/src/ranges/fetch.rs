@@ -69,7 +69,7 @@ pub struct Fetcher {
     deep: DeepStore,
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
-    disk: Arc<RangeCache>,
+    pub(super) disk: Arc<RangeCache>,
     requests: Semaphore,
 }
 

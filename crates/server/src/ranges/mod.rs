@@ -62,6 +62,10 @@ impl RangeReader {
         self.fetcher.forget();
     }
 
+    pub async fn set_disk_cache_off(&self, is_off: bool) {
+        self.fetcher.disk.set_off(is_off).await;
+    }
+
     /// Finds the extents that a scan of the piece needs. `None` if no row of the piece can pass the scan's filter.
     pub async fn plan(&self, scan: &Arc<Scan>, piece: &SegmentPiece) -> Result<Option<ReadPlan>, FetchError> {
         let file = piece.file;

@@ -260,7 +260,7 @@ async fn damage_to_a_mapped_file_gives_no_wrong_answer_and_is_mended() {
         damage(&fs::File::options().write(true).open(rig.path(file)).unwrap(), &rig.path(file));
         if restarts {
             rig.restart(NEVER);
-            if rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().is_empty() {
+            if rig.call(Inventory { epoch: Epoch(1), empties_cache: false }).await.unwrap().is_empty() {
                 rig.call(Hold { turn: 5, epoch: Epoch(1), files: vec![file] }).await.unwrap();
             }
         }
@@ -278,7 +278,7 @@ async fn it_declines_what_it_lacks_unless_it_may_read_through() {
     }
     assert_eq!(rig.sum(&files, false).await, None);
     assert_eq!(rig.sum(&files, true).await, Some((0..20).map(total).sum()));
-    assert_eq!(rig.call(Inventory { epoch: Epoch(1) }).await, Ok(vec![files[0].id]));
+    assert_eq!(rig.call(Inventory { epoch: Epoch(1), empties_cache: false }).await, Ok(vec![files[0].id]));
     let never_written = FileRef { id: FileId::default(), ..files[1] };
     assert_eq!(rig.sum(&[never_written], true).await, None);
 }
@@ -287,7 +287,7 @@ async fn it_declines_what_it_lacks_unless_it_may_read_through() {
 async fn a_replaced_coordinator_releases_nothing() {
     let rig = Rig::new();
     let file = rig.held(1).await;
-    rig.call(Inventory { epoch: Epoch(2) }).await.unwrap();
+    rig.call(Inventory { epoch: Epoch(2), empties_cache: false }).await.unwrap();
     let late = rig.call(rig.release(file, 1, 9).await).await;
     assert!(matches!(late, Err(CallError::Refused(Refusal::Stale(_)))) && rig.path(file).exists());
     rig.call(rig.release(file, 2, 9).await).await.unwrap();
@@ -396,7 +396,7 @@ async fn a_start_reads_no_file() {
         fs::write(rig.dir.path().join(FileId { stamp: Version(0), nonce }.path()), "").unwrap();
     }
     rig.restart(NEVER);
-    assert_eq!(rig.call(Inventory { epoch: Epoch(1) }).await.unwrap().len(), 15_001);
+    assert_eq!(rig.call(Inventory { epoch: Epoch(1), empties_cache: false }).await.unwrap().len(), 15_001);
     assert_eq!(rig.sum(&[file], false).await, Some(total(1)));
 }
 
