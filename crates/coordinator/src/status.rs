@@ -120,7 +120,13 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             && table.tails.iter().all(|tail| tail.cut == tail.sealed && tail.stop.is_none())
             && !retention::is_expiry_due(table, term.config.expiry_undo)
     };
-    let settled = placement.is_settled() && catalog.tables.values().all(|it| is_quiet(it));
+    let is_deleting_last_files = |server: &Member| {
+        let holding = placement.holding(server.id);
+        server.draining && server.liveness == Liveness::Up && holding.is_empty && !holding.has_empty_disk
+    };
+    let settled = placement.is_settled()
+        && !servers.iter().any(is_deleting_last_files)
+        && catalog.tables.values().all(|it| is_quiet(it));
     Ok(Status {
         version: catalog.version,
         nodes,
