@@ -5,7 +5,8 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Format, KeyFindings, KeysShown, Offset, Partition, TableSpec, Version, ZoneRules, shaping::Decoding,
+    Format, KeyFindings, KeysShown, Offset, Partition, TableSpec, Version, ZoneRules,
+    shaping::{Conventions, Decoding},
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -104,11 +105,19 @@ pub(crate) fn with_decoding(mut spec: Arc<TableSpec>, format: Format) -> Arc<Tab
 impl Table {
     /// Has each partition read on from its saved offset with the decoding of the step's format.
     pub(crate) fn upgrade_decoding(&mut self, step: &Step) {
-        let next = with_decoding(self.spec.clone(), step.format);
+        let conventions = with_decoding(self.spec.clone(), step.format).conventions_after(Some(&self.spec));
+        self.read_on_by(&conventions, step);
+    }
+
+    fn read_on_by(&mut self, conventions: &Conventions, step: &Step) {
+        let changed = |spec: &TableSpec| {
+            with_decoding(Arc::new(TableSpec { conventions: conventions.clone(), ..spec.clone() }), step.format)
+        };
+        let next = changed(&self.spec);
         self.redefine(&next, step);
         self.spec = next;
         let physical = Arc::make_mut(&mut self.physical);
-        physical.spec = with_decoding(physical.spec.clone(), step.format);
+        physical.spec = changed(&physical.spec);
     }
 
     /// Abandons the loads that are under way if `next` would make other rows of their files.

@@ -11,14 +11,16 @@ use baton_types::{
     convert::{self, Expected, LIKELY_TIMES, TimeUnit},
     json,
     shaping::{Decoding, ValueFormat},
-    time,
+    time, time_text,
 };
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::OnceLock};
 
 /// The initial capacity of the buffer for a nested value's JSON, so that it rarely has to grow.
 const TYPICAL_JSON_BYTES: usize = 512;
 /// PostgreSQL's further words for false and for true.
 const BOOLEAN_WORDS: [[&str; 4]; 2] = [["f", "n", "no", "off"], ["t", "y", "yes", "on"]];
+
+const DAY_NANOS: u64 = time::DAY as u64 * 1_000_000;
 
 const WITHOUT_COMMAS: Expected = "a number without commas; give the column the format 1,234.5 or 1.234,5";
 
@@ -51,6 +53,16 @@ pub struct Input {
     pub provenance: Provenance,
     /// The column's name in rejections, which is its path in the record.
     pub label: String,
+    /// Whether it is a [twin](crate::nanos), whose cells are the nanoseconds that its column drops.
+    pub is_twin: bool,
+    /// The position of its own twin.
+    pub twin: Option<usize>,
+    /// Its entry in [`baton_types::shaping::Conventions::units`].
+    pub settled_unit: Option<u64>,
+    /// Without that, the unit of the first time that it has been given.
+    pub first_unit: OnceLock<u64>,
+    /// Whether a key or an id is made of it.
+    pub identifies: bool,
 }
 
 /// The cell of a value that needs no converting, in a column without a `format`.
@@ -73,7 +85,7 @@ pub fn as_it_is(kind: ColumnType, value: Value) -> Option<Cell> {
 impl Input {
     /// Whether [`as_it_is`] gives its cells. Otherwise a number's meaning as a time must be looked at.
     pub fn takes_values_as_they_are(&self) -> bool {
-        self.kind != ColumnType::Timestamp || self.format.is_none()
+        !self.is_twin && (self.kind != ColumnType::Timestamp || self.format.is_none())
     }
 
     /// Converts the value that starts at `tokens[0]` to the column's type. New texts are appended to `scratch`.
@@ -83,13 +95,18 @@ impl Input {
         {
             return Ok(cell);
         }
+        if self.is_twin {
+            return Ok(self.nanos(tokens[0], || text_of(tokens[0], record, scratch)).map_or(Cell::Null, Cell::Long));
+        }
         if let Value::ConnectTime(count, unit) = tokens[0] {
-            let takes_times = self.kind.stored() == ColumnType::Timestamp || self.unit().is_some();
-            return self.convert(
-                &[if takes_times { Value::Time(count, unit) } else { Value::Long(count) }],
-                record,
-                scratch,
-            );
+            let value = match self.kind.stored() {
+                ColumnType::Timestamp | ColumnType::Long => Value::Time(count, unit),
+                ColumnType::Double => {
+                    Value::Long(self.count_of_time(count, unit.nanos()).map_err(Rejection::expected)?)
+                }
+                _ => Value::Long(count),
+            };
+            return self.convert(&[value], record, scratch);
         }
         if self.provenance == Provenance::Load && matches!(self.kind, ColumnType::Double | ColumnType::DoubleArray) {
             tokens.iter().try_for_each(|value| self.check_digits(*value, record, scratch))?;
@@ -119,10 +136,12 @@ impl Input {
         let text = || text_of(value, record, scratch);
         let cell = match (self.kind, value) {
             (ColumnType::String, _) => self.string(value, record, scratch).map(Cell::Text),
-            (ColumnType::Long, Value::Time(count, unit)) => self.count_of_time(count, unit).map(Cell::Long),
-            (ColumnType::Long, Value::FarTime(count)) => self.count_of_time(count, TimeUnit::Micro).map(Cell::Long),
-            (ColumnType::Long, Value::Date(days)) if self.unit().is_some() => {
-                self.count_of_time(Millis::from(days) * time::DAY, TimeUnit::Milli).map(Cell::Long)
+            (ColumnType::Long, Value::Time(count, unit)) => self.count_of_time(count, unit.nanos()).map(Cell::Long),
+            (ColumnType::Long, Value::FarTime(count)) => {
+                self.count_of_time(count, TimeUnit::Micro.nanos()).map(Cell::Long)
+            }
+            (ColumnType::Long, Value::Date(days)) if self.unit().is_some() || self.provenance != Provenance::Load => {
+                self.count_of_time(days.into(), DAY_NANOS).map(Cell::Long)
             }
             (ColumnType::Long, Value::Date(number) | Value::Symbol(_, number)) => Ok(Cell::Long(number.into())),
             (ColumnType::Long, _) => self.plain_number(value, text()).and_then(|it| long(&it)).map(Cell::Long),
@@ -201,19 +220,53 @@ impl Input {
         if let Some(ValueFormat::Epoch(unit)) = self.format { Some(unit) } else { None }
     }
 
-    /// What a long column stores of a time. Files of one table often differ in their units, so a load needs the column's.
-    fn count_of_time(&self, count: i64, unit: TimeUnit) -> std::result::Result<i64, Expected> {
-        let nanos = |unit: TimeUnit| i128::from(unit.millis(1_000_000));
-        match self.unit() {
-            Some(wanted) => (i128::from(count) * nanos(unit))
-                .div_euclid(nanos(wanted))
-                .try_into()
-                .map_err(|_| "a time whose count in the column's unit fits a long"),
-            None if self.provenance == Provenance::Load => Err(
+    /// What a number stores of a time whose `unit` has so many nanoseconds. Without a `format`, a stream keeps to its first unit. Files
+    /// have no first, so a load needs the `format`.
+    fn count_of_time(&self, count: i64, unit: u64) -> std::result::Result<i64, Expected> {
+        let nanos = i128::from(count) * i128::from(unit);
+        let count_in = |wanted: u64| {
+            let count = nanos.checked_div_euclid(wanted.into()).and_then(|it| it.try_into().ok());
+            count.ok_or("a time whose count in the column's unit fits a long")
+        };
+        match (self.unit(), self.settled_unit) {
+            (Some(wanted), _) => count_in(wanted.nanos()),
+            _ if self.provenance == Provenance::Load => Err(
                 "a number, not a time; make the column a timestamp, or give it the format epoch_s, epoch_ms, epoch_us or epoch_ns",
             ),
-            None => Ok(count),
+            (_, Some(settled)) if settled == unit => Ok(count),
+            (_, Some(settled))
+                if (self.identifies || settled == DAY_NANOS) && nanos.checked_rem(settled.into()) != Some(0) =>
+            {
+                Err("a time that is whole in the unit of the column's first times; read finer ones into a new column")
+            }
+            (_, Some(settled)) => count_in(settled),
+            (_, None) => {
+                self.first_unit.get_or_init(|| unit);
+                Ok(count)
+            }
         }
+    }
+
+    /// The nanoseconds that [`Self::time`] drops. `None` if the value is no time, or is loaded and written in milliseconds.
+    fn nanos<'a>(&self, value: Value, text: impl Fn() -> Cow<'a, str>) -> Option<i64> {
+        let of_number =
+            |unit: TimeUnit, number: &str| unit.read_nanos(number).filter(|it| *it != 0 || unit != TimeUnit::Milli);
+        let nanos = match (value, &self.format) {
+            (Value::Time(count, unit) | Value::ConnectTime(count, unit), _) => {
+                of_number(unit, itoa::Buffer::new().format(count))
+            }
+            (Value::FarTime(count), _) => of_number(TimeUnit::Micro, itoa::Buffer::new().format(count)),
+            (_, Some(ValueFormat::Pattern(pattern))) => pattern.read_nanos(&text()),
+            _ => {
+                let (time, text) = (self.time(value, &text).ok()?, text());
+                match self.unit().into_iter().chain(TimeUnit::ALL).find(|unit| unit.read(&text) == Some(time)) {
+                    Some(unit) => of_number(unit, &text),
+                    None => time_text::read_nanos(&text),
+                }
+            }
+        };
+        // Only a load may have a version that a query has rounded.
+        nanos.or((self.provenance != Provenance::Load).then_some(0))
     }
 
     /// Applies a number's `format` to the text of a string. The record's own numbers have no separators.

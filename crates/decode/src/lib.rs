@@ -21,6 +21,7 @@ mod ids;
 mod json;
 mod kafka_key;
 mod key_values;
+mod nanos;
 mod numbers;
 mod protobuf;
 mod references;

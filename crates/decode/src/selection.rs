@@ -6,6 +6,7 @@ use baton_types::{
     shaping::{Decoding, FieldNames, Found, PathStep},
 };
 use hashbrown::HashMap;
+use std::{cell::Cell, collections::BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(u32);
@@ -101,6 +102,27 @@ pub struct Selection {
     pub cluster_decoding: Decoding,
     /// If so, each map gets the member [`crate::MAP_MARK`], and a record that stands for a decimal gives that.
     pub is_for_inference: bool,
+    /// If this is set, a record that stands for a number or a date gives what a column of this type would take of it.
+    pub scalars_for: Option<ColumnType>,
+    /// See [`baton_types::shaping::Conventions::exact_names`]. They must be set before any path is added.
+    pub exact_names: BTreeSet<String>,
+    /// The names of one letter that an object had in both cases, and those for which the other case has stood in.
+    pub letters_in_both_cases: Letters,
+    pub letters_stood_in_for: Letters,
+}
+
+/// A set of letters of ASCII.
+#[derive(Default)]
+pub struct Letters(Cell<u128>);
+
+impl Letters {
+    fn insert(&self, letter: u8) {
+        self.0.set(self.0.get() | 1 << letter);
+    }
+
+    pub fn names(&self) -> BTreeSet<String> {
+        (b'A'..=b'z').filter(|letter| self.0.get() & 1 << letter != 0).map(|it| char::from(it).into()).collect()
+    }
 }
 
 impl Selection {
@@ -111,6 +133,10 @@ impl Selection {
             decoding,
             cluster_decoding: decoding,
             is_for_inference: false,
+            scalars_for: None,
+            exact_names: BTreeSet::new(),
+            letters_in_both_cases: Letters::default(),
+            letters_stood_in_for: Letters::default(),
         }
     }
 
@@ -127,10 +153,12 @@ impl Selection {
 
     /// The child of `parent` that `step` leads to, which is added if it is new.
     fn child(&mut self, parent: NodeId, step: &PathStep) -> NodeId {
-        let (new, decoding) = (NodeId(self.nodes.len() as u32), self.decoding);
-        let parent = self.node_mut(parent);
+        let new = NodeId(self.nodes.len() as u32);
+        let parent = &mut self.nodes[parent.index()];
         let child = match step {
-            PathStep::Member(name) => parent.members.add(name, new, decoding),
+            PathStep::Member(name) => {
+                parent.members.add(name, new, self.decoding < Decoding::V0_4 || self.exact_names.contains(name))
+            }
             PathStep::Element(index) => parent.element(*index).unwrap_or_else(|| {
                 parent.elements.push((*index, new));
                 new
@@ -219,7 +247,22 @@ impl Selection {
 
     /// The places of all of an object's fields.
     pub fn fields<'a>(&self, parent: NodeId, names: impl Iterator<Item = &'a [u8]>) -> Vec<Place> {
-        let ids = self.node(parent).members.resolve(names);
+        let (members, names) = (&self.node(parent).members, Vec::from_iter(names));
+        let ids = members.resolve(names.iter().copied());
+        let letters = names.iter().filter_map(|name| if let [letter @ ..=b'z'] = **name { Some(letter) } else { None });
+        let has_letter = letters.fold(0_u128, |all, letter| all | 1 << letter);
+        for (name, id) in names.iter().zip(&ids) {
+            if let [letter] = **name
+                && letter.is_ascii_alphabetic()
+                && let Some(Found::Folded(_)) = members.find(name, &mut Vec::new())
+            {
+                let letters = if id.is_some() { &self.letters_stood_in_for } else { &self.letters_in_both_cases };
+                let own = letter ^ (b'a' - b'A');
+                if id.is_some() || has_letter & 1 << own != 0 {
+                    letters.insert(own);
+                }
+            }
+        }
         ids.into_iter().map(|id| id.map_or(Place::UNWANTED, |id| self.place(id))).collect()
     }
 

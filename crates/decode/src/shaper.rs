@@ -8,6 +8,7 @@ use crate::{
     ids::{EachId, RowGate, id_of},
     json::JsonDecoder,
     kafka_key::{self, Deletions, KeyEvidence, Run, Values},
+    nanos::WithTwins,
     rejection::{Rejection, Result},
     schema,
     selection::Selection,
@@ -18,11 +19,11 @@ use crate::{
 use arrow_array::RecordBatch;
 use baton_segment::{Head, RowBuffer, RowValue, Rows};
 use baton_types::{
-    Format, KeysShown, Millis, Offset, SpecError, TIME, TableSpec,
+    Format, KeysShown, Millis, Offset, Partition, SpecError, TIME, TableSpec,
     convert::TimeUnit,
     dedupe::{EventId, IdKey},
-    keyed::WITHOUT_VALUE,
-    shaping::{DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
+    keyed::{RANK_COLUMNS, WITHOUT_VALUE},
+    shaping::{Conventions, DeclaredColumn, Decoding, Envelope, EnvelopeField, Origin, PathStep, parse_path},
 };
 
 /// Records are staged until they have this many rows, or bytes, and are then evaluated and stored together. More would not
@@ -31,6 +32,9 @@ const BATCH_ROWS: usize = RowBuffer::ROWS;
 const BATCH_BYTES: usize = 1 << 20;
 /// Further into a record, the processor fetches ahead by itself.
 const PREFETCHED_BYTES: usize = 1 << 10;
+
+const FINER_KEY: &str = "a key keeps only milliseconds, and this time is finer; make the key of a string or a long that reads it, \
+    or drop the digits with \"as\": \"MILLIS_TO_TIMESTAMP(TIMESTAMP_TO_MILLIS(...))\"";
 
 /// One record to decode, with what is known of it besides its payload.
 #[derive(Clone, Copy)]
@@ -89,7 +93,7 @@ pub struct Shaper {
 
 /// All of a [`Shaper`] that does not depend on the records' format.
 pub(crate) struct Table {
-    /// One for each declared column.
+    /// One for each declared column, and then one for each twin.
     inputs: Vec<Input>,
     decoding: Decoding,
     /// By input: its position in `Rows`, unless it is not stored as it was read.
@@ -103,6 +107,13 @@ pub(crate) struct Table {
     ranking: Vec<(Located, String)>,
     /// The columns of the key alone.
     key: Vec<Located>,
+    /// The twins of [`Conventions::exact_times`], with their columns' names.
+    exact_times: Vec<(Located, String)>,
+    /// The twin of the version.
+    version_nanos: Option<Located>,
+    /// The positions of [`RANK_COLUMNS`] in `Rows`, if they are to be filled.
+    rank_fields: Option<[usize; 3]>,
+    partition: Partition,
     /// While this is set, it gets a hash of each row's key, with the position of the row's record.
     pub noted_keys: Option<Vec<(usize, EventId)>>,
     /// The position of a record's first row.
@@ -163,6 +174,30 @@ impl Shaper {
         };
         self.table.identity = Some((key, columns.iter().map(locate).collect()));
         self
+    }
+
+    /// Says which of the table's partitions the records are from.
+    pub fn in_partition(mut self, partition: Partition) -> Self {
+        self.table.set_partition(partition);
+        self.deletions.iter_mut().for_each(|it| it.set_partition(partition));
+        self
+    }
+
+    /// What the records so far have shown, and `spec` has not settled. Their rows may be others once it has.
+    pub fn new_conventions(&self, spec: &TableSpec) -> Conventions {
+        let Table { inputs, selection, .. } = &self.table;
+        if selection.cluster_decoding < Decoding::V0_4_1 {
+            return Conventions::default();
+        }
+        let unit = |(column, input): (&DeclaredColumn, &Input)| Some((column.name.clone(), *input.first_unit.get()?));
+        let units = spec.columns.declared().iter().zip(inputs).filter_map(unit).collect();
+        Conventions { units, exact_names: selection.letters_in_both_cases.names(), ..Conventions::default() }
+    }
+
+    /// A name that has been given the value of a field which other records show to be another.
+    pub fn mistaken_name(&self) -> Option<String> {
+        let selection = &self.table.selection;
+        selection.letters_in_both_cases.names().intersection(&selection.letters_stood_in_for.names()).next().cloned()
     }
 
     /// Goes on after records whose [`KeyEvidence::last`] was this.
@@ -280,11 +315,20 @@ impl Table {
         let decoding = if provenance == Provenance::Load { Decoding::NEWEST } else { spec.decoding };
         let positions: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
         let field_of = |column: &DeclaredColumn| positions.get(column.stored_name()).copied().filter(|_| column.stored);
-        let columns = spec.columns.declared();
-        let formulas = Formulas::bind(&spec.formulas, columns, field_of)?;
+        let version = spec.timestamp_version().filter(|_| zones >= Decoding::V0_4_1).map(|it| &it.name);
+        let all = WithTwins::new(spec, spec.conventions.exact_times.iter().chain(version).cloned().collect());
+        let (columns, declared) = (&all.columns, spec.columns.declared());
+        let formulas = Formulas::bind(&all.formulas, columns, field_of)?;
+        let locate_twin = |name: &String| Some(formulas.locate(all.twin_of(name)?));
+        let exact_times = spec.conventions.exact_times.iter().filter_map(|it| Some((locate_twin(it)?, it.clone())));
+        let (exact_times, version_nanos) = (exact_times.collect(), version.and_then(locate_twin));
+        let rank_fields = Vec::from_iter(RANK_COLUMNS.iter().filter_map(|it| Some(*positions.get(it)? as usize)));
+        let mut identifying = spec.needed_for(&spec.key.iter().cloned().collect());
+        identifying.extend(spec.id_columns().into_iter().map(|it| &*it.name));
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::new(decoding), Vec::new());
         selection.cluster_decoding = zones;
-        for (input, column) in columns.iter().enumerate() {
+        selection.exact_names.clone_from(&spec.conventions.exact_names);
+        for (input, column) in declared.iter().chain(all.originals.iter().map(|it| &declared[*it])).enumerate() {
             let is_computed = column.sql.is_some();
             let origin = match spec.origin_of(column)? {
                 Origin::Envelope(_) if provenance != Provenance::Kafka => {
@@ -298,6 +342,11 @@ impl Table {
                 provenance,
                 format: column.value_format()?.map(|it| it.by(zones)),
                 label: column.from.clone().unwrap_or_else(|| spec.field_of(&column.name).into()),
+                is_twin: input >= declared.len(),
+                twin: all.twin_of(&columns[input].name),
+                settled_unit: spec.conventions.units.get(&column.name).copied(),
+                first_unit: Default::default(),
+                identifies: identifying.contains(&*column.name),
             });
             match origin {
                 _ if is_computed && !formulas.read(input) => {}
@@ -325,6 +374,10 @@ impl Table {
             time,
             ranking: Vec::new(),
             key: Vec::new(),
+            exact_times,
+            version_nanos,
+            rank_fields: rank_fields.try_into().ok().filter(|_| zones >= Decoding::V0_4_1),
+            partition: Partition(0),
             noted_keys: None,
             first_position: 0,
             stage: Stage::default(),
@@ -354,6 +407,10 @@ impl Table {
     ) -> std::result::Result<Self, SpecError> {
         let table = Self::new(of_keys, rows, Provenance::Kafka, keyed.decoding)?.ranking_like(keyed, of_keys);
         Ok(Self { first_position: WITHOUT_VALUE as u64, ..table })
+    }
+
+    pub(crate) fn set_partition(&mut self, partition: Partition) {
+        self.partition = partition;
     }
 
     /// The offset and a hash of the key of each row that the records give. It stores nothing.
@@ -426,19 +483,21 @@ impl Table {
 
     /// Computes the ids of the staged rows.
     fn identify(&mut self, records: &[Record]) {
-        let Self { identity: Some((key, columns)), ids, stage, formulas, .. } = self else { return };
+        let Self { identity: Some((key, columns)), ids, stage, formulas, exact_times, .. } = self else { return };
         ids.clear();
         ids.extend(stage.rows.iter().enumerate().map(|(row, staged)| {
             let cells = columns.iter().map(|column| formulas.cell(stage, row, *column));
+            let cells = cells.chain(nanos_if_any(exact_times, formulas, stage, row));
             id_of(*key, cells, records[staged.record].payload, &stage.scratch)
         }));
     }
 
     /// `first` is the position of the first of the staged `records`.
     fn note_keys(&mut self, records: &[Record], first: usize) {
-        let Self { noted_keys: Some(noted), key, stage, formulas, .. } = self else { return };
+        let Self { noted_keys: Some(noted), key, stage, formulas, exact_times, .. } = self else { return };
         noted.extend(stage.rows.iter().enumerate().filter(|(_, it)| !it.is_filtered).filter_map(|(row, staged)| {
             let cells = key.iter().map(|column| formulas.cell(stage, row, *column));
+            let cells = cells.chain(nanos_if_any(exact_times, formulas, stage, row));
             Some((
                 first + staged.record,
                 id_of(IdKey::default(), cells, records[staged.record].payload, &stage.scratch)?,
@@ -493,6 +552,11 @@ impl Table {
         };
         let is_too_old = |row| -> Result<bool> {
             self.ranking.iter().try_for_each(|column| needed(row, column).map(drop))?;
+            for (twin, name) in self.exact_times.iter().filter(|_| !self.key.is_empty()) {
+                if matches!(self.formulas.cell(stage, row, *twin), Cell::Long(1..)) {
+                    return Err(Rejection::new(FINER_KEY).within(name));
+                }
+            }
             let time = self.time.as_ref().map(|time| needed(row, time)).transpose()?;
             // The row of a record without a value has no time of its own.
             Ok(self.first_position != WITHOUT_VALUE as u64
@@ -544,6 +608,15 @@ impl Table {
             for (field, cell) in self.formulas.stored_cells(row) {
                 to.set(field, value_of(cell));
             }
+            if let Some([nanos, logged_at, partition]) = self.rank_fields {
+                if let Some(twin) = self.version_nanos {
+                    to.set(nanos, value_of(self.formulas.cell(stage, row, twin)));
+                }
+                if let Some(time @ 1..) = record.envelope.and_then(|it| it.timestamp) {
+                    to.set(logged_at, RowValue::Long(time));
+                    to.set(partition, RowValue::Long(self.partition.0.into()));
+                }
+            }
             let element = (row - staged.start) as u64;
             to.end_row(
                 Offset(record.offset.0 + if self.is_numbered { element } else { 0 }),
@@ -552,6 +625,19 @@ impl Table {
         }
         checked.map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
     }
+}
+
+/// What these `twins` add to a staged row's id. That is nothing if all its times are whole milliseconds.
+fn nanos_if_any(
+    twins: &[(Located, String)],
+    formulas: &Formulas,
+    stage: &Stage,
+    row: usize,
+) -> impl Iterator<Item = Cell> {
+    let nanos =
+        twins.iter().map(move |(twin, _)| if let Cell::Long(it) = formulas.cell(stage, row, *twin) { it } else { 0 });
+    let has_any = nanos.clone().any(|it| it != 0);
+    nanos.filter(move |_| has_any).map(Cell::Long)
 }
 
 /// Of a header that is given twice, the last counts.

@@ -67,7 +67,7 @@ impl Parser {
             LogPartition::Builtin => Shaper::for_files(spec, rows),
             LogPartition::Kafka { .. } => Shaper::new(spec, rows, schemas),
         };
-        let mut shaper = shaper.map_err(|error| Error::Input(error.0))?;
+        let mut shaper = shaper.map_err(|error| Error::Input(error.0))?.in_partition(partition);
         if let Some(key) = id_key {
             shaper = shaper.identifying(spec, &spec.id_columns(), key);
         }

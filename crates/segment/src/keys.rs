@@ -5,7 +5,7 @@
 use crate::{BLOCK, Column, Error, Kind, Result, Section, Segment};
 use baton_types::{
     TableSpec,
-    keyed::{ALL_BUCKETS, BUCKET, POSITION},
+    keyed::{ALL_BUCKETS, BUCKET, POSITION, RANK_COLUMNS},
 };
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -94,6 +94,19 @@ impl Section {
         Ok(numbers)
     }
 
+    /// The values of `rows` in a column of longs.
+    pub fn read_longs(&self, name: &str, rows: &[u32]) -> Result<Vec<Option<i64>>> {
+        let Some(column) = self.column(name)? else { return Ok(vec![None; rows.len()]) };
+        let are_known =
+            Vec::from_iter(rows.iter().map(|row| !column.has_nulls() || column.get(*row as usize).is_some()));
+        Ok(column
+            .read_checked(rows)?
+            .into_iter()
+            .zip(are_known)
+            .map(|(long, is_known)| is_known.then_some(long))
+            .collect())
+    }
+
     /// Visits each of `rows`, which must ascend, with the hash of its key.
     pub fn hash_keys(&self, key: &[String], rows: &[u32], mut visit: impl FnMut(u32, KeyHash)) -> Result<()> {
         /// Bounds the memory for long keys.
@@ -113,6 +126,10 @@ impl Segment {
     pub fn verify_changes(&self, spec: &TableSpec) -> Result<()> {
         for section in self.sections().iter().filter(|_| spec.has_key()) {
             spec.version.iter().try_for_each(|name| section.full_column(name).map(drop))?;
+            let [_, logged_at, _] = RANK_COLUMNS;
+            if section.column(logged_at)?.is_some() {
+                return Err(Error::Input(format!("only Kafka's records have {logged_at}")));
+            }
             let rows: Vec<_> = (0..section.rows() as u32).collect();
             let buckets = section.full_column(BUCKET)?.read_checked(&rows)?;
             let mut is_right = section.full_column(POSITION)?.min() >= 0;

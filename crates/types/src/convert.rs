@@ -77,13 +77,31 @@ impl TimeUnit {
 
     /// Rounds down to a millisecond. `None` if `number` is not a decimal number, or is far too large.
     pub fn read(self, number: &str) -> Option<Millis> {
-        let places = match self {
+        shift_decimal(number, self.places()).map(|it| it.floor)
+    }
+
+    /// The nanoseconds that [`Self::read`] drops. After 2261, these are whole microseconds.
+    pub fn read_nanos(self, number: &str) -> Option<i64> {
+        let below = |digits: u32| {
+            let count = shift_decimal(number, self.places() + i64::from(digits))?.floor;
+            Some(count.rem_euclid(10_i64.pow(digits)) * 10_i64.pow(6 - digits))
+        };
+        below(6).or_else(|| below(3))
+    }
+
+    /// How many nanoseconds it has.
+    pub fn nanos(self) -> u64 {
+        self.millis(1_000_000).unsigned_abs()
+    }
+
+    /// It has ten to the power of this many milliseconds.
+    fn places(self) -> i64 {
+        match self {
             Self::Second => 3,
             Self::Milli => 0,
             Self::Micro => -3,
             Self::Nano => -6,
-        };
-        shift_decimal(number, places).map(|it| it.floor)
+        }
     }
 }
 

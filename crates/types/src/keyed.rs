@@ -8,6 +8,7 @@ use crate::{
     TableId, TableSpec, Tombstones, Version,
     dedupe::IdKey,
     scan::{Expr, Filter},
+    shaping::Decoding,
     table::require,
 };
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ pub const BUCKET: &str = "__bucket";
 pub const POSITION: &str = "__position";
 /// The [`POSITION`] of the row that stands for a Kafka record without a value. That row has only a key.
 pub const WITHOUT_VALUE: i64 = -1;
+/// The hidden columns of a table with a `version`, in its changes, bases and deletions: the nanoseconds by which a timestamp is beyond
+/// its millisecond, and the timestamp and the partition of a Kafka record. They are null before format 10.
+pub const RANK_COLUMNS: [&str; 3] = ["__nanos", "__logged_at", "__partition"];
 
 /// The keys whose [`BUCKET`] is in this range.
 pub type Buckets = Range<u16>;
@@ -218,6 +222,9 @@ impl TableSpec {
         let mut spec = self.with_layout(self.layout_of_winners()).without_key();
         if spec.column(TIME).is_none() {
             spec.columns.push(Column { name: TIME.into(), kind: ColumnType::Timestamp });
+        }
+        for name in RANK_COLUMNS.into_iter().filter(|_| self.version.is_some() && self.decoding >= Decoding::V0_4_1) {
+            spec.columns.push(Column { name: name.into(), kind: ColumnType::Long });
         }
         spec
     }

@@ -3,10 +3,10 @@
 use crate::{
     ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
     dedupe::Dedupe,
-    format::{Since0_3, Since0_3_1, Since0_4},
+    format::{Since0_3, Since0_3_1, Since0_4, Since0_4_1},
     sample::{self, Ladder},
     scan::Filter,
-    shaping::{Columns, DeclaredColumn, Decoding, Formula},
+    shaping::{Columns, Conventions, DeclaredColumn, Decoding, Formula},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
 use arrow_schema::Schema;
@@ -109,6 +109,9 @@ pub struct TableSpec {
     /// By topic: the identity of the topic that its `start_offsets` count in.
     #[serde(skip)]
     pub start_topics: BTreeMap<String, u64>,
+    /// The catalog sets these too.
+    #[serde(skip)]
+    pub conventions: Conventions,
 }
 
 fn default_chunk() -> Span {
@@ -139,6 +142,8 @@ struct HiddenFields {
     start_topics: BTreeMap<String, u64>,
     #[serde(with = "Since0_4")]
     deleted_filter: Option<Arc<Filter>>,
+    #[serde(with = "Since0_4_1")]
+    conventions: Conventions,
 }
 
 impl Serialize for TableSpec {
@@ -154,6 +159,7 @@ impl Serialize for TableSpec {
             decoding: self.decoding,
             start_topics: self.start_topics.clone(),
             deleted_filter: self.deleted_filter.clone(),
+            conventions: self.conventions.clone(),
         };
         if Format::is_being_checked() {
             // Each node works out what a plain summary means from its text, so that meaning is checked too.
@@ -171,7 +177,16 @@ impl<'de> Deserialize<'de> for TableSpec {
         }
         let (
             text,
-            HiddenFields { summaries, formulas, start_offsets, credentials, decoding, start_topics, deleted_filter },
+            HiddenFields {
+                summaries,
+                formulas,
+                start_offsets,
+                credentials,
+                decoding,
+                start_topics,
+                deleted_filter,
+                conventions,
+            },
         ) = <(String, _)>::deserialize(from)?;
         let mut spec: Self = serde_json::from_str(&text).map_err(serde::de::Error::custom)?;
         for (summary, compiled) in spec.summaries.iter_mut().zip(summaries) {
@@ -182,6 +197,7 @@ impl<'de> Deserialize<'de> for TableSpec {
         spec.decoding = decoding;
         spec.start_topics = start_topics;
         spec.deleted_filter = deleted_filter;
+        spec.conventions = conventions;
         spec.source.credentials = credentials.into();
         Ok(spec)
     }

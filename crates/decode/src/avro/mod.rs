@@ -84,7 +84,11 @@ impl Walk<'_, '_> {
     /// Reads a value of a rare or nested type. These are kept out of [`Self::value`], which is inlined.
     fn other(&mut self, id: TypeId, place: Place, depth: usize) -> Result<()> {
         let value = match &self.types[id] {
-            Type::VariableDecimal(_) if self.to.wants_scalar(place) || self.to.selection.is_for_inference => {
+            Type::VariableDecimal(_)
+                if self.to.wants_scalar(place)
+                    || self.to.selection.is_for_inference
+                    || self.to.selection.scalars_for.is_some() =>
+            {
                 let scale = self.from.zigzag()?;
                 let text = scaled_decimal(&self.to.record[self.bytes(None)?], scale)?;
                 Value::Decimal(self.to.copy(text.as_bytes())?)

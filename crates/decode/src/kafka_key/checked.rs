@@ -15,8 +15,8 @@ use crate::{
 };
 use baton_segment::Rows;
 use baton_types::{
-    KeyFindings, KeyFormat, KeyFormats, KeyReading, KeyReadings, KeysShown, Millis, Offset, SpecError, TableSpec,
-    Tombstones, shaping::Decoding,
+    KeyFindings, KeyFormat, KeyFormats, KeyReading, KeyReadings, KeysShown, Millis, Offset, Partition, SpecError,
+    TableSpec, Tombstones, shaping::Decoding,
 };
 use std::collections::BTreeMap;
 
@@ -167,6 +167,10 @@ impl Checked {
 }
 
 impl Deletions for Checked {
+    fn set_partition(&mut self, partition: Partition) {
+        self.readers.iter_mut().for_each(|(_, table)| table.set_partition(partition));
+    }
+
     fn go_on_from(&mut self, shown: KeysShown) {
         self.evidence.last = KeysShown { formats: None, findings: shown.as_findings(self.declared.format), ..shown };
         self.evidence.first = self.evidence.last;

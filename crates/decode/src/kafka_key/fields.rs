@@ -135,26 +135,43 @@ impl KeyFields {
         if self.reads_nothing() {
             return Ok(false);
         }
-        let tokens = self.parser.tokens(format, to)?;
-        // Kafka Connect wraps a key together with its schema.
-        let key = member(&tokens, "schema", to).and(member(&tokens, "payload", to)).unwrap_or(&tokens);
-        let mut at =
-            |path: &Vec<Step>| path.iter().try_fold(key, |value, step| follow(value, step, to, &mut self.folded_name));
-        let find = |input: &KeyInput| match key.first()? {
-            Value::Object { .. } => input.paths.iter().find_map(&mut at),
-            _ => self.takes_scalars.then_some(key),
-        };
-        let found: Vec<_> = self.inputs.iter().map(find).collect();
-        self.parser.check_message(format, key, &found, to)?;
-        for (input, value) in
-            self.inputs.iter().zip(&found).filter_map(|(input, value)| Some((input.position, (*value)?)))
-        {
-            let converted = to.inputs[input].convert(value, to.record, &mut to.stage.scratch);
-            to.add_cell(input, converted);
+        let tokens = self.parser.tokens(format, None, to)?;
+        let found: Vec<_> = (0..self.inputs.len()).map(|input| self.find(input, &tokens, to)).collect();
+        self.parser.check_message(format, unwrapped(&tokens, to), &found, to)?;
+        let has_schema = matches!(format, KeyFormat::LikeValues | KeyFormat::AvroFields);
+        for (input, mut value) in found.iter().copied().enumerate() {
+            let (position, scalars) = (self.inputs[input].position, &mut Vec::new());
+            // A record may stand for a decimal or a date, and so may the whole key.
+            let kind = to.inputs[position].kind;
+            if has_schema && !kind.is_nested() && matches!(value, None | Some([Value::Object { .. }, ..])) {
+                *scalars = self.parser.tokens(format, Some(kind), to)?;
+                value = self.find(input, scalars, to);
+            }
+            let Some(value) = value else { continue };
+            for position in [position].into_iter().chain(to.inputs[position].twin) {
+                let converted = to.inputs[position].convert(value, to.record, &mut to.stage.scratch);
+                to.add_cell(position, converted);
+            }
         }
         let values = || found.iter().flatten();
         Ok(values().enumerate().any(|(i, value)| values().take(i).any(|other| std::ptr::eq(*value, *other))))
     }
+
+    /// The value that a Kafka key has for one of the `inputs`.
+    fn find<'a>(&mut self, input: usize, tokens: &'a [Value], of: &Writer) -> Option<&'a [Value]> {
+        let key = unwrapped(tokens, of);
+        let at =
+            |path: &Vec<Step>| path.iter().try_fold(key, |value, step| follow(value, step, of, &mut self.folded_name));
+        match key.first()? {
+            Value::Object { .. } => self.inputs[input].paths.iter().find_map(at),
+            _ => self.takes_scalars.then_some(key),
+        }
+    }
+}
+
+/// Kafka Connect wraps a key together with its schema.
+fn unwrapped<'a>(key: &'a [Value], of: &Writer) -> &'a [Value] {
+    member(key, "schema", of).and(member(key, "payload", of)).unwrap_or(key)
 }
 
 fn member<'a>(value: &'a [Value], name: &str, of: &Writer) -> Option<&'a [Value]> {

@@ -14,7 +14,7 @@ pub use checked::keys_that_name_schemas;
 
 use crate::{Decoder, Outcome, Record, RowGate, Schemas, shaper::Table};
 use baton_segment::Rows;
-use baton_types::{KeyFormat, KeyFormats, KeysShown, SpecError, TableSpec, Tombstones, shaping::Decoding};
+use baton_types::{KeyFormat, KeyFormats, KeysShown, Partition, SpecError, TableSpec, Tombstones, shaping::Decoding};
 
 /// A record without a value whose Kafka key could be read in a way that deletes the wrong row. It must wait until more is known.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -62,6 +62,8 @@ pub(crate) struct Values<'a, 'g> {
 
 /// Makes rows of the records without a value, by what those with values show. Pushing returns how many records were taken in time.
 pub(crate) trait Deletions: Send {
+    /// Rows have their partitions from [`Decoding::V0_4_1`] on.
+    fn set_partition(&mut self, _partition: Partition) {}
     fn go_on_from(&mut self, shown: KeysShown);
     fn evidence(&self) -> KeyEvidence;
     fn push_values(&mut self, rows: &mut Rows, run: Run, values: Values) -> usize;

@@ -10,7 +10,7 @@ use crate::{
     value::{Text, Value, members, write_json},
     writer::Writer,
 };
-use baton_types::{KeyFormat, RecordFormat, SpecError, TableSpec, shaping::PathStep};
+use baton_types::{ColumnType, KeyFormat, RecordFormat, SpecError, TableSpec, shaping::PathStep};
 
 pub struct KeyParser {
     everything: Selection,
@@ -40,8 +40,14 @@ impl KeyParser {
         Ok(Self { everything, json: JsonDecoder::default(), like_values, avro_fields, defaults })
     }
 
-    /// The tokens of the Kafka key that is the writer's record.
-    pub fn tokens(&mut self, format: KeyFormat, to: &mut Writer) -> Result<Vec<Value>> {
+    /// The tokens of the Kafka key that is the writer's record. See [`Selection::scalars_for`].
+    pub fn tokens(
+        &mut self,
+        format: KeyFormat,
+        scalars_for: Option<ColumnType>,
+        to: &mut Writer,
+    ) -> Result<Vec<Value>> {
+        self.everything.scalars_for = scalars_for;
         let (key, expected) = (to.record, || Rejection::new(format_args!("expected {format}")));
         let whole = &mut Writer { selection: &self.everything, inputs: &[], stage: to.stage, ..*to };
         match format {

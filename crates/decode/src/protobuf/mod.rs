@@ -273,17 +273,27 @@ impl Walk<'_, '_> {
         let (message, depth) = (&self.schema.messages[id], deeper(depth)?);
         let first = self.split(message, parts, depth)?;
         match message.meaning {
-            Meaning::Object if let Some(scalar) = message.scalar.filter(|_| self.to.wants_scalar(place)) => {
+            Meaning::Object
+                if let Some(scalar) = message
+                    .scalar
+                    .filter(|_| self.to.wants_scalar(place) || self.to.selection.scalars_for.is_some()) =>
+            {
                 let parts = [1, 2, 3].map(|number| {
                     let is_it = |it: &&Entry| message.fields[it.field as usize].number == number;
                     self.entries[first..].iter().rfind(is_it).copied().unwrap_or(Entry::DEFAULT)
                 });
                 let Writer { record, selection, inputs, .. } = *self.to;
+                let value_for = |kind, scratch: &mut _| {
+                    scalar.value(kind, parts.map(|it| it.bits as i64), &record[parts[0].range()], scratch)
+                };
+                if let Some(kind) = selection.scalars_for {
+                    let value = value_for(kind, &mut self.to.stage.scratch)?;
+                    self.to.scalar(place, value);
+                }
                 for &input in &selection.node(place.node).inputs {
                     let (column, scratch) = (&inputs[input], &mut self.to.stage.scratch);
-                    let value =
-                        scalar.value(column.kind, parts.map(|it| it.bits as i64), &record[parts[0].range()], scratch);
-                    let cell = value.and_then(|value| column.convert(&[value], record, scratch));
+                    let cell =
+                        value_for(column.kind, scratch).and_then(|value| column.convert(&[value], record, scratch));
                     self.to.add_cell(input, cell);
                 }
             }

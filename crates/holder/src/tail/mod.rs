@@ -13,7 +13,7 @@ use baton_catalog::TailEntry;
 use baton_segment::{Error, LABEL, Rows, Section, Segment};
 use baton_types::{
     DRAW, FileLimits, Intervals, Millis, OFFSET, Offsets, SegmentMeta, TIME, TableSpec,
-    keyed::{BUCKET, POSITION},
+    keyed::{BUCKET, POSITION, RANK_COLUMNS},
 };
 use std::sync::Arc;
 
@@ -106,7 +106,7 @@ pub fn limit_output(rows: &mut Rows, batches: &[Arc<TailBatch>]) {
 /// hears of its new column, and writing the rows again by the old definition would drop that column.
 pub fn known_section<'a>(spec: &TableSpec, segment: &'a Segment) -> Result<&'a Section, Error> {
     let section = &segment.sections()[0];
-    let hidden = [TIME, OFFSET, DRAW, LABEL, BUCKET, POSITION];
+    let hidden = [&[TIME, OFFSET, DRAW, LABEL, BUCKET, POSITION][..], &RANK_COLUMNS].concat();
     match section.columns().find(|(name, _)| !hidden.contains(name) && spec.column(name).is_none()) {
         Some((name, _)) => Err(Error::Input(format!("this node has not yet heard of the column {name}"))),
         None => Ok(section),

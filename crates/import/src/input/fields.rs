@@ -8,7 +8,7 @@ use anyhow::ensure;
 use baton_types::{
     TIME, TableSpec,
     number_text::DecimalSign,
-    shaping::{DeclaredColumn, Decoding, FieldNames, Formula, Origin, PathStep, ValueFormat, fold_name},
+    shaping::{DeclaredColumn, FieldNames, Formula, Origin, PathStep, ValueFormat, fold_name},
 };
 use indexmap::{IndexMap, IndexSet};
 use serde_json::value::RawValue;
@@ -105,7 +105,7 @@ impl<'a> Binding<'a> {
         let reads_whole_records = paths.iter().any(Vec::is_empty);
         let (wanted, mut names) = (Vec::from_iter(paths.into_iter().filter_map(first_name)), FieldNames::default());
         for name in &wanted {
-            names.add(name, name, Decoding::NEWEST);
+            names.add(name, name, spec.conventions.exact_names.contains(name));
         }
         let fields = Vec::from_iter(fields);
         let found = names.resolve(fields.iter().map(String::as_bytes));

@@ -1,6 +1,6 @@
 //! Looks keys up in a base's files, where they are. So a table's keys need not fit in memory.
 
-use super::{OpenFiles, Place, changes::Change, section_of};
+use super::{OpenFiles, Place, changes::Change, rank::Rank, section_of};
 use crate::{RowMask, error::Result};
 use baton_segment::{KeyPart, Section, SortedKeys};
 use baton_types::{
@@ -23,37 +23,41 @@ pub(super) fn own_rows(base: &Base, rules: &KeyRules, section: &Section) -> Resu
 
 pub(super) struct BaseKeys<'a> {
     base: &'a Base,
-    /// With each row's version.
-    rows: Vec<SortedKeys<'a, 1>>,
-    /// With each deletion's version and time.
-    deletions: Vec<SortedKeys<'a, 2>>,
+    /// With each row's rank.
+    rows: Vec<SortedKeys<'a, 4>>,
+    /// With each deletion's rank and time.
+    deletions: Vec<SortedKeys<'a, 5>>,
 }
 
 impl<'a> BaseKeys<'a> {
     pub fn open(base: &'a Base, rules: &KeyRules, open: &'a OpenFiles) -> Result<Self> {
         let (version, id) = (rules.version.as_deref().unwrap_or_default(), deletions::layout().sort_by);
-        let rows = base.rows.iter().map(|file| SortedKeys::new(section_of(open, file), &rules.key, [version]));
-        let deletions =
-            base.deletions.iter().map(|file| SortedKeys::new(section_of(open, file), &id, [deletions::VERSION, TIME]));
+        let rows =
+            base.rows.iter().map(|file| SortedKeys::new(section_of(open, file), &rules.key, Rank::columns(version)));
+        let [version, nanos, logged_at, partition] = Rank::columns(deletions::VERSION);
+        let deletions = base
+            .deletions
+            .iter()
+            .map(|file| SortedKeys::new(section_of(open, file), &id, [version, nanos, logged_at, partition, TIME]));
         Ok(Self { base, rows: rows.collect::<Result<_, _>>()?, deletions: deletions.collect::<Result<_, _>>()? })
     }
 
-    /// The version and the place that the base has for the key of a change. The files of its rows must be the first of the replay's.
+    /// The rank and the place that the base has for the key of a change. The files of its rows must be the first of the replay's.
     pub fn find<'k>(
         &mut self,
         change: &Change,
         key: impl Iterator<Item = KeyPart<'k>> + Clone,
-    ) -> Option<(i64, Place)> {
+    ) -> Option<(Rank, Place)> {
         let id = change.id;
         for (file, keys) in (0..).zip(&mut self.rows) {
-            if let Some((row, [version])) = keys.find(key.clone()) {
-                return Some((version, Place { file, row }));
+            if let Some((row, rank)) = keys.find(key.clone()) {
+                return Some((Rank::of(rank), Place { file, row }));
             }
         }
         let parts = [id.high, id.low].map(|half| KeyPart::Number(half as i64));
-        let (_, [version, time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
+        let (_, [rank @ .., time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
         let is_forgotten = time < self.base.forgets_before && change.saved > self.base.committed_at;
-        (!is_forgotten).then_some((version, Place::NONE))
+        (!is_forgotten).then_some((Rank::of(rank).of_deletion(), Place::NONE))
     }
 
     /// Fails if any bytes that have been read have rotted.

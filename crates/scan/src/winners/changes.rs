@@ -1,6 +1,6 @@
 //! Reads the changes of a base's keys from their files, and puts them in the order of their saving.
 
-use super::Place;
+use super::{Place, rank::Rank};
 use crate::{Input, RowMask, error::Result, select::matching_rows};
 use baton_segment::{BLOCK, KeyBatch, KeyHash, KeyPart, Section, Segment};
 use baton_types::{
@@ -22,7 +22,7 @@ use std::{
 pub(super) enum Effect {
     Sets,
     Deletes,
-    /// It has no version of its own, and so wins whenever the key has been seen.
+    /// It has no version of its own, and so takes that of the change that it follows.
     DeletesNewest,
 }
 
@@ -34,20 +34,20 @@ pub(super) struct Change {
     position: i64,
     pub place: Place,
     pub id: EventId,
-    pub version: i64,
+    pub rank: Rank,
     pub effect: Effect,
-    /// Its key's version and place in the base, if those were asked for and the base has the key.
-    pub in_base: Option<(i64, Place)>,
+    /// Its key's rank and place in the base, if those were asked for and the base has the key.
+    pub in_base: Option<(Rank, Place)>,
 }
 
 impl Change {
-    /// Of the changes that agree in this, only that with the highest [rank](Self::rank) can decide what a version shows.
+    /// Of the changes that agree in this, only that with the highest [precedence](Self::precedence) can decide what a version shows.
     fn rivalry(&self) -> (EventId, Version, bool) {
-        (self.id, self.saved, self.effect == Effect::DeletesNewest)
+        (self.id, self.saved, self.effect == Effect::DeletesNewest || self.rank.is_rounded)
     }
 
-    fn rank(&self) -> (Option<i64>, u64, i64) {
-        ((self.effect != Effect::DeletesNewest).then_some(self.version), self.offset, self.position)
+    fn precedence(&self) -> (Option<(i64, u32)>, u64, i64) {
+        ((self.effect != Effect::DeletesNewest).then_some(self.rank.exact_version()), self.offset, self.position)
     }
 }
 
@@ -70,7 +70,7 @@ impl Changes {
         (base, rules): (&Base, &KeyRules),
         (delta, file): (&Delta, u32),
         segment: &Segment,
-        mut in_base: impl FnMut(&Change, &KeyBatch, usize) -> Option<(i64, Place)>,
+        mut in_base: impl FnMut(&Change, &KeyBatch, usize) -> Option<(Rank, Place)>,
     ) -> Result<()> {
         let (section, all_rows) = (&segment.sections()[0], rows_in_buckets(segment, &base.buckets)?);
         let mut deleted = RowMask::default();
@@ -80,7 +80,11 @@ impl Changes {
         }
         in_steps(section, rules, &all_rows, |rows, keys| {
             let (offsets, positions) = (section.read_numbers(OFFSET, rows)?, section.read_numbers(POSITION, rows)?);
-            let versions = rules.version.as_ref().map(|name| section.read_numbers(name, rows)).transpose()?;
+            let ranks = rules
+                .version
+                .as_ref()
+                .map(|name| Rank::read(section, name, rows, delta.partition.is_none()))
+                .transpose()?;
             let (all, mut rivals) = (&mut self.all, HashTable::<usize>::with_capacity(rows.len()));
             for (i, &row) in rows.iter().enumerate() {
                 let (offset, position) = (offsets[i] as u64, positions[i]);
@@ -95,7 +99,10 @@ impl Changes {
                     position,
                     place: Place { file, row },
                     id: id_of(rules.secret, keys.get(i)),
-                    version: versions.as_ref().map_or(0, |versions| versions[i]),
+                    rank: Rank {
+                        is_without_value: position == WITHOUT_VALUE,
+                        ..ranks.as_ref().map_or_else(Rank::default, |ranks| ranks[i])
+                    },
                     effect: match position {
                         WITHOUT_VALUE => Effect::DeletesNewest,
                         _ if deleted.contains(row) => Effect::Deletes,
@@ -107,7 +114,7 @@ impl Changes {
                 match rivals.entry(hash(&change), |at| all[*at].rivalry() == change.rivalry(), |at| hash(&all[*at])) {
                     Entry::Occupied(entry) => {
                         let rival = &mut all[*entry.get()];
-                        if change.rank() >= rival.rank() {
+                        if change.precedence() >= rival.precedence() {
                             *rival = Change { in_base: rival.in_base, ..change };
                         }
                     }
@@ -125,7 +132,8 @@ impl Changes {
         self.all.sort_by_key(|change| bucket_of(change.id));
         for bucket in self.all.chunk_by_mut(|a, b| bucket_of(a.id) == bucket_of(b.id)) {
             // Only a load's rows can tie, and every history has a load's files in the same order.
-            bucket.sort_by_key(|it| (it.saved, it.source, it.offset, it.position));
+            // Its versions with nanoseconds go last, since a rounded one would replace them.
+            bucket.sort_by_key(|it| (it.saved, it.source, it.source == 0 && it.rank.nanos > 0, it.offset, it.position));
             let start = self.buckets.last().map_or(0, |last| last.end);
             self.buckets.push(start..start + bucket.len());
         }

@@ -4,6 +4,7 @@ use super::{
     OpenFiles, Replay,
     base::own_rows,
     changes::{bucket_of, id_of, in_steps, rows_in_buckets},
+    rank::Rank,
     section_of,
 };
 use crate::{Input, error::Result, select::matching_rows};
@@ -21,25 +22,24 @@ use baton_types::{
 impl Replay {
     /// The deletions of a base that has this replay's winners within `kept`. Those that are new get the time `now`.
     pub fn deletions(&self, rules: &KeyRules, open: &OpenFiles, kept: Interval, now: Millis) -> Result<Rows> {
-        let fields = [ID_HIGH, ID_LOW, VERSION, TIME, BUCKET].map(|name| Field { name: name.into(), kind: Kind::Long });
-        let mut all = Rows::with_fields(fields.into()).sorted_by(layout().sort_by);
+        let names = [ID_HIGH, ID_LOW, TIME, BUCKET].into_iter().chain(Rank::columns(VERSION));
+        let fields = names.map(|name| Field { name: name.into(), kind: Kind::Long });
+        let mut all = Rows::with_fields(fields.collect()).sorted_by(layout().sort_by);
         // Without versions, whatever is saved later wins anyway.
         let Some(version) = &rules.version else { return Ok(all) };
         let mut buffer = RowBuffer::for_rows(&all);
-        let mut add = |id: EventId, version, time| {
-            let values = [id.high as i64, id.low as i64, version, time, bucket_of(id).into()];
-            (0..).zip(values).for_each(|(field, value)| buffer.set(field, RowValue::Long(value)));
+        let mut add = |id: EventId, rank: Rank, time| {
+            let values = [id.high as i64, id.low as i64, time, bucket_of(id).into()].map(Some);
+            for (field, value) in values.into_iter().chain(rank.as_deletion()).enumerate() {
+                buffer.set(field, value.map_or(RowValue::Null, RowValue::Long));
+            }
             buffer.end_row(Offset(0), 0);
             if buffer.rows() == RowBuffer::ROWS {
                 all.append(&mut buffer, &[]);
             }
         };
 
-        self.changed_keys
-            .iter()
-            .flatten()
-            .filter(|it| !self.has_row(it.place))
-            .for_each(|it| add(it.id, it.version, now));
+        self.changed_keys.iter().flatten().filter(|it| !self.has_row(it.place)).for_each(|it| add(it.id, it.rank, now));
         for (file, position) in &self.current {
             let (section, winners) = (section_of(open, file), &self.files[*position as usize].1);
             let intervals = Intervals::all().subtract(&kept.into());
@@ -52,9 +52,9 @@ impl Replay {
                     let ids = (0..rows.len()).map(|position| id_of(rules.secret, keys.get(position)));
                     // A base's row that has gone although its key has not changed was erased.
                     let deleted = ids
-                        .zip(section.read_numbers(version, rows)?)
+                        .zip(Rank::read(section, version, rows, false)?)
                         .filter(|(id, _)| still_win || !self.has_changed(*id));
-                    deleted.for_each(|(id, version)| add(id, version, now));
+                    deleted.for_each(|(id, rank)| add(id, rank, now));
                     Ok(())
                 })?;
             }
@@ -62,11 +62,12 @@ impl Replay {
         for file in &self.base.deletions {
             let (section, rows) = (section_of(open, file), rows_in_buckets(&open[file], &self.base.buckets)?);
             let read = |name| section.read_numbers(name, &rows);
-            let (highs, lows, versions, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(VERSION)?, read(TIME)?);
+            let (highs, lows, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(TIME)?);
+            let ranks = Rank::read(section, VERSION, &rows, false)?;
             for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
                 let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
                 if !self.has_changed(id) {
-                    add(id, versions[i], times[i]);
+                    add(id, ranks[i].of_deletion(), times[i]);
                 }
             }
         }

@@ -6,6 +6,7 @@
 mod base;
 mod changes;
 mod deletions;
+mod rank;
 
 use crate::{Input, RowMask, ScanError, error::Result, select::matching_rows};
 use base::{BaseKeys, own_rows};
@@ -17,6 +18,7 @@ use baton_types::{
 };
 use changes::{Change, Changes, Effect, bucket_of, rows_in_buckets};
 use hashbrown::{HashTable, hash_table::Entry};
+use rank::Rank;
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -43,16 +45,50 @@ struct Place {
 }
 
 impl Place {
-    /// That of a deletion which the base has.
+    /// That of a deletion which stands for no row of these files.
     const NONE: Self = Self { file: u32::MAX, row: 0 };
+
+    #[inline]
+    fn is_in(self, masks: &[(FileRef, Arc<RowMask>)]) -> bool {
+        masks.get(self.file as usize).is_some_and(|(_, rows)| rows.contains(self.row))
+    }
 }
 
 /// The change that has won for a key. The key has a row only while the mask of that change's file has it.
 #[derive(Clone, Copy)]
 struct Winner {
     id: EventId,
-    version: i64,
+    rank: Rank,
     place: Place,
+}
+
+impl Winner {
+    /// The winner after one more `change`, or `None` if that has no effect. The `former` comes with whether it has a row.
+    ///
+    /// Partitions are saved in any order, so a record without a value meets the changes of other partitions as if in the order of their timestamps.
+    #[inline]
+    fn after(former: Option<(Self, bool)>, change: &Change) -> Option<Self> {
+        let &Change { id, rank, place, .. } = change;
+        let Some((former, has_row)) = former else {
+            return match change.effect {
+                Effect::DeletesNewest if rank.logged_at == 0 => None,
+                Effect::DeletesNewest => {
+                    Some(Self { id, rank: Rank { version: i64::MIN, ..rank }, place: Place::NONE })
+                }
+                _ => Some(Self { id, rank, place }),
+            };
+        };
+        let is_overtaken = rank.was_overtaken_by(former.rank);
+        match change.effect {
+            Effect::DeletesNewest if is_overtaken && (has_row || former.rank.is_without_value) => None,
+            Effect::DeletesNewest => Some(Self { rank: rank.at_version_of(former.rank), ..former }),
+            _ if former.rank.outranks(rank) => None,
+            _ if is_overtaken && former.rank.is_without_value => {
+                Some(Self { id, rank: former.rank.at_version_of(rank), place: Place::NONE })
+            }
+            _ => Some(Self { id, rank, place }),
+        }
+    }
 }
 
 /// The rows that win, in some consecutive versions of a table.
@@ -137,7 +173,7 @@ pub struct Replay {
 
 impl Replay {
     /// The most that applying a change takes.
-    pub const BYTES_PER_CHANGE: u64 = 224;
+    pub const BYTES_PER_CHANGE: u64 = 304;
 
     pub fn new(base: &Base, rules: &KeyRules, open: &OpenFiles) -> Result<Self> {
         let ((files, current, flips), changed_keys) = (Default::default(), vec![HashTable::new(); base.buckets.len()]);
@@ -220,7 +256,7 @@ impl Replay {
             let Some(winner) = self.changed_keys[table].find_mut(change.id.low, |it| it.id == change.id) else {
                 continue;
             };
-            if winner.version == change.version && replaced.contains(&winner.place.file) {
+            if winner.rank.exact_version() == change.rank.exact_version() && replaced.contains(&winner.place.file) {
                 let former = std::mem::replace(&mut winner.place, change.place);
                 if self.has_row(former) {
                     self.flip(former);
@@ -243,16 +279,14 @@ impl Replay {
         let entry = self.changed_keys[table].entry(change.id.low, |it| it.id == change.id, |it| it.id.low);
         let former = match &entry {
             Entry::Occupied(entry) => Some(*entry.get()),
-            Entry::Vacant(_) => change.in_base.map(|(version, place)| Winner { id: change.id, version, place }),
+            Entry::Vacant(_) => change.in_base.map(|(rank, place)| Winner { id: change.id, rank, place }),
         };
-        entry.insert(match (change.effect, former) {
-            (Effect::DeletesNewest, Some(former)) => former,
-            (Effect::DeletesNewest, None) => return,
-            (_, Some(former)) if former.version > change.version => return,
-            _ => Winner { id: change.id, version: change.version, place: change.place },
-        });
-        let beaten = former.map(|it| it.place).filter(|place| self.has_row(*place));
-        for place in beaten.into_iter().chain((change.effect == Effect::Sets).then_some(change.place)) {
+        let former = former.map(|it| (it, it.place.is_in(&self.files)));
+        let Some(winner) = Winner::after(former, change) else { return };
+        entry.insert(winner);
+        let beaten = former.filter(|(_, has_row)| *has_row).map(|(it, _)| it.place);
+        let has_row = change.effect == Effect::Sets && winner.place == change.place;
+        for place in beaten.into_iter().chain(has_row.then_some(change.place)) {
             self.flip(place);
             self.flips.push((change.saved, place));
         }
@@ -283,7 +317,7 @@ impl Replay {
 
     #[inline]
     fn has_row(&self, place: Place) -> bool {
-        self.files.get(place.file as usize).is_some_and(|(_, rows)| rows.contains(place.row))
+        place.is_in(&self.files)
     }
 
     #[inline]

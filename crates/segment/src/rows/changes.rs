@@ -5,7 +5,7 @@ use crate::{Error, KeyHash, KeyPart, Kind, Result};
 use arrow_array::RecordBatch;
 use baton_types::{
     TIME, TableSpec,
-    keyed::{BUCKET, POSITION},
+    keyed::{BUCKET, POSITION, RANK_COLUMNS},
 };
 
 /// The positions, among the fields of [`Rows`], of those that make rows changes.
@@ -29,6 +29,10 @@ impl ChangeFields {
             fields.push(Field { name: name.into(), kind: Kind::Long });
             fields.len() - 1
         };
+        // Only the reader of a record knows their values.
+        for name in RANK_COLUMNS.into_iter().filter(|_| spec.version.is_some()) {
+            add(name);
+        }
         spec.has_key().then(|| Self {
             key: spec.key.iter().filter_map(own).collect(),
             version: spec.version.as_ref().and_then(own),

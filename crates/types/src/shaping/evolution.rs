@@ -149,6 +149,7 @@ impl TableSpec {
         if let Some(current) = current {
             self.keep_summaries_of(current);
         }
+        self.conventions = self.conventions_after(current);
         Ok(self)
     }
 

@@ -1,10 +1,12 @@
 //! How a table file says that records become rows: paths, formats and SQL expressions. See docs/guides/ingesting.md.
 
 mod columns;
+mod conventions;
 mod evolution;
 mod names;
 
 pub use columns::{Columns, DeclaredColumn};
+pub use conventions::Conventions;
 pub use evolution::LastingChanges;
 pub use names::{FieldNames, Found, fold_name};
 
@@ -277,6 +279,7 @@ impl TableSpec {
     pub fn is_reshaped_by(&self, next: &Self) -> bool {
         self.field_of(TIME) != next.field_of(TIME)
             || self.decoding != next.decoding
+            || self.conventions != next.conventions
             || !self.source.decodes_like(&next.source)
             || !self.columns.mapped().eq(next.columns.mapped())
             || self.columns.dropped() != next.columns.dropped()

@@ -1,9 +1,8 @@
 //! Which field of a record a name in the table file stands for.
 //!
 //! The field of that very name does. If there is none, so does the last one that differs from it only as [`fold_name`] allows,
-//! unless the table names that field too.
+//! unless the table names that field too, or the name is among its [exact ones](super::Conventions::exact_names).
 
-use super::Decoding;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
 
@@ -46,10 +45,10 @@ impl<T: Copy + Ord> FieldNames<T> {
         self.exact.is_empty()
     }
 
-    /// Returns the name's value, which is `new` unless it had one.
-    pub fn add(&mut self, name: &str, new: T, decoding: Decoding) -> T {
+    /// Returns the name's value, which is `new` unless it had one. No other spelling stands for a name that `is_exact`.
+    pub fn add(&mut self, name: &str, new: T, is_exact: bool) -> T {
         let value = *self.exact.entry(name.as_bytes().into()).or_insert(new);
-        if decoding >= Decoding::V0_4 {
+        if !is_exact {
             let mut folded = Vec::new();
             fold_name(name.as_bytes(), &mut folded);
             self.folded.entry(folded.into()).or_insert(Some(value)).take_if(|it| *it != value);

@@ -239,6 +239,11 @@ impl Pattern {
         Fields { offset: fields.offset.or(fields.abbreviated_offset), ..fields }.time()
     }
 
+    /// As [`super::read_nanos`], for a time that is written in this pattern.
+    pub fn read_nanos(&self, text: &str) -> Option<i64> {
+        self.fields(text, None)?.nanos
+    }
+
     fn fields(&self, text: &str, zone: Option<Zone>) -> Option<Fields> {
         let mut text = Cursor(text);
         let mut fields = Fields { zone, rules: self.rules, ..Fields::default() };
@@ -275,6 +280,7 @@ struct Fields {
     minute: u32,
     second: u32,
     millis: u32,
+    nanos: Option<i64>,
     offset: Option<Millis>,
     abbreviated_offset: Option<Millis>,
     zone: Option<Zone>,
@@ -306,7 +312,10 @@ impl Fields {
             }
             Field::Minute => self.minute = text.number(count.max(2))?,
             Field::Second => self.second = text.number(count.max(2))?,
-            Field::Fraction => self.millis = text.fraction(count, SECOND)?.0 as u32,
+            Field::Fraction => {
+                self.nanos = text.nanos_of_fraction(count);
+                self.millis = text.fraction(count, SECOND)?.0 as u32;
+            }
             Field::Offset => self.offset = Some(text.offset()?),
             Field::ZoneName => self.zone = Some(read_zone_name(text, self.rules)?),
             Field::ZoneAbbreviation => {

@@ -1,0 +1,82 @@
+//! Finds the part of a time that is below a millisecond, where rows are ranked or told apart by it.
+//!
+//! Cells and SQL have only milliseconds. So such a column gets a *twin*, which reads the same field and has the nanoseconds. If its
+//! `as` chooses among times, the twin's makes the same choice among their twins. A time that is computed otherwise has none.
+
+use baton_types::{
+    Column, ColumnType, TableSpec, Value,
+    scan::{Call, Expr, Filter},
+    shaping::{DeclaredColumn, Formula},
+};
+use std::collections::BTreeSet;
+
+/// A definition's columns and formulas, with twins.
+pub struct WithTwins {
+    /// The twins come last.
+    pub columns: Vec<DeclaredColumn>,
+    /// For each twin, the position of its column.
+    pub originals: Vec<usize>,
+    pub formulas: Vec<Formula>,
+}
+
+impl WithTwins {
+    /// Gives twins to the `wanted` columns, and to those that they choose among.
+    pub fn new(spec: &TableSpec, mut wanted: BTreeSet<String>) -> Self {
+        let mut formulas = Vec::new();
+        for formula in spec.formulas.iter().rev() {
+            formulas.push(formula.clone());
+            // The twin's is evaluated first, while the column's name still stands for what was read.
+            if let Some(name) = formula.column.as_ref().filter(|it| wanted.contains(*it)) {
+                formulas.push(Formula { column: Some(twin(name).name), value: nanos_of(&formula.value, &mut wanted) });
+            }
+        }
+        formulas.reverse();
+        let declared = spec.columns.declared();
+        let originals: Vec<_> = (0..declared.len()).filter(|it| wanted.contains(&declared[*it].name)).collect();
+        let twins = originals.iter().map(|it| &declared[*it]).map(|column| DeclaredColumn {
+            stored: false,
+            sql: column.sql.clone(),
+            ..twin(&column.name).into()
+        });
+        Self { columns: declared.iter().cloned().chain(twins).collect(), originals, formulas }
+    }
+
+    /// The position of the twin of the column with this name.
+    pub fn twin_of(&self, name: &str) -> Option<usize> {
+        let number = self.originals.iter().position(|it| self.columns[*it].name == name)?;
+        Some(self.columns.len() - self.originals.len() + number)
+    }
+}
+
+/// No declared name has round brackets.
+fn twin(name: &str) -> Column {
+    Column { name: format!("{name} (its nanoseconds)"), kind: ColumnType::Long }
+}
+
+/// The nanoseconds of a `time`. It adds the columns whose twins it reads to `wanted`.
+fn nanos_of(time: &Expr, wanted: &mut BTreeSet<String>) -> Expr {
+    let null = || Expr::Literal(Value::Null, ColumnType::Long);
+    match time {
+        Expr::Column(column) if column.kind == ColumnType::Timestamp => {
+            wanted.insert(column.name.clone());
+            Expr::Column(twin(&column.name))
+        }
+        Expr::Case(branches, otherwise) => Expr::Case(
+            branches.iter().map(|(condition, then)| (condition.clone(), nanos_of(then, wanted))).collect(),
+            nanos_of(otherwise, wanted).into(),
+        ),
+        Expr::Call(call) if matches!(&*call.name, "coalesce" | "first_known") => {
+            let branch = |it: &Expr| (Filter::Not(Filter::IsNull(it.clone()).into()), nanos_of(it, wanted));
+            Expr::Case(call.arguments.iter().map(branch).collect(), null().into())
+        }
+        Expr::Call(call) if matches!(&*call.name, "greatest" | "least") => {
+            let if_chosen = |it: &Expr| {
+                Expr::Case(vec![(Filter::Equal(it.clone(), time.clone()), nanos_of(it, wanted))], null().into())
+            };
+            Expr::Call(
+                Call::new(&call.name, call.arguments.iter().map(if_chosen).collect(), ColumnType::Long, false).into(),
+            )
+        }
+        _ => null(),
+    }
+}

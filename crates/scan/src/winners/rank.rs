@@ -1,0 +1,78 @@
+//! What decides between a key's changes, beside the order of their saving.
+
+use crate::error::Result;
+use baton_segment::Section;
+use baton_types::{Millis, keyed::RANK_COLUMNS};
+
+/// A change's version, and where and when Kafka logged it. Bases keep it with their rows and deletions.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rank {
+    pub version: i64,
+    pub nanos: u32,
+    /// It is 0 if it is unknown.
+    pub logged_at: Millis,
+    pub partition: u16,
+    /// Whether those two are of a record without a value.
+    pub is_without_value: bool,
+    /// Whether it is a loaded change whose version was written with only milliseconds, as those of queries and exports are.
+    pub is_rounded: bool,
+}
+
+impl Rank {
+    /// The columns that it is stored in, if that of the version has this name.
+    pub fn columns(version: &str) -> [&str; 4] {
+        let [nanos, logged_at, partition] = RANK_COLUMNS;
+        [version, nanos, logged_at, partition]
+    }
+
+    /// From the values of [`Self::columns`], with 0 for null.
+    pub fn of([version, nanos, logged_at, partition]: [i64; 4]) -> Self {
+        Self { version, nanos: nanos as u32, logged_at, partition: partition as u16, ..Self::default() }
+    }
+
+    /// The same, in a file of deletions.
+    pub fn of_deletion(self) -> Self {
+        Self { is_without_value: self.logged_at != 0, ..self }
+    }
+
+    /// The values of [`Self::columns`] in a file of deletions.
+    pub fn as_deletion(self) -> [Option<i64>; 4] {
+        let if_logged = |value| (self.is_without_value && self.logged_at != 0).then_some(value);
+        let nanos = Some(self.nanos.into()).filter(|nanos| *nanos != 0);
+        [Some(self.version), nanos, if_logged(self.logged_at), if_logged(self.partition.into())]
+    }
+
+    /// Those of `rows`, which must ascend.
+    pub fn read(section: &Section, version: &str, rows: &[u32], is_loaded: bool) -> Result<Vec<Self>> {
+        let [nanos, times, partitions] = RANK_COLUMNS.map(|name| section.read_longs(name, rows));
+        let (versions, nanos, times, partitions) = (section.read_numbers(version, rows)?, nanos?, times?, partitions?);
+        let rank = |i: usize| Self {
+            is_rounded: is_loaded && nanos[i].is_none(),
+            ..Self::of([Some(versions[i]), nanos[i], times[i], partitions[i]].map(Option::unwrap_or_default))
+        };
+        Ok((0..rows.len()).map(rank).collect())
+    }
+
+    #[inline]
+    pub fn exact_version(self) -> (i64, u32) {
+        (self.version, self.nanos)
+    }
+
+    /// Whether a change that is saved `later` loses to it.
+    #[inline]
+    pub fn outranks(self, later: Self) -> bool {
+        if later.is_rounded { self.version > later.version } else { self.exact_version() > later.exact_version() }
+    }
+
+    /// Whether it came by another partition, and earlier. Only timestamps tell that, and within a partition they do not count.
+    #[inline]
+    pub fn was_overtaken_by(self, other: Self) -> bool {
+        self.partition != other.partition && (1..other.logged_at).contains(&self.logged_at)
+    }
+
+    /// With the version of `other`.
+    #[inline]
+    pub fn at_version_of(self, other: Self) -> Self {
+        Self { version: other.version, nanos: other.nanos, ..self }
+    }
+}
