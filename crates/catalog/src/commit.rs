@@ -306,6 +306,12 @@ pub enum TableOp {
     },
     /// Lets the partitions be read only up to these offsets of the log, and further partitions not at all. `None` ends that.
     Hold(Option<Vec<Offset>>),
+    /// Adds what a partition's records have shown to the definition. All partitions then read on by that from their saved offsets.
+    Settle {
+        partition: Partition,
+        epoch: Epoch,
+        conventions: baton_types::shaping::Conventions,
+    },
 }
 
 /// Why an op changed nothing.

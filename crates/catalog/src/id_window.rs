@@ -259,9 +259,11 @@ impl Table {
     pub(crate) fn fit_id_windows(&mut self, secret: u64, step: &mut Step) {
         let wanted = self.spec.dedupe.as_ref().map(|it| it.within.0);
         self.rerouting = wanted.and(self.rerouting);
-        let drawn = (IdKey(secret, self.id.0), Routing::UNDECIDED);
+        let routing = self.spec.source.builtin_partitions().map(|first_partitions| Routing { first_partitions });
+        let drawn =
+            (IdKey(secret, self.id.0), routing.filter(|_| step.format >= Format::V0_4_1).unwrap_or(Routing::UNDECIDED));
         if step.format >= Format::V0_4_1 {
-            // A backup must have the key even if it is from before `dedupe`, since the log keeps what was routed by it.
+            // A backup must have both even if it is from before `dedupe`, since the log keeps what was routed by them.
             self.id_routing.get_or_insert(drawn);
         }
         if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {

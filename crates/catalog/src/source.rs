@@ -5,7 +5,7 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Format, KeyFindings, KeysShown, Offset, Partition, TableSpec, Version, ZoneRules,
+    Epoch, Format, KeyFindings, KeysShown, Offset, Partition, TableSpec, Version, ZoneRules,
     shaping::{Conventions, Decoding},
 };
 use serde::{Deserialize, Serialize};
@@ -107,6 +107,21 @@ impl Table {
     pub(crate) fn upgrade_decoding(&mut self, step: &Step) {
         let conventions = with_decoding(self.spec.clone(), step.format).conventions_after(Some(&self.spec));
         self.read_on_by(&conventions, step);
+    }
+
+    /// See [`crate::TableOp::Settle`].
+    pub(crate) fn settle_conventions(
+        &mut self,
+        partition: Partition,
+        epoch: Epoch,
+        shown: Conventions,
+        step: &Step,
+    ) -> Result<(), Refusal> {
+        self.owned_tail(partition, epoch)?;
+        let mut conventions = self.spec.conventions.clone();
+        conventions.add(shown);
+        self.read_on_by(&conventions, step);
+        Ok(())
     }
 
     fn read_on_by(&mut self, conventions: &Conventions, step: &Step) {

@@ -285,7 +285,8 @@ impl Table {
         match op {
             TableOp::Update(spec) => {
                 crate::sound::spec(&spec)?;
-                let spec = crate::source::with_decoding(spec, step.format);
+                let mut spec = crate::source::with_decoding(spec, step.format);
+                Arc::make_mut(&mut spec).conventions = spec.conventions_after(Some(&self.spec));
                 self.abort_outdated_loads(&spec, step)?;
                 let list = self.summaries_to_keep();
                 self.physical = Arc::new(self.physical.redeclared(&spec)?);
@@ -328,6 +329,9 @@ impl Table {
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::Hold(offsets) => self.hold(offsets),
+            TableOp::Settle { partition, epoch, conventions } => {
+                self.settle_conventions(partition, epoch, conventions, step)
+            }
             TableOp::RecordRun(run) => self.record_run(run),
             TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
             TableOp::AdvanceRerouting { since, lasted, from } => self.advance_rerouting(since, lasted, from, step),

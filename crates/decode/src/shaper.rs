@@ -191,7 +191,11 @@ impl Shaper {
         }
         let unit = |(column, input): (&DeclaredColumn, &Input)| Some((column.name.clone(), *input.first_unit.get()?));
         let units = spec.columns.declared().iter().zip(inputs).filter_map(unit).collect();
-        Conventions { units, exact_names: selection.letters_in_both_cases.names(), ..Conventions::default() }
+        Conventions {
+            units,
+            exact_names: &selection.letters_in_both_cases.names() - &spec.conventions.exact_names,
+            ..Conventions::default()
+        }
     }
 
     /// A name that has been given the value of a field which other records show to be another.

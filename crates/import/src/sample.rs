@@ -1,7 +1,7 @@
 //! A few records of a file or a topic, held in memory: the table that fits them, and what a table would store of them.
 
 use crate::{
-    infer::{Hints, Profile, Proposal, propose},
+    infer::{Hints, KeyedRecords, Profile, Proposal, propose},
     input::{Format, Input, NullMarkers},
 };
 use anyhow::ensure;
@@ -121,6 +121,8 @@ impl Sample {
                 if !source.format.is_json() {
                     self.write_bytes_as_hex(&mut proposal.table)?;
                 }
+                let spec = &serde_json::from_value(proposal.table.clone())?;
+                proposal.notes.extend(KeyedRecords { spec, schemas, records }.note());
                 Ok(proposal)
             }
         }

@@ -157,6 +157,12 @@ impl PartitionLeader {
                         sleep(UNCLEAR_KEY_PAUSE).await;
                     }
                 }
+                Ok(((), ReadError::Unsettled(conventions))) => {
+                    let settle = TableOp::Settle { partition: state.partition, epoch, conventions };
+                    if let Some(refusal) = self.saver.commit(state, settle, |now| now.epoch != epoch).await {
+                        state.status.lock().cannot_read(refusal.to_string());
+                    }
+                }
                 Ok(((), ReadError::Held)) => {}
                 Ok(((), error)) => state.status.lock().cannot_read(error.to_string()),
                 Err(error) => {

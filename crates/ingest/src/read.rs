@@ -22,12 +22,13 @@ use baton_catalog::{
     Tail,
 };
 use baton_decode::{EachId, KeyEvidence, RowGate, Schemas, UnclearKey};
-use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError};
+use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Stream};
 use baton_segment::{Rows, Segment};
 use baton_types::{
-    EnvExt, FileId, KeysShown, Millis, Offset, Offsets, Partition, Reservation, SegmentMeta, TableSpec, Tombstones,
+    EnvExt, FileId, KeyFindings, KeysShown, Millis, Offset, Offsets, Partition, Reservation, SegmentMeta, TableSpec,
+    Tombstones,
     dedupe::{EventId, IdKey},
-    shaping::Decoding,
+    shaping::{Conventions, Decoding},
 };
 use baton_wire::Ingestion;
 use bytes::Bytes;
@@ -67,6 +68,10 @@ const NARROW_COLUMNS: usize = 64;
 /// While memory is full, the first partition in line looks for room this often. A handoff frees some every few tens of milliseconds.
 const ROOM_PAUSE: Duration = Duration::from_millis(20);
 
+/// So many of a topic's latest values are looked at for their Kafka keys. If none is found in this time, it is taken to have none.
+const SAMPLED_VALUES: usize = 100;
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(18);
+
 /// A checkpoint that has been encoded, and not yet written or committed.
 pub struct UnsavedCheckpoint<'a> {
     pub offsets: Offsets,
@@ -99,6 +104,8 @@ pub enum ReadError {
     Encoding(#[from] baton_segment::Error),
     #[error("it is held at this offset, until `baton table hold --end`")]
     Held,
+    #[error("its records have shown how they are to be read, and that must be committed first")]
+    Unsettled(Conventions),
 }
 
 /// When the events that have been gathered become a checkpoint.
@@ -147,6 +154,7 @@ impl Checkpointer {
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         let mut keys_shown = tail.keys_shown();
         let mut valueless_to = tail.saved;
+        let mut sampled_findings = None;
         let mut pace = Pace::HeldUp;
         loop {
             let mut fetches = VecDeque::new();
@@ -162,6 +170,12 @@ impl Checkpointer {
             {
                 keys_shown = self.first_shown(state, tail, &log, fetches.clone(), &mut valueless_to).await;
             }
+            if sampled_findings.is_none()
+                && let Some(deleting) = fetches.iter().find(|it| !it.valueless.is_empty())
+                && keys_shown.findings.is_none_or(|it| it.fit_all.is_none())
+            {
+                sampled_findings = Some(self.sample_key_findings(state, &log, deleting).await?);
+            }
             let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
             while !fetches.is_empty() {
                 let mut gate = None;
@@ -175,6 +189,7 @@ impl Checkpointer {
                     gate = Some(self.id_reader.deduplicator(state, clock, &fetches, their_ids).await?);
                 }
                 let expected = self.packer.expect();
+                keys_shown.of_topic = sampled_findings.unwrap_or_default();
                 let mut unsaved =
                     self.checkpoint(state, &log, (&schemas, keys_shown), gate, &mut fetches, &mut charge).await?;
                 keys_shown = unsaved.key_formats.shown_after();
@@ -223,6 +238,42 @@ impl Checkpointer {
             fetches = cursor.fetch().await.into_iter().collect();
         }
         nothing
+    }
+
+    /// What the topic's latest values show of its Kafka keys, if no saved record has shown anything. They may be in a partition that is
+    /// behind, or from before the table's `start`.
+    async fn sample_key_findings(
+        &self,
+        state: &PartitionState,
+        log: &LogPartition,
+        like: &Fetched,
+    ) -> Result<KeyFindings, LogError> {
+        let (spec, nothing) = (state.held.borrow().spec.clone(), KeyFindings::default());
+        let LogPartition::Kafka { topic, .. } = log else { return Ok(nothing) };
+        let is_checked = spec.has_key() && spec.source.tombstones.is_checked() && spec.decoding >= Decoding::V0_4_1;
+        if !is_checked || state.held.borrow().key_findings_of(topic).fit_all.is_some() {
+            return Ok(nothing);
+        }
+        let sample = match timeout(
+            SAMPLE_TIMEOUT,
+            self.source.log.sample(&Stream::of_topic(&spec, topic), SAMPLED_VALUES),
+        )
+        .await
+        {
+            Err(_) | Ok(Err(LogError::Invalid(_))) => return Ok(nothing),
+            // What is lost in another partition must not stop this one.
+            Ok(sample) => sample.map_err(|error| LogError::Unavailable(error.to_string()))?,
+        };
+        let (values, envelopes): (Vec<_>, _) = sample.into_iter().unzip();
+        let sampled = [Fetched {
+            offsets: Offset(0)..Offset(values.len() as u64),
+            records: (0..).map(Offset).zip(values).collect(),
+            envelopes,
+            valueless: Vec::new(),
+            ..like.clone()
+        }];
+        let schemas = self.wait_for_schemas(state, &spec, log, &sampled, KeysShown::default()).await;
+        Ok(self.parse_ahead(state, log, &schemas, sampled.into(), None).await.1.last.findings.unwrap_or_default())
     }
 
     /// The ids of all the rows that the fetched records give, each once, and what their Kafka keys show.
@@ -443,9 +494,11 @@ impl Checkpointer {
         let partition = state.partition;
         let spec = state.held.borrow().spec.clone();
         let accepted_from = state.held.borrow().accepted_from;
-        if let LogPartition::Kafka { topic, .. } = log {
-            keys_shown.of_topic = state.held.borrow().key_findings_of(topic);
-        }
+        let saved_of_topic = match log {
+            LogPartition::Kafka { topic, .. } => state.held.borrow().key_findings_of(topic),
+            LogPartition::Builtin => KeyFindings::default(),
+        };
+        keys_shown.of_topic = keys_shown.of_topic.and(saved_of_topic);
         let columns = spec.columns.len() as u32;
         let is_wide_topic = spec.source.kafka.is_some() && spec.columns.len() > NARROW_COLUMNS;
         let may_grow = spec.is_shaped() || !spec.source.format.is_json() || is_wide_topic;
@@ -495,6 +548,10 @@ impl Checkpointer {
             }
         };
         let Draft { taken: CheckpointRange { offsets, log, bookmarks }, parser, left, .. } = draft;
+        let conventions = parser.as_ref().map(|parser| parser.shaper.new_conventions(&spec)).unwrap_or_default();
+        if conventions != Conventions::default() {
+            return Err(ReadError::Unsettled(conventions));
+        }
         let evidence = parser.as_ref().map(|parser| parser.shaper.key_evidence()).unwrap_or_default();
         evidence.unclear.map_or(Ok(()), Err)?;
         let key_formats = KeyFormatChange {
@@ -502,7 +559,7 @@ impl Checkpointer {
             after: evidence.last.formats,
             findings_before: evidence.first.findings,
             findings_after: evidence.last.findings,
-            findings_of_topic: evidence.relies_on_topic.then_some(keys_shown.of_topic),
+            findings_of_topic: evidence.relies_on_topic.then_some(saved_of_topic),
         };
         let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;

@@ -187,13 +187,18 @@ impl Repairer {
             return Ok(compare(written.await?, true));
         }
         let _turn = self.rereaders.acquire().await;
-        let mut reread = self.reread_entry(state, tail, entry, spec, None).await?;
-        let gap = reread.gap.take();
-        let (segments, digest) =
-            self.context.encode(reread.size().writing_memory(), move || reread.encode(kind)).await?;
-        match (compare(segments, digest == entry.digest), gap) {
-            (Rebuilt::OtherRows, Some(gap)) => Err(gap),
-            (rebuilt, _) => Ok(rebuilt),
+        let mut entry = entry.clone();
+        loop {
+            let mut reread = self.reread_entry(state, tail, &entry, spec.clone(), None).await?;
+            let gap = reread.gap.take();
+            let (segments, digest) =
+                self.context.encode(reread.size().writing_memory(), move || reread.encode(kind)).await?;
+            match (compare(segments, digest == entry.digest), gap) {
+                // Its first deletions may have been saved before anything was known of the Kafka keys.
+                (Rebuilt::OtherRows, _) if entry.key_findings.is_some() => entry.key_findings = None,
+                (Rebuilt::OtherRows, Some(gap)) => return Err(gap),
+                (rebuilt, _) => return Ok(rebuilt),
+            }
         }
     }
 

@@ -58,7 +58,7 @@ pub struct Routing {
 }
 
 impl Routing {
-    /// That of a table which has never had `dedupe`.
+    /// That of a table on Kafka which has never had `dedupe`.
     pub const UNDECIDED: Self = Self { first_partitions: 0 };
 
     /// How many partitions there will be when the round of splits that leads to `partitions` is over.

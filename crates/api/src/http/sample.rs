@@ -30,7 +30,14 @@ pub async fn latest_records(
     tracing::info!(user = by.caller.name.as_deref(), kafka, topic, "a sample of a topic");
     let records = by.service.log.sample(&Stream::of_source(source, topic, true), MAX_EVENTS).await;
     let records = records.map_err(|error| Code::Unavailable.because(error))?;
-    let schemas = Registry::default().schemas(source, records.iter().map(|(payload, _)| &payload[..])).await;
+    let (registry, values) = (Registry::default(), Vec::from_iter(records.iter().map(|(payload, _)| &payload[..])));
+    // A binary number of eight bytes would only seem to name a schema.
+    let keys = records.iter().filter_map(|(_, it)| it.key.as_deref()).filter(|key| key.len() != size_of::<i64>());
+    let with_keys: Vec<_> = values.iter().copied().chain(keys).collect();
+    let schemas = match registry.schemas(source, with_keys.into_iter()).await {
+        Err(_) => registry.schemas(source, values.into_iter()).await,
+        found => found,
+    };
     Ok((topic.clone(), records, schemas.map_err(|error| Code::Unavailable.because(error))?))
 }
 

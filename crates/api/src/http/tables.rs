@@ -43,7 +43,8 @@ pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> Resu
     }
     let spec = match mode {
         ShowMode { formulas: true, .. } => {
-            json!({"formulas": BASE64_STANDARD.encode(format::encode(&access.table.physical.spec.formulas))})
+            let TableSpec { formulas, conventions, .. } = &*access.table.physical.spec;
+            json!({"formulas": BASE64_STANDARD.encode(format::encode(formulas)), "conventions": conventions})
         }
         ShowMode { tuned_layout: true, .. } => json!(access.table.physical.spec),
         _ => json!(access.table.spec.as_file()),

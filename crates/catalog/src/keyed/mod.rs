@@ -122,7 +122,7 @@ impl Table {
             | AbortLoad(_) => op,
             Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
             Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
-            Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } => op,
+            Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } | Settle { .. } => op,
             Stop { .. } | Skip { .. } | Hold(_) | ChangeIds { .. } | AdvanceRerouting { .. } => op,
         };
         let measured = |table: &Self| table.expiry.clock.map_or(0, crate::PacedClock::measured);

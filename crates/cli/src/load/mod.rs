@@ -293,10 +293,13 @@ impl Run {
 
 /// Gets the formulas that the table's topics are read with, since this release may compile their text to others.
 async fn with_stored_formulas(client: &Client, spec: TableSpec) -> anyhow::Result<TableSpec> {
+    let mut reply =
+        client.send(client.request(Method::GET, &["tables", &spec.name]).query(&[("formulas", true)])).await?;
+    let conventions = serde_json::from_value::<Option<_>>(reply["conventions"].take())?.unwrap_or_default();
+    let spec = TableSpec { conventions, ..spec };
     if !spec.has_sql() {
         return Ok(spec);
     }
-    let reply = client.send(client.request(Method::GET, &["tables", &spec.name]).query(&[("formulas", true)])).await?;
     let encoded = reply["formulas"].as_str().context("the broker did not give the table's formulas")?;
     Ok(TableSpec { formulas: format::decode(&BASE64_STANDARD.decode(encoded)?)?, ..spec })
 }

@@ -1,11 +1,13 @@
 //! Infers a table from records.
 
+mod kafka_keys;
 mod points;
 mod profile;
 mod propose;
 mod time_numbers;
 mod times;
 
+pub(crate) use kafka_keys::KeyedRecords;
 pub use profile::Profile;
 pub(crate) use propose::is_named_like_a_time;
 pub use propose::{Hints, InferError, Proposal, propose};

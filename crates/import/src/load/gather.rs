@@ -144,6 +144,12 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn write(&mut self) -> anyhow::Result<()> {
+        if let Some(name) = self.shaper.mistaken_name() {
+            anyhow::bail!(
+                "some records have the field {name:?} in both cases, and others only in the other case; declare a column for that \
+                 too, which may have \"stored\": false"
+            );
+        }
         self.hash_rows();
         let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();

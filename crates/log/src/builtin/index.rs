@@ -264,7 +264,8 @@ impl Index {
             if named.contains(&receipt.once) {
                 self.routed_receipts.made.note_producer(receipt.once);
             }
-            self.routed_receipts.note(receipt);
+            // Senders tell their clocks from format 10 on.
+            self.routed_receipts.note(receipt, self.clocks.is_some());
         }
         for GroupEntry { partition: id, once, batch } in group.entries {
             let partition = self.partitions.entry(id).or_default();

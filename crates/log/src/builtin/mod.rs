@@ -13,6 +13,7 @@ mod disk;
 mod format;
 mod index;
 pub mod node;
+mod packed_ranges;
 mod receipts;
 mod routed;
 

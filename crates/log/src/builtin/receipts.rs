@@ -1,6 +1,9 @@
 //! Makes appends idempotent, by keeping a *receipt* for each recent one: the offsets that its producer and sequence got.
 
-use super::index::{BatchMeta, TablePartition};
+use super::{
+    index::{BatchMeta, TablePartition},
+    packed_ranges::PackedRanges,
+};
 use baton_types::{Millis, Offset, Offsets, Partition, format::Since0_4_1};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +13,10 @@ use xxhash_rust::xxh3::xxh3_128;
 const RECEIPTS_PER_GENERATION: usize = if cfg!(test) { 4 } else { 1 << 17 };
 /// At least this many of the named producers that have appended last are remembered, and at most twice as many.
 const PRODUCERS_PER_GENERATION: usize = 4 * RECEIPTS_PER_GENERATION;
+
+/// At least this many ranges of the newest routed appends are kept as they are. Older ones are packed, about so many together.
+const PLAIN_RANGES: usize = 2 * RECEIPTS_PER_GENERATION;
+const RANGES_PER_PACK: usize = PLAIN_RANGES / 4;
 
 /// The bits of an [`AppendId`]'s hash that give way to its user's mark.
 const MARK_BITS: u128 = u32::MAX as u128;
@@ -137,7 +144,7 @@ pub struct RoutedReceipt {
     pub ranges: Vec<(Partition, Offsets)>,
 }
 
-/// The receipts of recent routed appends. One may have thousands of ranges, so those are forgotten before the append is.
+/// The receipts of recent routed appends. One may have thousands of ranges, so those are soon packed.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub struct RoutedReceipts {
     /// Which appends have been made. In place of offsets it has their checksums and times, or zeros from 0.4.0.
@@ -145,22 +152,37 @@ pub struct RoutedReceipts {
     /// Oldest first. They have `ranges` ranges together.
     newest: VecDeque<RoutedReceipt>,
     ranges: usize,
+    /// Oldest first.
+    #[serde(with = "Since0_4_1")]
+    older: VecDeque<PackedRanges>,
 }
 
 impl RoutedReceipts {
     pub fn get(&self, once: AppendId) -> Option<RoutedReceipt> {
         self.newest.iter().rfind(|receipt| receipt.once == once).cloned().or_else(|| {
             let Seen::At(kept) = self.made.seen(once) else { return None };
-            Some(RoutedReceipt { once, checksum: kept.start.0, logged_at: kept.end.0 as Millis, ranges: Vec::new() })
+            let ranges = self.older.iter().rev().find_map(|it| it.get(once)).unwrap_or_default();
+            Some(RoutedReceipt { once, checksum: kept.start.0, logged_at: kept.end.0 as Millis, ranges })
         })
     }
 
-    pub fn note(&mut self, receipt: RoutedReceipt) {
+    /// Unless it `may_pack`, which takes format 10, older ranges are forgotten.
+    pub fn note(&mut self, receipt: RoutedReceipt, may_pack: bool) {
         self.made.note(receipt.once, Offset(receipt.checksum)..Offset(receipt.logged_at as u64));
-        while self.ranges >= 2 * RECEIPTS_PER_GENERATION
-            && let Some(oldest) = self.newest.pop_front()
-        {
-            self.ranges -= oldest.ranges.len().max(1);
+        if self.ranges >= PLAIN_RANGES + RANGES_PER_PACK {
+            let mut aged = Vec::new();
+            while self.ranges >= PLAIN_RANGES
+                && let Some(oldest) = self.newest.pop_front()
+            {
+                self.ranges -= oldest.ranges.len().max(1);
+                aged.push(oldest);
+            }
+            self.older.extend(may_pack.then(|| PackedRanges::of(&aged)));
+            let mut appends = self.newest.len() + self.older.iter().map(|it| it.appends.len()).sum::<usize>();
+            while let Some(oldest) = self.older.pop_front_if(|it| appends - it.appends.len() >= RECEIPTS_PER_GENERATION)
+            {
+                appends -= oldest.appends.len();
+            }
         }
         self.ranges += receipt.ranges.len().max(1);
         self.newest.push_back(receipt);
@@ -193,13 +215,18 @@ mod tests {
     }
 
     #[test]
-    fn a_routed_append_is_known_after_its_ranges_are_forgotten() {
-        let mut receipts = RoutedReceipts::default();
-        for sequence in 0..RECEIPTS_PER_GENERATION as u64 {
-            let ranges = vec![Default::default(); 40];
-            receipts.note(RoutedReceipt { once: id("p", sequence), checksum: 5, logged_at: 9, ranges });
+    fn a_routed_append_is_known_for_longer_than_its_ranges_are_plain() {
+        for (may_pack, known) in [(false, 0), (true, 40)] {
+            let mut receipts = RoutedReceipts::default();
+            for sequence in 0..RECEIPTS_PER_GENERATION as u64 {
+                let ranges = vec![Default::default(); 40];
+                receipts.note(RoutedReceipt { once: id("p", sequence), checksum: 5, logged_at: 9, ranges }, may_pack);
+            }
+            assert_eq!(
+                receipts.get(id("p", 0)).map(|it| (it.checksum, it.logged_at, it.ranges.len())),
+                Some((5, 9, known))
+            );
         }
-        assert_eq!(receipts.get(id("p", 0)).map(|it| (it.checksum, it.logged_at, it.ranges.len())), Some((5, 9, 0)));
     }
 
     #[test]
