@@ -12,6 +12,7 @@ use baton_types::{
     time::{DAY, HOUR, SECOND},
 };
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The most that each hand gains on measured time, or loses, in percent of it.
 const REVERSIBLE_SLEW_PERCENT: Millis = 100;
@@ -136,10 +137,28 @@ impl PacedClock {
     }
 
     /// While the clock is disputed, the time in which new rows speak for the wall clock: it ends at about its reading,
-    /// and has the length `within`.
-    pub fn disputed_time(self, within: Millis) -> Option<Interval> {
-        let latest = self.wall.saturating_add(CONTRADICTION / 2);
-        self.is_disputed().then(|| Interval::new(self.wall.saturating_sub(within), latest).intersect(Interval::ALL))
+    /// and is as long as rows are `retained`. It is disputed too if rows of the wall clock's time would be hidden at once.
+    pub fn disputed_time(self, retained: Millis) -> Option<Interval> {
+        let behind = self.irreversible.saturating_sub(self.wall);
+        let latest = self.wall.saturating_add(behind.min(CONTRADICTION) / 2);
+        let time = Interval::new(self.wall.saturating_sub(retained), latest).intersect(Interval::ALL);
+        (behind > CONTRADICTION.min(retained.max(WALL_JITTER))).then_some(time)
+    }
+
+    /// This clock has been advanced from `before`. Takes back what its slow hand has gained, if the wall clock is more than
+    /// the `undo` period ahead of it. Clocks that stay ahead then never make it early by more than that period.
+    #[must_use]
+    pub fn gaining_within(self, undo: Millis, before: Self) -> Self {
+        if self.wall.saturating_sub(self.irreversible) <= undo {
+            return self;
+        }
+        let unhurried = before.irreversible.saturating_add(self.measured.saturating_sub(before.measured));
+        Self { irreversible: self.irreversible.min(unhurried), ..self }
+    }
+
+    /// The time that has passed since the last start by measurement alone, whatever the wall clock has read since.
+    pub(crate) fn measured_time(self) -> Range<Millis> {
+        self.started_at..self.started_at.saturating_add(self.measured).min(self.irreversible)
     }
 
     /// Takes the wall clock to be right, and the hands to have been ahead. That can only delay a deletion.
@@ -232,6 +251,17 @@ mod tests {
             let second = |clock: PacedClock, n| clock.advanced_with(evidence, SECOND, START + n * SECOND + ahead);
             let clock = (1..=HOUR / SECOND).fold(PacedClock::starting_at(START), second);
             assert_eq!(clock.reversible_now(), START + HOUR + gained);
+        }
+    }
+
+    #[test]
+    fn clocks_that_stay_ahead_gain_no_more_than_the_undo_period() {
+        for (ahead, gained) in [(365 * DAY, 0), (11 * SECOND, 0), (9 * SECOND, 9 * SECOND)] {
+            let second = |clock: PacedClock, n| {
+                clock.advanced(SECOND, START + n * SECOND + ahead).gaining_within(10 * SECOND, clock)
+            };
+            let clock = (1..=HOUR / SECOND).fold(PacedClock::starting_at(START), second);
+            assert_eq!(clock.irreversible_now(), START + HOUR + gained);
         }
     }
 

@@ -7,6 +7,7 @@
 //!
 //! Queries start at `visible_from`. Jobs and garbage collection start at `kept_from`, so no job leaves out rows that may
 //! come back. All three follow a [`PacedClock`], and move back when it does or when the retention is lengthened.
+//! But a wall clock that goes back does not by itself show rows that have expired by measured time.
 
 use crate::{
     Cause, PacedClock, Reach, Refusal, Table, Tombstone,
@@ -14,7 +15,8 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    Format, Interval, Intervals, Millis, SegmentMeta, Span, TableSpec, Version, format::Since0_3_1, scan::Filter, time,
+    Format, Interval, Intervals, Millis, SegmentMeta, Span, TableSpec, Version, format::Since0_3_1, scan::Filter,
+    shaping::Decoding, time,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -187,10 +189,33 @@ impl Table {
 
     /// Whether a file touches the part of `time` that has expired, and can be brought back.
     pub fn may_have_hidden_rows_in(&self, time: Interval) -> bool {
-        let hidden = time.intersect(Interval::new(self.expiry.kept_from, self.expiry.visible_from));
+        self.may_have_rows_between(time.from.max(self.expiry.kept_from), time.to.min(self.expiry.visible_from))
+    }
+
+    fn may_have_rows_between(&self, from: Millis, to: Millis) -> bool {
+        if to <= from {
+            return false;
+        }
+        let time = Interval::new(from, to);
         let in_tails = self.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
-        let mut files = self.timeline.children(None, hidden).map(|it| &it.file).chain(in_tails);
-        !hidden.is_empty() && files.any(|file| file.spans.overlaps(hidden))
+        self.timeline.children(None, time).map(|it| &it.file).chain(in_tails).any(|file| file.spans.overlaps(time))
+    }
+
+    fn expiry_after(&self, tick: Tick) -> Expiry {
+        self.keeping_expired_rows_hidden(self.expiry.after(tick, self.expiry_rules()))
+    }
+
+    /// Keeps `visible_from` from moving back over rows that have expired by measured time since the clock's start. If rows
+    /// would come back that were too old at that start already, it may be the start that was wrong, so all come back.
+    fn keeping_expired_rows_hidden(&self, next: Expiry) -> Expiry {
+        let Some(clock) = next.clock.filter(|_| self.spec.decoding >= Decoding::V0_4_1) else { return next };
+        let (rules, measured) = (self.expiry_rules(), clock.measured_time());
+        let held = rules.retained_from(measured.end).min(self.expiry.visible_from);
+        let has_rows_before = |border| self.may_have_rows_between(next.visible_from, border);
+        if has_rows_before(held) && !has_rows_before(rules.retained_from(measured.start)) {
+            return Expiry { visible_from: held, ..next };
+        }
+        next
     }
 
     fn expiry_rules(&self) -> Rules<'_> {
@@ -225,8 +250,7 @@ impl Table {
     /// Whether the tick would do more than record the time.
     pub fn is_changed_by(&self, tick: Tick) -> bool {
         let Expiry { clock, revision, .. } = self.expiry;
-        Expiry { clock, revision, ..self.expiry.after(tick, self.expiry_rules()) } != self.expiry
-            || self.is_closing_changed_by(tick)
+        Expiry { clock, revision, ..self.expiry_after(tick) } != self.expiry || self.is_closing_changed_by(tick)
     }
 
     pub fn is_closing_changed_by(&self, tick: Tick) -> bool {
@@ -287,7 +311,7 @@ impl Table {
         } else if before.keep != self.spec.keep {
             let mut next = self.expiry.clone();
             next.follow(clock, self.expiry_rules());
-            self.set_expiry(next, step)
+            self.set_expiry(self.keeping_expired_rows_hidden(next), step)
         } else {
             Ok(())
         }
@@ -309,7 +333,7 @@ impl Table {
             }
         }
         self.closing = Arc::new(self.closing_after_tick(tick.clock, tick.undo, step.version));
-        self.set_expiry(self.expiry.after(tick, self.expiry_rules()), step)
+        self.set_expiry(self.expiry_after(tick), step)
     }
 
     fn set_expiry(&mut self, next: Expiry, step: &mut Step) -> Result<(), Refusal> {

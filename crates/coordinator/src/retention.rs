@@ -36,7 +36,7 @@ const NOTABLE_LAG: Millis = 5 * MINUTE;
 /// A new row confirms the wall clock if its time is this close to the reading.
 const CONFIRMS_WITHIN: Millis = 2 * MINUTE;
 /// Status names a table whose deletions are this far behind. They fall behind by every outage, and take a hundred times
-/// as long to catch up.
+/// as long to catch up. Beyond the undo period, only an operator can make them.
 const NOTABLE_DELETION_LAG: Millis = DAY;
 /// The timeout of encoding and storing one snapshot, which may describe millions of segments, and of one trim.
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -197,7 +197,9 @@ impl Timers {
             let elapsed = (now - running.read_at).min(MAX_MEASUREMENT);
             // The wall clock may have jumped since the last look, so both of its readings are held against the rows.
             let judged = |clock| judged_by_new_rows(clock, table, running.version);
-            let advanced = judged(judged(running.current).advanced_with(evidence, elapsed.as_millis() as Millis, wall));
+            let before = judged(running.current);
+            let advanced = before.advanced_with(evidence, elapsed.as_millis() as Millis, wall);
+            let advanced = judged(advanced.gaining_within(undo.as_millis() as Millis, before));
             // A clock that has never ticked can be restarted with the very same readings.
             let may_be_restarted = committed.measured() == 0 && table.declared_at != running.declared_at;
             // The time during which our own last tick was being committed counts too.
@@ -262,7 +264,7 @@ impl Timers {
             return None;
         };
         Some(format!(
-            "{what} is {} s behind the wall clock and catching up, after an outage or a jump of the clocks; check the \
+            "{what} is {} s behind the wall clock, after an outage or a jump of the clocks; check the \
              clocks, and to end the wait run `baton table set-clock {} TIME` with the true time",
             lag / SECOND,
             spec.name
