@@ -8,9 +8,10 @@ mod store;
 
 pub use identity::{
     CatalogAddress, CatalogHome, FIRST_SNAPSHOTS, Identity, JoinError, Mismatch, OWNERS,
-    confirmations::ConfirmingSequence,
+    confirmations::{ConfirmingSequence, NoteCopier},
     guard::GuardedStore,
     join::{JoiningNode, Takeover},
+    vouching::require_vouching,
 };
 pub use location::Location;
 pub use sequence::{

@@ -4,7 +4,7 @@ use super::{
     Args,
     early_start::{self, EarlyStart},
     lone_log,
-    storage::{CatalogUse, Joined, Storage},
+    storage::{CatalogUse, Joined, Storage, Vouching},
 };
 use anyhow::anyhow;
 use baton_catalog::{Node, Op, Role};
@@ -27,6 +27,10 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How soon after asking for a mark a node must have looked for it. That is well before the mark is deleted.
 const MARK_TIMEOUT: Duration = Duration::from_secs(MarkStorage::LIFETIME.as_secs() / 2);
+/// A node that nobody has vouched for asks often and quietly for this long, since others may be starting with it.
+const QUIET_VOUCHING: Duration = Duration::from_secs(5);
+const QUIET_VOUCHING_POLL: Duration = Duration::from_millis(100);
+const VOUCHING_POLL: Duration = Duration::from_secs(2);
 
 /// The result of a node's successful check at start-up.
 pub enum Admitted {
@@ -38,7 +42,7 @@ pub enum Admitted {
     LogAlone(Option<Identity>),
 }
 
-/// Joins the cluster, waiting without a timeout for one to be founded. Each failure is reported to the coordinators, so
+/// Joins the cluster, waiting without a timeout for one to be founded or vouched for. Each failure is reported to the coordinators, so
 /// that `baton status` can show it.
 pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
     tokio::select! {
@@ -49,15 +53,28 @@ pub async fn admit(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result
 }
 
 async fn keep_trying_to_join(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<Admitted> {
-    let transport = TcpTransport::new(Credentials { tls, membership: None });
+    let transport = TcpTransport::new(Credentials { tls: tls.clone(), membership: None });
+    let (started, mut vouching) = (Instant::now(), Vouching::Needed);
     loop {
-        let error = match try_to_join(node, args).await {
+        let error = match try_to_join(node, args, vouching).await {
             Ok(admitted) => return Ok(admitted),
             Err(error) => error,
         };
+        if let Some(&JoinError::Unvouched(membership)) = error.downcast_ref() {
+            let as_member = TcpTransport::new(Credentials { tls: tls.clone(), membership: Some(membership) });
+            if early_start::running_coordinator(&as_member, node, args).await.is_some() {
+                vouching = Vouching::Done;
+                continue;
+            }
+            if started.elapsed() < QUIET_VOUCHING {
+                sleep(QUIET_VOUCHING_POLL).await;
+                continue;
+            }
+            sleep(VOUCHING_POLL).await;
+        }
         let report = CannotStart { node: node.clone(), reason: format!("{error:#}") };
         join_all(args.coordinators.iter().map(|to| transport.call(to, report.clone(), REPORT_TIMEOUT))).await;
-        if !matches!(error.downcast_ref(), Some(JoinError::NotFounded)) {
+        if !matches!(error.downcast_ref(), Some(JoinError::NotFounded | JoinError::Unvouched(_))) {
             return Err(error);
         }
         tracing::warn!(error = report.reason, "cannot start yet; waiting");
@@ -149,8 +166,10 @@ async fn ask_to_migrate(transport: &TcpTransport, coordinator: &str) -> Result<(
     Ok(())
 }
 
-async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
-    let join = |catalog_use, time_limit| args.storage.join(&args.dir, catalog_use, &args.settings.security, time_limit);
+async fn try_to_join(node: &Node, args: &Args, vouching: Vouching) -> anyhow::Result<Admitted> {
+    let join = |catalog_use, time_limit| {
+        args.storage.join(&args.dir, catalog_use, vouching, &args.settings.security, time_limit)
+    };
     args.storage.require_apart_from(&args.data_dir())?;
     let catalog_use = CatalogUse::of(node);
     if node.role == Role::Log {
@@ -169,7 +188,11 @@ async fn try_to_join(node: &Node, args: &Args) -> anyhow::Result<Admitted> {
             };
             return match timeout(LOG_START_TIMEOUT, attempt).await {
                 Ok(Ok(joined)) => Ok(Admitted::WithStorage(joined)),
-                Ok(Err(error)) if matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) => Err(error),
+                Ok(Err(error))
+                    if matches!(error.downcast_ref(), Some(JoinError::Mismatch(_) | JoinError::Unvouched(_))) =>
+                {
+                    Err(error)
+                }
                 Ok(Err(_)) | Err(_) => Ok(Admitted::LogAlone(remembered.filter(|_| served.is_none()))),
             };
         }

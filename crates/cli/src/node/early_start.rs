@@ -6,13 +6,13 @@
 
 use super::{
     Args,
-    storage::{CatalogUse, Joined, Places},
+    storage::{CatalogUse, Joined, Places, Vouching},
 };
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Node, Role};
 use baton_storage::{CatalogHome, DeferredStore, DirStore, Identity, JoinError, Mismatch};
 use baton_wire::{Credentials, GetCatalog, Ping, TcpTransport, Tls, TransportExt};
-use futures::future::select_ok;
+use futures::{StreamExt, stream::FuturesUnordered};
 use std::{
     sync::{Arc, Mutex},
     time::Duration,
@@ -65,8 +65,7 @@ async fn attempt(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<E
     let identity = identity.context("this node does not know its cluster")?;
 
     let transport = &TcpTransport::new(Credentials { tls, membership: Some(identity.membership) });
-    let ping = async |to: &String| transport.call(to, Ping, PING_TIMEOUT).await.map(|()| to.clone());
-    let (coordinator, _) = select_ok(args.coordinators.iter().map(|to| Box::pin(ping(to)))).await?;
+    let coordinator = running_coordinator(transport, node, args).await.context("no coordinator answers")?;
     let mut catalog = Catalog::default();
     if node.role == Role::Broker {
         let bytes = transport.call(&coordinator, GetCatalog, CATALOG_TIMEOUT).await?;
@@ -78,6 +77,13 @@ async fn attempt(node: &Node, args: &Args, tls: Option<Tls>) -> anyhow::Result<E
     Ok(EarlyStart { joined, deep, catalog: Mutex::new(catalog.into()) })
 }
 
+/// The address of another coordinator that accepts the membership of `transport`, if one answers.
+pub async fn running_coordinator(transport: &TcpTransport, node: &Node, args: &Args) -> Option<String> {
+    let ping = async |to: &String| transport.call(to, Ping, PING_TIMEOUT).await.ok().map(|()| to.clone());
+    let pings: FuturesUnordered<_> = args.coordinators.iter().filter(|to| **to != node.address).map(ping).collect();
+    pings.filter_map(std::future::ready).next().await
+}
+
 impl EarlyStart {
     pub fn take_catalog(&self) -> Arc<Catalog> {
         std::mem::take(&mut self.catalog.lock().expect("nothing panics with this lock"))
@@ -85,8 +91,10 @@ impl EarlyStart {
 
     /// Waits for deep storage, and lets the node use it. Fails if it is not this cluster's.
     pub async fn finish(&self, node: &Node, args: &Args) -> anyhow::Result<()> {
-        let found =
-            args.storage.verify(&args.dir, CatalogUse::of(node), &args.settings.security, Duration::MAX).await?;
+        let found = args
+            .storage
+            .verify(&args.dir, CatalogUse::of(node), Vouching::Done, &args.settings.security, Duration::MAX)
+            .await?;
         ensure!(found.identity == self.joined.identity, JoinError::from(Mismatch::TakenOver));
         self.deep.open(found.deep);
         tracing::info!("deep storage answers, and is this cluster's");

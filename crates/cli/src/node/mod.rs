@@ -14,7 +14,7 @@ mod roles;
 mod starting;
 mod storage;
 
-pub use storage::{CatalogUse, Storage};
+pub use storage::{CatalogUse, Storage, Vouching};
 
 use crate::{machine, settings::Settings};
 use anyhow::Context;

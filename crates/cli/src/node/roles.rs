@@ -10,7 +10,7 @@ use baton_log::{LogNode, Logs};
 use baton_scan::{Pool, partitioned::Spill};
 use baton_server::Server;
 use baton_sql::{Engine, Limits};
-use baton_storage::{DirStore, Store, etcd_runtime};
+use baton_storage::{DirStore, Store, etcd_runtime, require_vouching};
 use baton_types::{Env, Millis, SystemEnv, Uptime};
 use baton_wire::{Handler, Leader, Report, Transport};
 use futures::{FutureExt, future::BoxFuture};
@@ -109,6 +109,8 @@ pub async fn start(
             let (replica, deep) = catalog(&env, args, admitted);
             let (location, catalog) = (args.storage.location()?.to_string(), replica.clone());
             env.spawn(admitted.storage().deep.clone().keep_pulsing(location, move || catalog.newest().format).boxed());
+            let (identity, store, catalog) = (admitted.storage().identity.clone(), deep.clone(), replica.clone());
+            env.spawn(async move { require_vouching(&*store, &identity, || catalog.newest().format).await }.boxed());
             let folder = Arc::new(DirStore::shared(&args.dir)?);
             started(
                 Coordinator::start(env, config, transport.clone(), replica, deep, folder, log()),

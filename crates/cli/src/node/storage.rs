@@ -5,7 +5,7 @@ use anyhow::Context;
 use baton_catalog::{Node, Role};
 use baton_storage::{
     CatalogHome, ConfirmingSequence, DirStore, EtcdSequence, GuardedStore, Identity, JoinError, JoiningNode, Location,
-    Mismatch, OWNERS, Sequence, Store, StoreError,
+    Mismatch, NoteCopier, OWNERS, Sequence, Store, StoreError,
 };
 use baton_types::FileId;
 use std::{
@@ -63,6 +63,15 @@ impl<'a> CatalogUse<'a> {
             Role::Ingester | Role::Server | Role::Log => Self::None,
         }
     }
+}
+
+/// Whose word a process takes that its deep storage is no old copy, if its own folder does not remember the cluster.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Vouching {
+    /// That of a running node, which it asks through deep storage.
+    Needed,
+    /// It has that of a coordinator, or only starts nodes that check for themselves.
+    Done,
 }
 
 /// Storage that belongs to the same cluster as the node's folder.
@@ -142,10 +151,11 @@ impl Storage {
         &self,
         dir: &Path,
         catalog_use: CatalogUse<'_>,
+        vouching: Vouching,
         security: &Security,
         time_limit: Duration,
     ) -> anyhow::Result<Joined> {
-        let places = self.verify(dir, catalog_use, security, time_limit).await?;
+        let places = self.verify(dir, catalog_use, vouching, security, time_limit).await?;
         self.guard(places, dir, catalog_use, time_limit).await
     }
 
@@ -154,6 +164,7 @@ impl Storage {
         &self,
         dir: &Path,
         catalog_use: CatalogUse<'_>,
+        vouching: Vouching,
         security: &Security,
         time_limit: Duration,
     ) -> anyhow::Result<Places> {
@@ -173,7 +184,7 @@ impl Storage {
             catalog: home.as_ref(),
             founder: founder.as_deref(),
         };
-        let identity = admit(&applicant, time_limit).await;
+        let identity = admit(&applicant, vouching, time_limit).await;
         let identity = identity.with_context(|| format!("cannot use {location} with the folder {}", dir.display()))?;
         retry_open(time_limit, || deep.anchor(OWNERS)).await.context("cannot use --deep-storage")?;
         Ok(Places { identity, deep, home })
@@ -193,13 +204,15 @@ impl Storage {
             _ => None,
         };
         let deep = GuardedStore::with_etcd(deep, identity.clone(), etcd);
+        let interval = if matches!(location, Location::Dir(_)) { NOTE_POLL } else { BUCKET_NOTE_POLL };
         let mut catalog = None;
         if let Some(home) = home {
             let sequence = self.open_sequence(&home, time_limit).await?;
             let sequence = Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder)));
-            let interval = if matches!(location, Location::Dir(_)) { NOTE_POLL } else { BUCKET_NOTE_POLL };
             tokio::spawn(ConfirmingSequence::keep_copying_notes(Arc::downgrade(&sequence), interval));
             catalog = Some(sequence as _);
+        } else {
+            tokio::spawn(NoteCopier::new(&identity, deep.clone(), Arc::new(folder)).run(interval));
         }
         Ok(Joined { deep, identity, catalog })
     }
@@ -215,10 +228,16 @@ fn silence() -> StoreError {
     StoreError::Failed("it does not answer".into())
 }
 
-async fn admit(applicant: &JoiningNode<'_>, time_limit: Duration) -> Result<Identity, JoinError> {
+async fn admit(applicant: &JoiningNode<'_>, vouching: Vouching, time_limit: Duration) -> Result<Identity, JoinError> {
     let started = Instant::now();
     loop {
-        match timeout(JOIN_TIMEOUT, applicant.join()).await.unwrap_or_else(|_| Err(silence().into())) {
+        let join = async {
+            match vouching {
+                Vouching::Needed => applicant.join().await,
+                Vouching::Done => applicant.join_vouched().await,
+            }
+        };
+        match timeout(JOIN_TIMEOUT, join).await.unwrap_or_else(|_| Err(silence().into())) {
             Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(time_limit) => {
                 sleep(FOUNDING_POLL).await;
             }

@@ -7,7 +7,7 @@ mod process;
 use crate::{
     client::{Client, Connection, Failure},
     machine,
-    node::{self, CatalogUse, Storage},
+    node::{self, CatalogUse, Storage, Vouching},
     security::Security,
     settings::Settings,
     terminal,
@@ -103,8 +103,9 @@ pub async fn run(
     let postgres_address = postgres.as_ref().map(|it| it.local_addr()).transpose()?;
     let ports = layout.settle(&dir)?;
     // The cluster is founded after the layout is saved, so that its random etcd prefix is never lost.
-    if let Err(error) = storage.join(&dir, CatalogUse::Write("up"), &args.settings.security, Duration::ZERO).await {
-        if is_new && matches!(error.downcast_ref(), Some(JoinError::Mismatch(_))) {
+    let (security, vouching) = (&args.settings.security, if is_new { Vouching::Needed } else { Vouching::Done });
+    if let Err(error) = storage.join(&dir, CatalogUse::Write("up"), vouching, security, Duration::ZERO).await {
+        if is_new && matches!(error.downcast_ref(), Some(JoinError::Mismatch(_) | JoinError::Unvouched(_))) {
             // Otherwise the directory would insist on the flags that were wrong.
             Layout::forget(&dir);
         }

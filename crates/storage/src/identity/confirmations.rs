@@ -2,13 +2,13 @@
 //!
 //! Before a client hears that its change is made, the change's version is noted outside the catalog, as the name of an
 //! empty file in deep storage and in the coordinator's own folder. No node starts on a catalog that ends before a note.
-//! Deep storage may go back together with the catalog, so every coordinator and broker also keeps a copy of the newest note
+//! Deep storage may go back together with the catalog, so every node also keeps a copy of the newest note
 //! that it has seen there. A deep storage whose notes end before that one has another history, however long it is.
 //! A node that finds so *marks* that deep storage as an old copy, which stops the nodes that do not know better. It does not
 //! if its own notes are from a location at which that deep storage has never been: it has then run on a copy itself.
 //! The notes belong to one owner of deep storage, so a takeover is how an operator accepts the loss.
 
-use super::{CatalogAddress, Identity, LOCATIONS, Mismatch, guard::GuardedStore, join::JoiningNode};
+use super::{CatalogAddress, Identity, LOCATIONS, Mismatch, guard::GuardedStore, join::JoiningNode, vouching};
 use crate::{Appended, Read, Sequence, Store, StoreError, sequence::files::highest};
 use async_trait::async_trait;
 use baton_types::Version;
@@ -61,25 +61,39 @@ impl Notes {
         Ok(Self { deep, own, copied, lost })
     }
 
+    /// Takes the copied `note` of a node that has vouched for the cluster for this node's own.
+    pub(super) fn inherit(&mut self, note: Version) {
+        self.copied = self.copied.max(note);
+    }
+
+    /// Writes the copied note to the node's `own` folder.
+    pub(super) async fn keep_inherited(&self, own: &dyn Store, identity: &Identity) -> Result<(), StoreError> {
+        if self.copied == Version(0) {
+            return Ok(());
+        }
+        own.restore(&note_path(&copies_folder(&identity.confirmation_folder()), self.copied), Bytes::new()).await
+    }
+
     /// Marks the node's deep storage if these notes show that it has gone back, and not only the catalog that ends at `head`.
     pub(super) async fn mark_old_copy(
         &self,
-        head: Version,
+        head: Option<Version>,
         node: &JoiningNode<'_>,
         identity: &Identity,
     ) -> Result<(), StoreError> {
         let lacks_note = self.deep < self.copied && self.lost == Version(0) && self.mismatch(head).is_some();
         if lacks_note && !comes_from_elsewhere(node).await? {
-            let path = format!("{}/{:016}{LOST}", identity.confirmation_folder(), self.copied.0);
+            let path = note_path(&identity.confirmation_folder(), self.copied) + LOST;
             node.deep.create_unique(&path, Bytes::new()).await?;
         }
         Ok(())
     }
 
-    /// Why a catalog that ends at `head` cannot be the one that the notes were made for, if it cannot.
-    pub(super) fn mismatch(&self, head: Version) -> Option<Mismatch> {
+    /// Why a catalog that ends at `head` cannot be the one that the notes were made for, if it cannot. Not every role
+    /// knows the head.
+    pub(super) fn mismatch(&self, head: Option<Version>) -> Option<Mismatch> {
         let confirmed = self.deep.max(self.own).max(self.copied);
-        if head < confirmed {
+        if let Some(head) = head.filter(|head| *head < confirmed) {
             return Some(Mismatch::LostCommits { head, confirmed });
         }
         if self.lost > Version(0) {
@@ -118,16 +132,64 @@ fn copies_folder(notes_folder: &str) -> String {
     format!("{notes_folder}-copied")
 }
 
+fn note_path(folder: &str, version: Version) -> String {
+    format!("{folder}/{:016}", version.0)
+}
+
+/// Keeps a copy of deep storage's newest note in a node's folder, and vouches with it for nodes that have none.
+pub struct NoteCopier {
+    guard: Arc<GuardedStore>,
+    notes_folder: String,
+    copied: Place,
+}
+
+impl NoteCopier {
+    /// `own` is the node's folder.
+    pub fn new(identity: &Identity, guard: Arc<GuardedStore>, own: Arc<dyn Store>) -> Self {
+        let notes_folder = identity.confirmation_folder();
+        Self { guard, copied: Place::new(own, copies_folder(&notes_folder)), notes_folder }
+    }
+
+    /// Looks at the notes in each `interval`, until the node has dropped its deep storage.
+    pub async fn run(self, interval: Duration) {
+        while Arc::strong_count(&self.guard) > 1 {
+            self.look().await;
+            sleep(interval).await;
+        }
+    }
+
+    /// The mark of an old copy stops the node. Whatever fails is left for the next look.
+    async fn look(&self) {
+        let Ok(Ok(paths)) = timeout(NOTE_TIMEOUT, self.guard.list(&self.notes_folder)).await else { return };
+        match noted_and_lost(paths.clone()) {
+            (noted, Version(0)) => {
+                _ = self.copied.note(noted).await;
+                _ = timeout(NOTE_TIMEOUT, self.answer(&paths)).await;
+            }
+            (_, confirmed) => self.guard.give_up(Mismatch::OtherHistory { confirmed }),
+        }
+    }
+
+    async fn answer(&self, paths: &[String]) -> Result<(), StoreError> {
+        if paths.iter().any(|path| vouching::is_question_or_answer(path)) {
+            let note = highest(&self.copied.store.list(&self.copied.folder).await?);
+            for answer in vouching::answers_due(paths, note) {
+                self.guard.create(&answer, Bytes::new()).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
 /// The sequence of a coordinator or a broker, which notes the positions that are confirmed to clients.
 pub struct ConfirmingSequence {
     inner: Arc<dyn Sequence>,
-    guard: Arc<GuardedStore>,
     /// If the commits are files in deep storage, they are written only while its guard permits writes.
     is_in_files: bool,
     deep: Place,
     own: Place,
     /// Also in the node's folder, but only for positions that deep storage has a note of.
-    copied: Place,
+    copier: NoteCopier,
 }
 
 struct Place {
@@ -142,30 +204,22 @@ struct Place {
 impl ConfirmingSequence {
     /// `own` is the node's folder.
     pub fn new(inner: Arc<dyn Sequence>, identity: &Identity, deep: Arc<GuardedStore>, own: Arc<dyn Store>) -> Self {
-        let (guard, is_in_files) = (deep.clone(), identity.catalog == CatalogAddress::Files);
-        let folder = identity.confirmation_folder();
-        let copied = Place::new(own.clone(), copies_folder(&folder));
-        Self { inner, guard, is_in_files, deep: Place::new(deep, folder.clone()), own: Place::new(own, folder), copied }
+        let (folder, is_in_files) = (identity.confirmation_folder(), identity.catalog == CatalogAddress::Files);
+        let copier = NoteCopier::new(identity, deep.clone(), own.clone());
+        Self { inner, is_in_files, deep: Place::new(deep, folder.clone()), own: Place::new(own, folder), copier }
     }
 
-    /// Copies deep storage's newest note to the node's folder in each `interval`, until the sequence is dropped. The
-    /// mark of an old copy stops the node.
+    /// Like [`NoteCopier::run`], until the sequence is dropped.
     pub async fn keep_copying_notes(sequence: Weak<Self>, interval: Duration) {
         while let Some(this) = sequence.upgrade() {
-            if let Ok(Ok(notes)) = timeout(NOTE_TIMEOUT, this.deep.store.list(&this.deep.folder)).await {
-                match noted_and_lost(notes) {
-                    // A failure leaves the note for the next turn.
-                    (noted, Version(0)) => _ = this.copied.note(noted).await,
-                    (_, confirmed) => this.guard.give_up(Mismatch::OtherHistory { confirmed }),
-                }
-            }
+            this.copier.look().await;
             drop(this);
             sleep(interval).await;
         }
     }
 
     fn require_ownership(&self) -> Result<(), StoreError> {
-        if self.is_in_files { self.guard.require_ownership() } else { Ok(()) }
+        if self.is_in_files { self.copier.guard.require_ownership() } else { Ok(()) }
     }
 }
 
@@ -183,7 +237,7 @@ impl Place {
                 return Ok(());
             }
             let wanted = Version(self.wanted.load(Ordering::Relaxed));
-            let path = format!("{}/{:016}", self.folder, wanted.0);
+            let path = note_path(&self.folder, wanted);
             match self.store.create_unique(&path, Bytes::new()).await {
                 Ok(()) | Err(StoreError::Exists(_)) => *noted = (wanted, count + 1),
                 Err(error) => return Err(error),
@@ -197,10 +251,10 @@ impl Place {
     }
 }
 
-/// A failure only leaves the older notes for the next cleanup.
+/// A failure only leaves the older notes for the next cleanup. A node that still waits for an answer asks again.
 async fn delete_before(store: Arc<dyn Store>, folder: String, kept: String) {
     let mut older = store.list(&folder).await.unwrap_or_default();
-    older.retain(|path| *path < kept && !path.ends_with(LOST));
+    older.retain(|path| (*path < kept && !path.ends_with(LOST)) || vouching::is_question_or_answer(path));
     _ = store.delete_many(&older).await;
 }
 
@@ -224,7 +278,7 @@ impl Sequence for ConfirmingSequence {
     async fn confirm(&self, position: Version) -> Result<(), StoreError> {
         let (deep, own) = tokio::join!(self.deep.note(position), self.own.note(position));
         if deep.is_ok() && own.is_ok() {
-            _ = self.copied.note(position).await;
+            _ = self.copier.copied.note(position).await;
         }
         deep.or(own)
     }

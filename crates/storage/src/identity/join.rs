@@ -7,9 +7,10 @@ use super::{
     deletions,
     judge::{CatalogFindings, Findings, Verdict, judge},
     pulse::{PULSE_INTERVAL, Pulses},
+    vouching,
 };
 use crate::{Store, StoreError, require_atomic_create, sequence::files::highest, store::probe::require_consistency};
-use baton_types::{ClusterId, FileId, Format, Membership};
+use baton_types::{ClusterId, FileId, Format, Membership, Version};
 use tokio::time::{sleep, timeout};
 
 /// A node that is starting, with the places that its settings name.
@@ -26,13 +27,32 @@ pub struct JoiningNode<'a> {
 
 impl JoiningNode<'_> {
     /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written but
-    /// the mark of an old copy.
+    /// the mark of an old copy, and a question to the nodes that remember the cluster.
     pub async fn join(&self) -> Result<Identity, JoinError> {
+        self.join_knowing(None).await
+    }
+
+    /// Like [`Self::join`], for a node that needs no further word for its cluster, since a running coordinator has given it.
+    pub async fn join_vouched(&self) -> Result<Identity, JoinError> {
+        self.join_knowing(Some(Version(0))).await
+    }
+
+    /// `vouched` is the newest note of the node that has vouched for the cluster, once one has.
+    async fn join_knowing(&self, mut vouched: Option<Version>) -> Result<Identity, JoinError> {
         let (mut last_mismatch, mut has_waited) = (None, false);
         loop {
-            let found = self.survey().await?;
+            let mut found = self.survey().await?;
+            found.notes.inherit(vouched.unwrap_or_default());
             let pulsed_elsewhere = found.catalog.as_ref().is_some_and(|catalog| catalog.pulsed_elsewhere);
             match judge(&found, self.founder) {
+                Ok(Verdict::Join(identity))
+                    if vouched.is_none()
+                        && found.folder.as_ref().is_none_or(|it| it.membership != identity.membership)
+                        && vouching::is_required(self.deep, &identity).await? =>
+                {
+                    let answer = vouching::ask(self.deep, &identity).await?;
+                    vouched = Some(answer.ok_or(JoinError::Unvouched(identity.membership))?);
+                }
                 // A copy that has just been made has every pulse. If the original is in use, it will soon lack one.
                 Ok(Verdict::Join(_)) if self.founder.is_some() && pulsed_elsewhere && !has_waited => {
                     sleep(2 * PULSE_INTERVAL).await;
@@ -40,6 +60,10 @@ impl JoiningNode<'_> {
                 }
                 Ok(Verdict::Join(identity)) => {
                     self.remember(&identity, &found).await;
+                    if vouched.is_some() {
+                        // What is left goes with the old notes.
+                        _ = timeout(confirmations::NOTE_TIMEOUT, vouching::withdraw(self.deep, &identity)).await;
+                    }
                     return Ok(identity);
                 }
                 Ok(Verdict::Found) => self.found().await?,
@@ -49,9 +73,10 @@ impl JoiningNode<'_> {
                 // The places are read one after the other, so a founding in between looks like a mismatch, but only once.
                 Err(mismatch) if last_mismatch.as_ref() == Some(&mismatch) => {
                     let lacks_change = matches!(mismatch, Mismatch::LostCommits { .. } | Mismatch::OtherHistory { .. });
+                    let head = found.catalog.as_ref().map(|catalog| catalog.head);
                     if lacks_change
-                        && let (Some(owner), Some(catalog)) = (&found.deep, &found.catalog)
-                        && let Err(error) = catalog.notes.mark_old_copy(catalog.head, self, owner).await
+                        && let Some(owner) = &found.deep
+                        && let Err(error) = found.notes.mark_old_copy(head, self, owner).await
                     {
                         tracing::warn!(%error, "cannot mark deep storage as an old copy");
                     }
@@ -73,13 +98,12 @@ impl JoiningNode<'_> {
                 || !self.deep.list(FileId::FOLDER).await?.is_empty();
         }
         found.deep = owner.identity;
+        // Notes and snapshots are read first: they are made after their commits, so the head cannot be behind by a race.
+        if let Some(owner) = &found.deep {
+            found.notes = Notes::read(self.deep, self.folder, owner).await?;
+        }
         if let Some(home) = self.catalog {
             let identity = home.identity(self.deep).await?;
-            // Notes and snapshots are read first: they are made after their commits, so the head cannot be behind by a race.
-            let notes = match &found.deep {
-                Some(owner) => Notes::read(self.deep, self.folder, owner).await?,
-                None => Notes::default(),
-            };
             let has_snapshots = match &found.deep {
                 Some(owner) => !self.deep.list(&owner.snapshots).await?.is_empty(),
                 None => false,
@@ -93,7 +117,6 @@ impl JoiningNode<'_> {
                 address: home.address(),
                 identity,
                 head,
-                notes,
                 has_snapshots,
                 old_copy: pulses.as_ref().and_then(Pulses::mismatch),
                 pulsed_elsewhere: pulses.is_some_and(|pulses| pulses.was_last_elsewhere(self.location)),
@@ -142,8 +165,13 @@ impl JoiningNode<'_> {
 
     /// Writes the copies of the identity that are missing or old. A full disk must not keep a node from starting.
     async fn remember(&self, identity: &Identity, found: &Findings) {
+        // With the identity the node will vouch for others, so the note that it has inherited comes first.
+        let write_folder = async {
+            found.notes.keep_inherited(self.folder, identity).await?;
+            self.folder.restore(IN_NODE_FOLDER, checked_line(identity)).await
+        };
         if found.folder.as_ref() != Some(identity)
-            && let Err(error) = self.folder.restore(IN_NODE_FOLDER, checked_line(identity)).await
+            && let Err(error) = write_folder.await
         {
             tracing::warn!(%error, "cannot note the cluster's identity in this node's folder");
         }

@@ -12,6 +12,8 @@ pub struct Findings {
     pub deep_is_used: bool,
     /// There is a record of its owner, but what was read of it is damaged.
     pub owner_is_damaged: bool,
+    /// What deep storage and the node's folder know to have been confirmed to clients.
+    pub notes: Notes,
     /// `None` for the roles that never open the catalog.
     pub catalog: Option<CatalogFindings>,
 }
@@ -22,8 +24,6 @@ pub struct CatalogFindings {
     pub address: CatalogAddress,
     pub identity: Option<Identity>,
     pub head: Version,
-    /// What deep storage and the node's folder know to have been confirmed to clients.
-    pub notes: Notes,
     /// Deep storage has a snapshot of its owner, so that catalog has had commits.
     pub has_snapshots: bool,
     /// What the pulses say, if they show this catalog or deep storage to be an old copy.
@@ -58,13 +58,13 @@ pub fn judge(found: &Findings, founder: Option<&str>) -> Result<Verdict, Mismatc
     let verdict = match (&found.deep, &found.catalog) {
         (Some(deep), Some(catalog)) => {
             check_catalog(deep, catalog)?;
-            catalog.notes.mismatch(catalog.head).map_or(Ok(()), Err)?;
+            found.notes.mismatch(Some(catalog.head)).map_or(Ok(()), Err)?;
             if catalog.head == Version(0) && catalog.has_snapshots {
                 return Err(Mismatch::EmptyCatalog);
             }
             Verdict::Join(deep.clone())
         }
-        (Some(deep), None) => Verdict::Join(deep.clone()),
+        (Some(deep), None) => found.notes.mismatch(None).map_or(Ok(Verdict::Join(deep.clone())), Err)?,
         (None, Some(catalog)) => without_owner(catalog, found.deep_is_used, founder)?,
         (None, None) => Verdict::Wait,
     };

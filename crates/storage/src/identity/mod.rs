@@ -6,9 +6,10 @@
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
 //!                  cluster/locations/       where these files have been used, before they were copied too (`confirmations`)
+//!                  cluster/remembered/TOKEN this owner's nodes have run, so a new one needs the word of one (`vouching`)
 //!                  confirmations/TOKEN/     versions that clients have been told of (`confirmations`)
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
-//! a node's folder  cluster, and in a coordinator's also confirmations/TOKEN/
+//! a node's folder  cluster, and confirmations/
 //! ```
 //!
 //! A node that starts compares them (`join` reads and writes, `judge` decides). One that runs reaches deep storage only
@@ -20,6 +21,7 @@ pub mod guard;
 pub mod join;
 mod judge;
 mod pulse;
+pub mod vouching;
 
 use crate::{EtcdSequence, Store, StoreError, sequence::files::AFTER_GAP};
 use baton_types::{ClusterId, Format, Membership, Version};
@@ -187,6 +189,12 @@ pub enum JoinError {
     Mismatch(#[from] Mismatch),
     #[error("--deep-storage holds no cluster yet; start a coordinator, or correct --deep-storage if one is running")]
     NotFounded,
+    #[error(
+        "neither --dir nor a running node remembers this cluster, so --deep-storage may be an old copy that lacks \
+         confirmed changes. Start any node with the --dir that it last had. If none is left, make sure that this is the \
+         latest deep storage, and run `baton catalog take-over` (docs/guides/catalog.md)"
+    )]
+    Unvouched(Membership),
     /// The record may have been damaged only on its way, so it is worth reading again.
     #[error("{}", Mismatch::UnknownOwner)]
     DamagedOwner,
