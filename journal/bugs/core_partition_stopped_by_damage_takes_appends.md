@@ -4,10 +4,10 @@
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: `saved_in_log` in crates/api/src/http/events.rs refuses only if `Tail::has_stopped_for_divergence`.
+**Cause.** `saved_in_log` in crates/api/src/http/events.rs refuses only if `Tail::has_stopped_for_divergence`.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** A broker refuses appends to any stopped partition, as the runbook says.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Producers wait for the skip, where the log used to keep their events.

@@ -148,7 +148,8 @@ async fn refuse_key_of_former_table(
 fn saved_in_log(table: &Table, partition: Partition) -> Result<Option<(LogIdentity, Offset)>, ApiError> {
     let tail = &table.tails[partition.0 as usize];
     // The log's own check goes by the run that was recorded last, and the partition's reader may have seen a later one.
-    if tail.has_stopped_for_divergence() {
+    // After any other loss the log would keep the events, but no query would count them until the skip.
+    if tail.stop.is_some() {
         return Err(Code::Unavailable.because(format!(
             "partition {partition} has stopped, and takes no appends; see `baton status` and run `baton table skip`"
         )));
