@@ -5,11 +5,12 @@ restarted.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: `Leadership::welcome` in crates/coordinator/src/leadership.rs refuses every heartbeat once a commit hangs, and the ingester's
+**Cause.** `Leadership::welcome` in crates/coordinator/src/leadership.rs refuses every heartbeat once a commit hangs, and the ingester's
 absence itself causes such a commit. A new process then knows no leader, so it never asks for its assignments.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** An ingester that no leader has welcomed asks every coordinator for its assignments (`Leader::read`). Standbys decline. Those of a deposed
+leader are merely old, and epochs fence them as always. Welcoming the node instead would have withdrawn its vote for a leader that can commit.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** None. The ingester answers queries, but fails `/ready` until the catalog is back.

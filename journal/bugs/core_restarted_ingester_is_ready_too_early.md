@@ -5,11 +5,11 @@ missing_data.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: the coordinator takes a silent ingester's partitions away. `Surveyor::survey` in crates/coordinator/src/partitions/survey.rs
+**Cause.** the coordinator takes a silent ingester's partitions away. `Surveyor::survey` in crates/coordinator/src/partitions/survey.rs
 then finds it up to date with all of its none, and `CaughtUp` keeps that for the whole run, though it is made a follower in the same round.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** An ingester counts as caught up only in a round in which it is up, and in which no change of the assignments names it.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** An ingester that joins is ready a little later.

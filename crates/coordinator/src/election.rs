@@ -2,7 +2,7 @@
 //! only avoid needless claims.
 //!
 //! The nodes vote with their heartbeats, by saying whether any leader welcomes them. So it does not matter whether a
-//! standby can hear the leader, and a leader that is alive but of no use to anybody loses its place.
+//! standby can hear the leader, and a leader that is alive but of no use to most nodes, or to most of one role, loses its place.
 
 use crate::{context::Context, leadership::Leadership, members::Votes, upgrade};
 use baton_catalog::{Catalog, Draft, Op};
@@ -26,6 +26,40 @@ const STANDSTILL: Duration = Duration::from_millis(1_500);
 const SERVED_FOR: Duration = Duration::from_secs(2);
 /// [`STANDSTILL`] doubles at most this often, to about six minutes.
 const MAX_DOUBLINGS: u32 = 8;
+/// How long one role must be without a leader before a standby claims. It doubles likewise, in case no coordinator suits all.
+const ROLE_UNLED_FOR: Duration = Duration::from_secs(3);
+/// That doubling is forgotten once every role has had a leader for this long.
+const ROLES_LED_FOR: Duration = Duration::from_secs(60);
+/// A leader that resigns welcomes nobody for this long, in which a standby can claim.
+const RESIGNING_FOR: Duration = Duration::from_secs(5);
+/// The least time between two resignations. It doubles likewise, since the others may have the same trouble.
+const RESIGNATION_PAUSE: Duration = Duration::from_secs(15);
+
+/// How a leader that cannot do its work lets a standby try.
+#[derive(Default)]
+pub(crate) struct Resignation {
+    /// The term that this coordinator last offered, and when.
+    last: Option<(Epoch, Instant)>,
+    doublings: u32,
+}
+
+impl Resignation {
+    pub fn offer(&mut self, epoch: Epoch, now: Instant) {
+        if let Some((_, at)) = self.last {
+            let pause = RESIGNATION_PAUSE * (1 << self.doublings);
+            if now - at < pause {
+                return;
+            }
+            self.doublings = if now - at < 4 * pause { (self.doublings + 1).min(MAX_DOUBLINGS / 2) } else { 0 };
+        }
+        tracing::warn!(%epoch, "this coordinator cannot do its work, and lets a standby take over");
+        self.last = Some((epoch, now));
+    }
+
+    pub fn is_offered(&self, epoch: Epoch, now: Instant) -> bool {
+        self.last.is_some_and(|(offered, at)| offered == epoch && now - at < RESIGNING_FOR)
+    }
+}
 
 impl Votes {
     /// Whether most registered nodes have no leader. Without that, a standby must confirm the standstill by reading the
@@ -47,6 +81,10 @@ struct Candidate {
     led_since: Option<Instant>,
     /// Claims made without a majority since this coordinator last saw one, or saw its nodes served by another leader.
     doubtful_claims: u32,
+    /// Whether some role is without a leader, and since when that has been so or not.
+    unled_role: (bool, Instant),
+    /// Claims made lately for the sake of one role.
+    claims_for_role: u32,
 }
 
 impl Candidate {
@@ -59,7 +97,23 @@ impl Candidate {
             wanted_since: None,
             led_since: None,
             doubtful_claims: 0,
+            unled_role: (false, now),
+            claims_for_role: 0,
         }
+    }
+
+    fn should_claim_for_role(&mut self, votes: Votes, now: Instant) -> bool {
+        if self.unled_role.0 != votes.has_unled_role {
+            self.unled_role = (votes.has_unled_role, now);
+        }
+        let lasted = now - self.unled_role.1.max(self.epoch_since);
+        if !votes.has_unled_role && lasted >= ROLES_LED_FOR {
+            self.claims_for_role = 0;
+        }
+        let claims =
+            votes.has_unled_role && lasted >= ROLE_UNLED_FOR * (1 << self.claims_for_role) + STAGGER * votes.rank;
+        self.claims_for_role = (self.claims_for_role + u32::from(claims)).min(MAX_DOUBLINGS);
+        claims
     }
 
     fn should_claim(&mut self, epoch: Epoch, version: Version, votes: Votes, now: Instant) -> bool {
@@ -76,6 +130,9 @@ impl Candidate {
         self.led_since = (2 * votes.unled < votes.heard).then(|| self.led_since.unwrap_or(now));
         if 2 * votes.heard > votes.registered || self.led_since.is_some_and(|since| now - since >= SERVED_FOR) {
             self.doubtful_claims = 0;
+        }
+        if !votes.is_majority() && self.should_claim_for_role(votes, now) {
+            return true;
         }
         if 2 * votes.unled <= votes.heard || now - self.epoch_since < NEW_LEADER_GRACE {
             self.wanted_since = None;
@@ -105,7 +162,9 @@ pub(crate) async fn run(context: Arc<Context>, current: Arc<Mutex<Option<Arc<Lea
         let votes = context.members.lock().votes(&seen, now);
         if (is_vacant(&seen) || candidate.should_claim(seen.epoch, seen.version, votes, now))
             && let Ok(head) = context.replica.head().await
-            && (is_vacant(&head) || head.epoch == seen.epoch && (votes.is_majority() || head.version == seen.version))
+            && (is_vacant(&head)
+                || head.epoch == seen.epoch
+                    && (votes.is_majority() || votes.has_unled_role || head.version == seen.version))
             && let Ok(migration) = upgrade::migration(&context, &head).await
         {
             let mut draft = Draft::new(&head, context.env.now(), context.env.random());
@@ -151,20 +210,36 @@ mod tests {
 
     #[test]
     fn a_majority_without_a_leader_gets_one_even_if_the_old_one_commits() {
-        let votes = Votes { registered: 6, heard: 5, unled: 5, rank: 0 };
+        let votes = Votes { registered: 6, heard: 5, unled: 5, ..Votes::default() };
         assert_eq!(claims(votes, true)[0], NEW_LEADER_GRACE + CONFIRMATION);
         assert_eq!(claims(Votes { rank: 1, ..votes }, true)[0], NEW_LEADER_GRACE + CONFIRMATION + STAGGER);
     }
 
     #[test]
     fn a_standby_that_hears_nobody_or_only_the_content_never_claims() {
-        assert!(claims(Votes { registered: 6, heard: 0, unled: 0, rank: 0 }, false).is_empty());
-        assert!(claims(Votes { registered: 6, heard: 5, unled: 1, rank: 0 }, false).is_empty());
+        assert!(claims(Votes { registered: 6, heard: 0, unled: 0, ..Votes::default() }, false).is_empty());
+        assert!(claims(Votes { registered: 6, heard: 5, unled: 1, ..Votes::default() }, false).is_empty());
+    }
+
+    #[test]
+    fn a_role_without_a_leader_gets_one_but_ever_less_often() {
+        let claims = claims(Votes { registered: 8, heard: 8, unled: 2, rank: 0, has_unled_role: true }, true);
+        assert!(claims[0] == ROLE_UNLED_FOR && claims.len() < 10, "{claims:?}");
+    }
+
+    #[test]
+    fn a_leader_that_never_can_work_resigns_ever_less_often() {
+        let (start, mut resignation, mut term) = (Instant::now(), Resignation::default(), 0);
+        for now in (0..600).map(|second| start + Duration::from_secs(second)) {
+            resignation.offer(Epoch(term), now);
+            term += u64::from(resignation.is_offered(Epoch(term), now));
+        }
+        assert_eq!(term, 6);
     }
 
     #[test]
     fn a_minority_claims_only_a_catalog_that_stands_still_and_ever_less_often() {
-        let votes = Votes { registered: 6, heard: 2, unled: 2, rank: 0 };
+        let votes = Votes { registered: 6, heard: 2, unled: 2, ..Votes::default() };
         assert!(claims(votes, true).is_empty());
         let claims = claims(votes, false);
         assert!(claims[0] == STANDSTILL && claims.len() < 10, "{claims:?}");

@@ -124,8 +124,18 @@ impl Leadership {
         }
         let version = propose::run(&self.term, &self.loader, proposal).await?;
         // A repeat has its first copy's version, which may be so old that a note of it alone would look like another history.
-        self.term.replica.confirm(version.max(self.term.catalog().version)).await.map_err(CallError::unnoted)?;
+        let noted = self.term.replica.confirm(version.max(self.term.catalog().version)).await;
+        // Not even this node's own folder takes a note.
+        noted.inspect_err(|_| self.resign()).map_err(CallError::unnoted)?;
         Ok(version)
+    }
+
+    /// Has the nodes vote for another leader, if there is a standby.
+    fn resign(&self) {
+        let (mut members, now) = (self.term.members.lock(), Instant::now());
+        if members.hears_standby(now) {
+            members.resignation.offer(self.term.epoch, now);
+        }
     }
 
     pub async fn status(&self) -> Result<Status, CallError> {
@@ -137,6 +147,12 @@ impl Leadership {
         let term = &self.term;
         if term.committer.is_stalled() {
             return Err(CallError::Failed("this coordinator cannot reach the catalog".into()));
+        }
+        if term.members.lock().reaches_no_server(Instant::now()) {
+            self.resign();
+        }
+        if term.members.lock().resignation.is_offered(term.epoch, Instant::now()) {
+            return Err(CallError::Failed("this coordinator cannot use its disks, or reach any server".into()));
         }
         let catalog = term.catalog();
         let caught_up = catalog.node(name).is_some_and(|(id, node)| {

@@ -3,7 +3,7 @@
 //! Silence is measured on a clock that only other nodes' heartbeats move. So for a coordinator that was paused or cut off
 //! from everybody, only a quarter of a second has passed on that clock, and it takes nobody for dead.
 
-use crate::sealers::Sealers;
+use crate::{election::Resignation, sealers::Sealers};
 use baton_catalog::{Catalog, Node, Role};
 use baton_types::{Millis, NodeId};
 use baton_wire::{Heartbeat, Reach};
@@ -21,6 +21,10 @@ pub(crate) const HEARTBEAT_FRESH_FOR: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 4;
 /// With this many nodes known, silent ones are forgotten, and then new ones are refused. It bounds a coordinator's memory.
 const MAX_NODES: usize = 20_000;
+/// The roles whose work stops if none of their nodes has the leader.
+const LED_ROLES: [Role; 3] = [Role::Ingester, Role::Server, Role::Broker];
+/// A leader that no server has answered for this long, though their heartbeats arrive, cannot do its work.
+const SERVERS_UNREACHED_FOR: Duration = Duration::from_secs(5);
 
 /// Why a heartbeat was refused.
 #[derive(Debug, thiserror::Error)]
@@ -100,10 +104,11 @@ pub struct Members {
     /// Since when, on `clock`, each server that is heard has not answered this coordinator.
     unreached: BTreeMap<String, Duration>,
     pub(crate) sealers: Sealers,
+    pub(crate) resignation: Resignation,
 }
 
 /// How the other nodes vote in an election, by their heartbeats.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Votes {
     /// How many other nodes the catalog has.
     pub registered: usize,
@@ -113,12 +118,14 @@ pub struct Votes {
     pub unled: usize,
     /// How many standbys that are heard would claim before this one. They go in the order of their names.
     pub rank: u32,
+    /// Whether most nodes of one role have no leader, while this coordinator hears at least half of every role.
+    pub has_unled_role: bool,
 }
 
 impl Members {
     pub fn new(own_name: String, grace: Duration, now: Instant) -> Self {
-        let (heard, unreached, sealers) = Default::default();
-        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard, unreached, sealers }
+        let (heard, unreached, sealers, resignation) = Default::default();
+        Self { own_name, grace, clock: Duration::ZERO, moved: now, heard, unreached, sealers, resignation }
     }
 
     /// Takes note of a heartbeat.
@@ -169,6 +176,18 @@ impl Members {
     /// Forgets the calls that an earlier term has made.
     pub(crate) fn forget_calls(&mut self) {
         self.unreached.clear();
+    }
+
+    /// Whether servers are heard, but none of them has answered this coordinator for a while.
+    pub(crate) fn reaches_no_server(&self, now: Instant) -> bool {
+        let mut servers = self.fresh(now).map(|it| &it.beat.node).filter(|it| it.role == Role::Server).peekable();
+        !self.unreached.is_empty()
+            && servers.peek().is_some()
+            && servers.all(|server| self.unreached_for(&server.name) >= SERVERS_UNREACHED_FOR)
+    }
+
+    pub(crate) fn hears_standby(&self, now: Instant) -> bool {
+        self.fresh(now).any(|it| it.beat.node.role == Role::Coordinator && it.beat.node.name != self.own_name)
     }
 
     fn unreached_for(&self, name: &str) -> Duration {
@@ -247,7 +266,14 @@ impl Members {
     pub(crate) fn votes(&self, catalog: &Catalog, now: Instant) -> Votes {
         let others = || self.fresh(now).map(|it| &it.beat).filter(|beat| beat.node.name != self.own_name);
         let is_rival = |node: &Node| node.role == Role::Coordinator && catalog.leader.as_ref() != Some(&node.address);
+        let roles = LED_ROLES.map(|role| {
+            let heard = || others().filter(|beat| beat.node.role == role);
+            let registered = catalog.nodes.values().filter(|node| node.role == role).count();
+            (registered, heard().count(), heard().filter(|beat| beat.unled).count())
+        });
         Votes {
+            has_unled_role: roles.iter().all(|(registered, heard, _)| 2 * heard >= *registered)
+                && roles.iter().any(|(_, heard, unled)| 2 * unled > *heard),
             registered: catalog.nodes.values().filter(|node| node.name != self.own_name).count(),
             heard: others().count(),
             unled: others().filter(|beat| beat.unled).count(),

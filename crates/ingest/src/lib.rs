@@ -173,7 +173,7 @@ impl Ingester {
                 None => tracing::error!(version = %known.version, "the coordinator has other tails for this version"),
             }
         }
-        self.coordinator.call(watch, WATCH_TIMEOUT).await
+        self.coordinator.read(watch, WATCH_TIMEOUT).await
     }
 
     /// Starts the work on new partitions, updates the tails of known ones, and ends the work on all others.

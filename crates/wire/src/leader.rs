@@ -100,6 +100,21 @@ impl Leader {
         distinct.into_iter().collect()
     }
 
+    /// As [`Self::call`], for a call that changes nothing. A leader that cannot commit welcomes nobody, but can still answer
+    /// that. So a node that has started meanwhile asks every coordinator.
+    pub async fn read<C: Call + Clone>(&self, call: C, time_limit: Duration) -> Result<C::Reply, CallError> {
+        if self.found.borrow().is_none() && self.welcomed.lock().elapsed() > UNLED_AFTER {
+            let ask = |to| self.transport.call(to, call.clone(), time_limit);
+            let mut asks: FuturesUnordered<_> = self.coordinators.iter().map(String::as_str).map(ask).collect();
+            while let Some(reply) = asks.next().await {
+                if reply.is_ok() {
+                    return reply;
+                }
+            }
+        }
+        self.call(call, time_limit).await
+    }
+
     /// Asks whoever leads, again and again until one answers or `time_limit` ends, so the call must be safe to repeat.
     pub async fn call<C: Call + Clone>(&self, call: C, time_limit: Duration) -> Result<C::Reply, CallError> {
         let mut found = self.found.subscribe();

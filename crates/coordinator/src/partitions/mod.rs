@@ -8,7 +8,7 @@ mod topics;
 
 use crate::{
     caught_up::CaughtUp,
-    members::Member,
+    members::{Liveness, Member},
     sealers::Sealers,
     term::{TICK, Term},
 };
@@ -56,11 +56,18 @@ pub(crate) async fn assign(term: Arc<Term>, caught_up: Arc<CaughtUp>) {
         let heartbeat = |it: &Member| Some((it.id, term.members.lock().beat(&it.node.name)?.clone()));
         let heartbeats: Vec<_> = ingesters.iter().filter_map(heartbeat).collect();
         let heartbeats = heartbeats.iter().map(|(id, heartbeat)| (*id, &**heartbeat));
-        let Survey { assignments, up_to_date } = surveyor.survey(&catalog, &mut ingesters, heartbeats, Instant::now());
+        let Survey { assignments, mut up_to_date } =
+            surveyor.survey(&catalog, &mut ingesters, heartbeats, Instant::now());
+        let changes = balance::changes(&assignments, &ingesters);
+        // An ingester that has lost its partitions by being away holds all of none. It has yet to get those that it is due.
+        let is_up = |id: &NodeId| ingesters.iter().any(|it| it.id == *id && it.liveness == Liveness::Up);
+        let is_named = |id: &NodeId| changes.iter().any(|it| [it.leader, it.follower].contains(&Some(*id)));
+        up_to_date.retain(|id, _| is_up(id) && !is_named(id));
         caught_up.add(up_to_date);
 
-        let changes = balance::changes(&assignments, &ingesters).into_iter().take(CHANGES_AT_ONCE);
         let ops: Vec<_> = changes
+            .into_iter()
+            .take(CHANGES_AT_ONCE)
             .map(|Assignment { table, partition, leader, follower, .. }| {
                 tracing::debug!(%table, %partition, ?leader, ?follower, "assigning a partition");
                 Op::Table(table, TableOp::Assign { partition, leader, follower })
