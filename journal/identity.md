@@ -85,12 +85,12 @@ and the other is refused from that moment. If both start at once, both may stop,
 
 **A catalog that has lost a confirmed change is refused,** in etcd and in files. Before a client hears that its change is made, the
 coordinator notes the version under `confirmations/`, both in deep storage and in its own `--dir`. One of the two is enough, so that
-changes can be made while deep storage is full or down. A broker that answers a repeated request notes it likewise. Standbys and brokers copy the note to their own `--dir` within 0.1 s, or 5 s from a
+changes can be made while deep storage is full or down. A broker that answers a repeated request notes it likewise. All other nodes copy the note to their own `--dir` within 0.1 s, or 5 s from a
 bucket. No coordinator or broker starts on a catalog that ends before a note, or on a deep storage whose notes end before its copy, until
 `baton catalog take-over` accepts the loss. Commits that no client waited for are not noted: if only checkpoints are lost, their
 events are read again from the log.
 
-A node with an empty `--dir` cannot tell an old copy of both deep storage and the catalog. So a node that can, and is refused, leaves a
+A node with an empty `--dir` cannot tell an old copy of both deep storage and the catalog. So it [waits for one that can](bugs/known_empty_folders_run_on_old_copy.md). A node that can, and is refused, leaves a
 file `N.lost` among that copy's notes. Running coordinators and brokers then exit within seconds, and none starts there until a takeover.
 A node leaves no such file if it last ran at a `--deep-storage` where this one has never been, which `cluster/locations/` tells. So a node
 that comes from a rehearsal on a copy is refused alone, unless that copy had the original's path. If you move deep storage, remove it from

@@ -17,6 +17,8 @@ def main():
         live.load("t", events(0, 100))
         moved, copy = live.role("broker")[1], f"{live.dir}/backup"
         back_up(live)
+        # As in a backup of 0.4.0. New nodes do not start on a later one without a takeover.
+        sh(f"rm -rf {copy}/cluster/remembered")
         with Cluster(*SMALL, "--deep-storage", copy, port=9888) as rehearsal:
             for n in range(20):
                 status, reply = rehearsal.call("/v1/tables/t/delete", {"where": f"n = {n}"})
