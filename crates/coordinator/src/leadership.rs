@@ -187,6 +187,7 @@ impl Leadership {
             TableOp::Seal { partition: its, .. }
             | TableOp::ChangeIds { partition: its, .. }
             | TableOp::Stop { partition: its, .. }
+            | TableOp::Settle { partition: its, .. }
             | TableOp::Skip { partition: its, .. }
                 if *its == partition => {}
             _ => return Err(Refusal::Invalid("only a partition's own progress is saved".into()).into()),
