@@ -8,8 +8,13 @@ open.
 **Cause.** By reading: crates/catalog/src/keyed/fold.rs, Table::unneeded_segments, keeps every seal above an open replacement's fence as it is. A
 table without a key rewrites such a seal (`PurgeSeal`), which Table::perform_with_key refuses.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** When a deletion waits for such seals, the changes from the replacement's fence on are folded into a second set of bases
+(crates/catalog/src/keyed/spared.rs). Those stand for the seals, which can then go. If the replacement finishes, the table goes on from them instead
+of from empty bases, and otherwise they are dropped.
 
-**Test.** The script of this name, which is expected to fail.
+Two other ways were rejected. Rewriting a seal without the rows would let an older change of the key win. Abandoning the replacement would keep a long
+one from ever finishing while erasures keep coming.
 
-**Cost.** None so far.
+**Test.** The script of this name. It also compares the rows around a replacement that finishes, and around one that is abandoned.
+
+**Cost.** One further fold for each run of deletions during a replacement, and two fields in format 10.

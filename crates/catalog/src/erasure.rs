@@ -11,7 +11,7 @@ use crate::{
 };
 use baton_types::{
     ChoiceId, Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
-    scan::{Expr, Filter},
+    scan::{Aggregate, Expr, Filter, Output, Scan},
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -247,23 +247,54 @@ impl KeptSummary {
     }
 }
 
+impl Table {
+    /// Whether the summary's definition lists a value that a pending deletion lists.
+    pub(crate) fn is_erasing_value_of(&self, summary: &Summary) -> bool {
+        self.tombstones.iter().any(|tombstone| lists_value_of(summary, &tombstone.filter))
+    }
+}
+
 /// Whether the summary's definition lists a value that `filter` lists for the same expression.
 fn lists_value_of(summary: &Summary, filter: &Filter) -> bool {
-    let erased = lists_in(filter);
-    let lists_erased = |condition: &Filter| {
-        let has_erased = |(of, values): (&Expr, &[Value])| {
-            let mut alike = erased.iter().filter(|(erased_of, _)| *erased_of == of);
-            alike.any(|(_, erased)| values.iter().any(|value| erased.binary_search(value).is_ok()))
-        };
-        lists_in(condition).into_iter().any(has_erased)
-    };
-    let mut lists = lists_erased(&summary.filter) || summary.aggregates().iter().any(|it| lists_erased(&it.filter));
-    for value in summary.keys().iter().chain(summary.aggregates().iter().flat_map(|it| it.function.arguments())) {
-        value.walk(&mut |part| {
-            lists |= matches!(part, Expr::Case(arms, _) if arms.iter().any(|arm| lists_erased(&arm.0)))
-        });
+    let erased = ValueLists(lists_in(filter));
+    ValueLists::of_summary(summary).values().any(|value| erased.has(value))
+}
+
+/// The lists of values in some conditions, each with the expression that is looked up in it.
+pub struct ValueLists<'a>(Vec<(&'a Expr, &'a [Value])>);
+
+impl<'a> ValueLists<'a> {
+    pub fn of_summary(summary: &'a Summary) -> Self {
+        Self::of(&summary.filter, summary.keys(), summary.aggregates())
     }
-    lists
+
+    pub fn of_scan(scan: &'a Scan) -> Self {
+        match &scan.output {
+            Output::Groups { keys, aggregates } => Self::of(&scan.filter, keys, aggregates),
+            Output::Rows(values) => Self::of(&scan.filter, values, &[]),
+        }
+    }
+
+    fn of(filter: &'a Filter, keys: &'a [Expr], aggregates: &'a [Aggregate]) -> Self {
+        let conditions = filter.conjuncts().into_iter().chain(aggregates.iter().map(|it| &it.filter));
+        let mut lists: Vec<_> = conditions.flat_map(lists_in).collect();
+        for value in keys.iter().chain(aggregates.iter().flat_map(|it| it.function.arguments())) {
+            value.walk(&mut |part| {
+                if let Expr::Case(arms, _) = part {
+                    lists.extend(arms.iter().flat_map(|arm| lists_in(&arm.0)));
+                }
+            });
+        }
+        Self(lists)
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = (&'a Expr, &'a Value)> {
+        self.0.iter().flat_map(|&(of, values)| values.iter().map(move |value| (of, value)))
+    }
+
+    pub fn has(&self, (of, value): (&Expr, &Value)) -> bool {
+        self.0.iter().any(|(its, values)| *its == of && values.binary_search(value).is_ok())
+    }
 }
 
 /// The lists of values in a condition, each with the expression that is looked up in it.

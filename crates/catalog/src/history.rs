@@ -251,6 +251,9 @@ impl Table {
         if step.format >= Format::V0_3_1 {
             self.drop_choices_that_list(&filter, version);
         }
+        if step.format >= Format::V0_4_1 && !filter.is_true() {
+            self.last_erasure = Some((version, at));
+        }
         self.tombstones.push(Arc::new(Tombstone {
             version,
             at,

@@ -138,7 +138,15 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
         // The new definition is based on one that has been replaced, so `perform` has the better reason to refuse it.
         TableOp::UpdateIfUnchanged { declared_at, .. } if *declared_at != table.declared_at => Ok(()),
         TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. } => catalog.check_update(table, spec),
-        TableOp::Tune { choices, .. } => check_choices(&table.spec, choices),
+        TableOp::Tune { choices, .. } => {
+            let mut new = choices.summaries.iter().filter(|it| table.physical.summary(it.id()).is_none());
+            require!(
+                !new.any(|it| table.is_erasing_value_of(it)),
+                Stale,
+                "a summary lists a value that is being erased"
+            );
+            check_choices(&table.spec, choices)
+        }
         TableOp::Delete { interval, filter, .. } | TableOp::Forget { interval, filter, .. } => {
             table.require_time_for(*interval)?;
             table.require_current(filter)?;

@@ -92,6 +92,9 @@ pub struct Table {
     pub(crate) fine_quantiles_from: Version,
     /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
+    /// The last deletion by a condition, and its time. Tuning lists no value that it knows only from before.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub last_erasure: Option<(Version, Millis)>,
     /// Work that read the table before this version saw rows that a rollback has since changed.
     pub(crate) rolled_back_at: Version,
     pub(crate) changes: Changes,
@@ -175,6 +178,7 @@ impl Table {
             former_readings: Vec::new(),
             fine_quantiles_from: Version::default(),
             unreadable: Arc::default(),
+            last_erasure: None,
             rolled_back_at: Version::default(),
             changes: Changes::default(),
             ended_loads: RecentMap::default(),

@@ -7,6 +7,7 @@ use crate::{
     statistics::{GroupSizes, Statistics},
     workload::{Demand, Workload, group_by},
 };
+use baton_catalog::ValueLists;
 use baton_scan::summary::answers;
 use baton_types::{
     ChoiceId, Layout, Summary, SummaryShape,
@@ -142,19 +143,30 @@ impl Pricing<'_> {
         let is_valid =
             |summary: &Summary| summary.validate(&self.inputs.table.spec).is_ok() && candidates::is_cheap(summary);
         let mut wanted = Vec::new();
-        for summary in costliest.iter().filter_map(|family| candidates::summary_for(family, columns)).filter(is_valid) {
+        let of_families = costliest.iter().filter_map(|family| candidates::summary_for(family, columns));
+        for summary in of_families.filter(|it| is_valid(it) && !self.may_list_erased_value(it)) {
             if self.levels(&summary).is_some_and(|levels| !levels.is_fine()) {
                 wanted.extend(candidates::for_busy_keys(&summary, columns));
             }
             wanted.push(summary);
         }
-        wanted.extend(candidates::copies_for(&costliest, self.workload).into_iter().take(MAX_COPIES));
+        let copies = candidates::copies_for(&costliest, self.workload).into_iter();
+        wanted.extend(copies.filter(|it| !self.may_list_erased_value(it)).take(MAX_COPIES));
         wanted.retain(|summary| !self.is_too_large_for_leaves(summary));
 
         let distinct = group_by(wanted.into_iter().filter(is_valid), Summary::id).into_iter();
         let mut options: Vec<_> = distinct.filter_map(|same| self.summary(&Arc::new(same[0].clone()))).collect();
         options.extend(columns.iter().map(|it| self.index(&it.column.name, OptionOrigin::New)));
         options
+    }
+
+    /// Whether it lists a value that no query has named since the table's last erasure.
+    fn may_list_erased_value(&self, summary: &Summary) -> bool {
+        let Some((_, erased_at)) = self.inputs.table.last_erasure else { return false };
+        let later = || self.inputs.log.iter().filter(|entry| entry.at > erased_at);
+        ValueLists::of_summary(summary)
+            .values()
+            .any(|value| !later().any(|it| ValueLists::of_scan(&it.scan).has(value)))
     }
 
     fn is_too_large_for_leaves(&self, summary: &Summary) -> bool {

@@ -12,9 +12,9 @@ pub(crate) use query_log::QueryLog;
 pub(crate) use recording::Recording;
 
 use crate::Broker;
-use baton_catalog::{Catalog, Op, Role, Table, TableOp};
+use baton_catalog::{Catalog, Op, Role, Table, TableOp, ValueLists};
 use baton_tuning::{Inputs, Policy, Statistics, decide, find_tenants, log::LoggedScan};
-use baton_types::{Choices, DeclaredSummary, EnvExt, Format, Millis, QueryError, TableId, TableSpec};
+use baton_types::{Choices, DeclaredSummary, EnvExt, Format, Millis, QueryError, TableId, TableSpec, Version};
 use baton_wire::{NodeState, Status};
 use measure::Measurer;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -94,6 +94,8 @@ struct TableState {
     statistics: Statistics,
     measured_at: Instant,
     measured_rows: u64,
+    /// The [`Table::last_erasure`] before all of the measurements.
+    measured_after: Option<(Version, Millis)>,
     /// The revision of the table's design that was seen to be built, and when.
     built: Option<(u64, Millis)>,
     /// The revision, the newest entry of the log and the files' count at the last round. Until one changes, none is due.
@@ -110,6 +112,7 @@ impl TableState {
             statistics,
             measured_at: now,
             measured_rows: table.stored_rows(),
+            measured_after: table.last_erasure,
             built: None,
             last_seen: None,
             next_round: now,
@@ -131,8 +134,12 @@ impl TableState {
             || self.measured_at.elapsed() > STATISTICS_MAX_AGE
             || self.statistics.measurements() > MAX_MEASUREMENTS
         {
-            *self = Self { built: self.built, failures: self.failures, ..Self::new(table) };
+            self.forget_statistics(table);
         }
+    }
+
+    fn forget_statistics(&mut self, table: &Table) {
+        *self = Self { built: self.built, failures: self.failures, ..Self::new(table) };
     }
 }
 
@@ -213,6 +220,12 @@ async fn tune_tables(
 ) -> Result<(), QueryError> {
     let (policy, catalog) = (broker.tuning.policy(), broker.newest());
     states.retain(|id, _| catalog.tables.get(id).is_some_and(|table| is_tuned(table, &policy)));
+    // Also those of a table that is no longer queried, since they have its busiest values.
+    for (id, state) in states.iter_mut().filter(|(_, state)| state.statistics.measurements() > 0) {
+        if state.measured_at.elapsed() > Broker::MAX_CACHE_AGE {
+            state.forget_statistics(&catalog.tables[id]);
+        }
+    }
     if !catalog.tables.values().any(|table| is_tuned(table, &policy)) {
         return Ok(());
     }
@@ -274,8 +287,19 @@ async fn tune_table(
     let (policy, (all_cores, cores)) = (broker.tuning.policy(), cores(status, &broker.newest()));
     let built_at = state.built.map(|(_, at)| at);
     let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at, is_advice: false };
-    let (choices, deciding) = answer(broker, owned_inputs, &mut state.statistics, policy.cpu_share * all_cores).await?;
+    let (owned_inputs, measuring_cores) = (Arc::new(owned_inputs), policy.cpu_share * all_cores);
+    let (mut choices, mut deciding) = answer(broker, &owned_inputs, &mut state.statistics, measuring_cores).await?;
+    // The busiest values may have been erased since they were measured.
+    if lists_new_values(&choices, &table) && state.measured_after != table.last_erasure {
+        state.forget_statistics(&table);
+        (choices, deciding) = answer(broker, &owned_inputs, &mut state.statistics, measuring_cores).await?;
+    }
     state.next_round = Instant::now() + deciding * PAUSE_PER_DECIDING;
+    if lists_new_values(&choices, &table)
+        && broker.head().await?.tables.get(&table.id).is_none_or(|now| now.last_erasure != table.last_erasure)
+    {
+        return Ok(());
+    }
     if choices != *table.physical.choices {
         let (sort_by, indexes, summaries) =
             (choices.layout.sort_by.join(", "), choices.layout.indexes.join(", "), choices.summaries.len());
@@ -296,6 +320,12 @@ async fn tune_table(
     Ok(())
 }
 
+/// Whether the choices add a summary whose definition lists values.
+fn lists_new_values(choices: &Choices, table: &Table) -> bool {
+    let mut new = choices.summaries.iter().filter(|it| table.physical.summary(it.id()).is_none());
+    new.any(|summary| ValueLists::of_summary(summary).values().next().is_some())
+}
+
 /// Whether the table's current choices have been built, so that their effect can be measured.
 async fn is_built(broker: &Broker, table: &Arc<Table>, status: &Status) -> bool {
     let is_idle = status.tables.iter().any(|it| it.id == table.id && it.jobs_due == 0);
@@ -311,11 +341,11 @@ async fn is_built(broker: &Broker, table: &Arc<Table>, status: &Status) -> bool 
 /// Decides, taking measurements on at most `cores` until none is missing. Also gives the time that the last pass took.
 async fn answer(
     broker: &Arc<Broker>,
-    owned_inputs: OwnedInputs,
+    owned_inputs: &Arc<OwnedInputs>,
     statistics: &mut Statistics,
     cores: f64,
 ) -> Result<(Choices, Duration), QueryError> {
-    let (owned_inputs, now) = (Arc::new(owned_inputs), broker.env.now());
+    let now = broker.env.now();
     let empty =
         || QueryError::Invalid(format!("{} has no rows to measure; load some first", owned_inputs.table.spec.name));
     let measurer = Measurer::new(broker, &owned_inputs.table, cores).ok_or_else(empty)?;
@@ -376,7 +406,7 @@ impl Broker {
         policy.bytes_share = bytes_share.unwrap_or(policy.bytes_share);
         let (all_cores, cores) = cores(&self.status().await.map_err(unavailable)?, &catalog);
         let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
-        let (choices, _) = answer(self, owned_inputs, &mut Statistics::default(), all_cores).await?;
+        let (choices, _) = answer(self, &Arc::new(owned_inputs), &mut Statistics::default(), all_cores).await?;
 
         let mut spec = table.spec.with_layout(choices.fixed_layout(&table.spec).extended_by(&choices.layout));
         let is_declared = |id| table.physical.summary(id).is_some_and(|kept| kept.is_declared);

@@ -1,12 +1,13 @@
 //! Commits a new base, and lets go of the deltas and tombstones that no base needs any more.
 
+use super::spared::Replacement;
 use crate::{
     Origin, Refusal, SegmentEntry, Table, Tombstone,
     commit::{Step, require},
     tombstone::fence_of,
 };
 use baton_types::{
-    FileId, Format, Millis, SegmentMeta, Version,
+    FileId, Format, LoadId, Millis, Offset, SegmentMeta, Version,
     keyed::{ALL_BUCKETS, Base, Buckets},
     time::DAY,
 };
@@ -23,6 +24,9 @@ pub struct Fold {
     pub buckets: Buckets,
     pub rows: Vec<SegmentMeta>,
     pub deletions: Vec<SegmentMeta>,
+    /// If set, it has only the [`crate::SparedChanges`] of this open replacement, and the table's own bases stay.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub spared_by: Option<LoadId>,
 }
 
 impl Tombstone {
@@ -37,7 +41,7 @@ impl Tombstone {
 
 impl Table {
     pub(super) fn fold(&mut self, fold: Fold, step: &mut Step) -> Result<(), Refusal> {
-        let Fold { read_at, buckets, rows, deletions } = fold;
+        let Fold { read_at, buckets, rows, deletions, spared_by } = fold;
         require!(!buckets.is_empty() && buckets.end <= ALL_BUCKETS.end, Invalid, "there are no such buckets");
         step.admit(rows.iter().chain(&deletions))?;
         let now = self.keyed_mut().age;
@@ -54,16 +58,18 @@ impl Table {
 
         let keyed = self.keyed_mut();
         require!(keyed.revised_at <= read_at && read_at < step.version, Stale, "a replacement came in between");
-        let within = |wanted: Buckets| keyed.bases.iter().filter_map(move |base| base.within(&wanted));
+        let stored = self.bases_to_fold(spared_by)?;
+        let within = |wanted: Buckets| stored.iter().filter_map(move |base| base.within(&wanted));
         require!(within(buckets.clone()).all(|it| it.committed_at <= read_at), Stale, "another fold came in between");
         let bases = within(0..buckets.start).chain([new]).chain(within(buckets.end..ALL_BUCKETS.end));
-        keyed.bases = Arc::new(bases.collect());
+        *stored = Arc::new(bases.collect());
 
         let origin = Origin::Compacted { rewrites: 1, shard: false };
         let segment = |file| SegmentEntry::new(file, origin.clone(), read_at);
         rows.into_iter().chain(deletions).try_for_each(|file| self.timeline.insert(segment(file)))?;
         // The bases that a rollback would return to are no longer whole.
-        let restorable: Vec<_> = self.replacements().filter(|it| it.is_restorable()).map(|it| it.version).collect();
+        let restorable: Vec<_> =
+            self.replacements().filter(|it| it.is_restorable() && spared_by.is_none()).map(|it| it.version).collect();
         restorable.into_iter().try_for_each(|version| self.finalise(version))?;
         self.tidy_with_key(step)
     }
@@ -82,6 +88,7 @@ impl Table {
                 *base = Base::empty(base.buckets.clone());
             }
         }
+        self.follow_replacements();
         let unneeded = self.unneeded_segments(step.format);
         for segment in &unneeded {
             if let Origin::Stream { partition, offsets } = segment.origin.clone() {
@@ -125,24 +132,33 @@ impl Table {
         self.stored_bases().any(|base| replaced.contains(&base.as_of))
     }
 
-    /// The segments that no later version can read.
-    fn unneeded_segments(&self, format: Format) -> Vec<Arc<SegmentEntry>> {
-        let in_bases: BTreeSet<FileId> = self.stored_bases().flat_map(Base::files).map(|file| file.id).collect();
-        let (folded_to, replacement) = (self.folded_to(), self.final_replacement());
-        // After a replacement, the changes from its fence on are applied again, to empty bases.
-        let open = self.loads.values().filter(|load| load.replace.is_some()).map(|load| &load.fence);
+    /// The replacements after which the changes from their fence on may yet have to be applied again, with those fences.
+    pub(super) fn unfolded_replacements(&self, format: Format) -> impl Iterator<Item = (Replacement, &Vec<Offset>)> {
+        let (folded_to, last) = (self.folded_to(), self.final_replacement());
         // No rollback returns to a replacement from before the final one.
         let is_superseded =
-            |it: &Tombstone| format >= Format::V0_4_1 && replacement.is_some_and(|last| it.version < last.version);
-        let fences: Vec<_> = self
-            .replacements()
-            .filter(|it| it.version > folded_to && !is_superseded(it))
-            .map(|it| &it.fence)
-            .chain(open)
-            .collect();
+            move |it: &Tombstone| format >= Format::V0_4_1 && last.is_some_and(|last| it.version < last.version);
+        let finished = self.replacements().filter(move |it| it.version > folded_to && !is_superseded(it));
+        let open = self.open_replacements().map(|(id, load)| (Replacement::Open(*id), &load.fence));
+        finished.map(|it| (Replacement::Finished(it.version), &it.fence)).chain(open)
+    }
+
+    /// The segments that no later version can read.
+    fn unneeded_segments(&self, format: Format) -> Vec<Arc<SegmentEntry>> {
+        let mut in_bases: BTreeSet<FileId> = self.stored_bases().flat_map(Base::files).map(|file| file.id).collect();
+        let (folded_to, replacement) = (self.folded_to(), self.final_replacement());
+        let mut fences = Vec::new();
+        for (unfolded, fence) in self.unfolded_replacements(format) {
+            let bases = self.spared_bases(unfolded);
+            in_bases.extend(bases.iter().flat_map(Base::files).map(|file| file.id));
+            fences.push((fence, bases.iter().map(|base| base.as_of).min().filter(|it| *it > Version::default())));
+        }
         let is_needed = |segment: &SegmentEntry| {
-            let is_spared = |fence: &&Vec<_>| match &segment.origin {
-                Origin::Stream { partition, offsets } => offsets.end > fence_of(fence, *partition),
+            let has_changes_after = |version| self.delta_of(segment, None).is_some_and(|it| it.last_saved() > version);
+            let is_spared = |(fence, folded_to): &(&Vec<_>, Option<Version>)| match &segment.origin {
+                Origin::Stream { partition, offsets } => {
+                    offsets.end > fence_of(fence, *partition) && folded_to.is_none_or(has_changes_after)
+                }
                 _ => false,
             };
             in_bases.contains(&segment.id())
@@ -189,7 +205,13 @@ mod tests {
             let catalog = draft.catalog().clone();
             let table = catalog.table("t").unwrap();
             let tick = table.expiry.tick(table.expiry.clock.unwrap().advanced(elapsed, wall), DAY);
-            let fold = Fold { read_at: catalog.version, buckets: ALL_BUCKETS, rows: Vec::new(), deletions: Vec::new() };
+            let fold = Fold {
+                read_at: catalog.version,
+                buckets: ALL_BUCKETS,
+                rows: Vec::new(),
+                deletions: Vec::new(),
+                spared_by: None,
+            };
             draft = Draft::new(&catalog, wall, 0);
             draft.add([TableOp::Tick(tick), TableOp::Fold(fold)].map(|op| Op::Table(table.id, op))).unwrap();
             let base = draft.catalog().table("t").unwrap().bases().next().unwrap();

@@ -1,6 +1,6 @@
 //! Turns one version of a table with a key into the bases and the history from which servers find its rows.
 
-use super::Keyed;
+use super::{Keyed, spared::Replacement};
 use crate::{Cause, Origin, SegmentEntry, Table, Tombstone, tombstone::fence_of};
 use baton_types::{
     Intervals, Offset, Offsets, Partition, SegmentMeta, Version,
@@ -33,14 +33,21 @@ impl Table {
     /// The bases that queries and folds start from. There are none unless the table has a key.
     pub fn bases(&self) -> impl Iterator<Item = Base> {
         let replaced_at = self.replaced_at();
-        let unless_replaced =
-            move |base: &Base| if base.as_of < replaced_at { Base::empty(base.buckets.clone()) } else { base.clone() };
-        self.keyed.iter().flat_map(|keyed| keyed.bases.iter()).map(unless_replaced)
+        let spared = self.spared_bases(Replacement::Finished(replaced_at));
+        let unless_replaced = move |base: &Base| match base.as_of < replaced_at {
+            true => spared.iter().filter_map(|it| it.within(&base.buckets)).collect(),
+            false => vec![base.clone()],
+        };
+        self.keyed.iter().flat_map(|keyed| keyed.bases.iter()).flat_map(unless_replaced)
     }
 
     /// `None` unless the table has a key.
     pub fn history(&self) -> Option<History> {
-        let (keyed, replacement) = (self.keyed.as_ref()?, self.replacements().next_back().map(Arc::as_ref));
+        self.history_after(self.replacements().next_back().map(Arc::as_ref))
+    }
+
+    pub(super) fn history_after(&self, replacement: Option<&Tombstone>) -> Option<History> {
+        let keyed = self.keyed.as_ref()?;
         let mut deltas: Vec<_> = self.timeline.iter().filter_map(|it| self.delta_of(it, replacement)).collect();
         for (partition, tail) in self.partitions() {
             for entry in &tail.entries {

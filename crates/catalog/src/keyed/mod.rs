@@ -5,8 +5,10 @@
 
 mod fold;
 mod history;
+mod spared;
 
 pub use fold::Fold;
+pub use spared::SparedChanges;
 
 use crate::{
     Refusal, Table, TableOp,
@@ -21,7 +23,10 @@ use baton_types::{
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 /// The coordinator looks at new rows about each second, and needs only some of them.
 const ARRIVALS_KEPT: usize = 64;
@@ -45,12 +50,24 @@ pub struct Keyed {
     /// each of them voids all time.
     #[serde(with = "Since0_4_1")]
     arrivals: Arc<VecDeque<(Version, Intervals)>>,
+    /// Further bases, with the same invariant, which have only the changes that a replacement spares.
+    #[serde(with = "Since0_4_1")]
+    spared: BTreeMap<spared::Replacement, Arc<Vec<Base>>>,
 }
 
 impl Keyed {
     pub(crate) fn new(secret: IdKey) -> Self {
-        let (commits, age, changed_at, revised_at, arrivals) = Default::default();
-        Self { secret, bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]), commits, age, changed_at, revised_at, arrivals }
+        let (commits, age, changed_at, revised_at, arrivals, spared) = Default::default();
+        Self {
+            secret,
+            bases: Arc::new(vec![Base::empty(ALL_BUCKETS)]),
+            commits,
+            age,
+            changed_at,
+            revised_at,
+            arrivals,
+            spared,
+        }
     }
 
     pub(crate) fn arrivals_after(&self, version: Version) -> impl Iterator<Item = &Intervals> {
@@ -128,6 +145,7 @@ impl Table {
         let measured = |table: &Self| table.expiry.clock.map_or(0, crate::PacedClock::measured);
         let before_tick = matches!(op, Tick(_)).then(|| measured(self));
         self.perform_on_files(op, step)?;
+        self.follow_replacements();
         let elapsed = before_tick.map_or(0, |before| measured(self).saturating_sub(before).max(0));
         self.keyed_mut().age = self.keyed_mut().age.saturating_add(elapsed);
         if self.replaced_at() == step.version {
@@ -167,13 +185,12 @@ impl Table {
 
     pub(crate) fn check_keyed(&self) -> Result<(), Refusal> {
         require!(self.keyed.is_some() == self.spec.has_key(), Invalid, "the table's key does not fit its state");
-        let Some(Keyed { bases, .. }) = &self.keyed else { return Ok(()) };
+        let Some(Keyed { bases, spared, .. }) = &self.keyed else { return Ok(()) };
         let next = |start, it: &Base| (it.buckets.start == start && start < it.buckets.end).then_some(it.buckets.end);
-        require!(
-            bases.iter().try_fold(0, next) == Some(ALL_BUCKETS.end),
-            Invalid,
-            "its bases have a gap or an overlap"
-        );
-        bases.iter().flat_map(Base::files).try_for_each(|file| self.timeline.current(file.id).map(drop))
+        spared.values().chain([bases]).try_for_each(|bases| {
+            let end = bases.iter().try_fold(0, next);
+            require!(end == Some(ALL_BUCKETS.end), Invalid, "its bases have a gap or an overlap");
+            bases.iter().flat_map(Base::files).try_for_each(|file| self.timeline.current(file.id).map(drop))
+        })
     }
 }

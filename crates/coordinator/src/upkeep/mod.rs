@@ -163,7 +163,7 @@ enum Work {
     /// Remove this attachment, which takes only a commit.
     Dissolve(FileId),
     /// Apply the history to this base of a table with a key. New deletions get the time `now`.
-    Fold { base: Base, history: Arc<History>, now: Millis },
+    Fold { base: Base, history: Arc<History>, now: Millis, spared_by: Option<baton_types::LoadId> },
 }
 
 /// Everything that planning depends on.
@@ -386,7 +386,7 @@ impl UpkeepTask {
                 job
             }
             Work::Sample => Job::OnlySamples,
-            Work::Fold { base, history, now } => {
+            Work::Fold { base, history, now, .. } => {
                 spec = fold::spec_of_rows(table);
                 Job::Fold { base: base.clone(), history: history.clone(), kept: table.kept(), now: *now }
             }
@@ -442,7 +442,7 @@ impl UpkeepTask {
             (Work::RollUp { .. } | Work::Split { .. }, _) => {
                 TableOp::RollUp { read_at, inputs, outputs: outputs.clone() }
             }
-            (Work::Fold { base, .. }, _) => fold::op(read_at, &base, outputs),
+            (Work::Fold { base, spared_by, .. }, _) => fold::op(read_at, &base, spared_by, outputs),
             (Work::Dissolve(id), _) => TableOp::Dissolve(id),
             // These jobs should have written one file. The catalog refuses a compaction without inputs, which fails the task.
             (Work::Summarise { .. } | Work::Repack(_), None) => {
