@@ -38,4 +38,4 @@ same tokens as a value, and converted by the same code, instead of passing throu
 Requiring `key_format` in every definition was turned down. It would stop every existing table, and most of the faults were not in the format but in what the key means,
 which only the comparison shows. The earlier code stays in `kafka_key/v0_4`, since its checkpoints must be rebuilt by it.
 
-**What is left.** Until some partition of the topic has saved a value, a deletion that can be read in only one way goes ahead unchecked. It can remove only rows from elsewhere, such as a load.
+**What is left.** While the topic has no value at all, a deletion that can be read in only one way goes ahead unchecked. It can remove only rows from elsewhere, such as a load.

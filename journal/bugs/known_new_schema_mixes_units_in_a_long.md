@@ -1,15 +1,16 @@
-# A new schema mixes units in a long
+# A new schema mixed units in a long
 
 **How it showed.** One instant was stored as milliseconds and as microseconds.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** A `long` without a `format` stores a stream's time in the unit of each record's schema.
+**Cause.** A `long` without a `format` stored a stream's time in the unit of each record's schema.
 
-**Fix.** None yet. Nothing records which unit a column has had. A fixed unit would change what existing tables store, and a rejection would
-stop tables that are sound. A fix needs the first unit to be committed with a checkpoint, and known when a tail is rebuilt. A `format` on
-the column avoids it.
+**Fix.** The first unit becomes part of the definition (`Conventions::units`). A leader that meets a time for such a column saves nothing, commits
+`TableOp::Settle`, and reads again. Later times are converted, and a rebuild goes by the definition that made its rows. A fixed unit would have
+changed what existing tables store, and a rejection would have stopped sound ones.
 
-**Test.** The script of this name.
+**Test.** The script of this name, and `keys_stream_forgets_what_its_records_have_shown`.
 
-**Cost.** None.
+**Cost.** All of a table's partitions read again once. Digits below the first unit are dropped, or reject the record if that is a day or the column is
+in a key or an id. A table of 0.4.0 gets the unit of its first record after the upgrade. It needs format 10.

@@ -35,7 +35,7 @@ pub async fn run_if_due(
     let wanted = offsets.clone();
     let _until_saved = context.memory.budgets.unsaved_seals.reserve(tail::size_of(&batches).bytes).await;
     let encoded = context.encode(tail::output_limit(&batches).writing_memory(), move || {
-        let segments = write::encode(&write::gather(&spec, &batches, &wanted)?, WriteKind::Merge)?;
+        let segments = write::encode(&spec, &write::gather(&spec, &batches, &wanted)?, WriteKind::Merge)?;
         assert!(segments.len() <= 1, "merged checkpoints outgrew one file");
         segments
             .into_iter()

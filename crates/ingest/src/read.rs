@@ -533,7 +533,7 @@ impl Checkpointer {
                 let described = |segment: Segment| {
                     Ok::<_, baton_segment::Error>((segment.describe_new(FileId::default())?, segment))
                 };
-                let mut segments = write::encode(&rows, WriteKind::Checkpoint)?;
+                let mut segments = write::encode(&spec, &rows, WriteKind::Checkpoint)?;
                 assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
                 let file = segments.pop().map(described).transpose()?;
                 let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();

@@ -181,8 +181,9 @@ impl Repairer {
         if let Ok(batches) = batches {
             let (spec, offsets) = (Arc::clone(&spec), offsets.clone());
             let memory = output_limit(&batches).writing_memory();
-            let written =
-                self.context.encode(memory, move || write::encode(&write::gather(&spec, &batches, &offsets)?, kind));
+            let written = self
+                .context
+                .encode(memory, move || write::encode(&spec, &write::gather(&spec, &batches, &offsets)?, kind));
             // The rows in memory came from files that had their committed checksums.
             return Ok(compare(written.await?, true));
         }
@@ -372,7 +373,7 @@ impl Reread {
         let rows = std::mem::replace(&mut self.rows, Rows::of_partition(&self.spec, self.partition));
         self.digest = [self.digest, RowDigest(rows.digest())].into_iter().sum();
         self.packed.rows += rows.len() as u64;
-        for piece in write::encode(&rows, WriteKind::Checkpoint)? {
+        for piece in write::encode(&self.spec, &rows, WriteKind::Checkpoint)? {
             self.packed.bytes += piece.describe_new(FileId::default())?.decoded_bytes;
             self.pieces.push(piece);
         }
@@ -382,12 +383,12 @@ impl Reread {
     /// The files of all the rows, and their digest.
     fn encode(mut self, kind: WriteKind) -> Result<(Vec<Segment>, RowDigest), baton_segment::Error> {
         if self.pieces.is_empty() {
-            return Ok((write::encode(&self.rows, kind)?, RowDigest(self.rows.digest())));
+            return Ok((write::encode(&self.spec, &self.rows, kind)?, RowDigest(self.rows.digest())));
         }
         self.pack()?;
         let mut rows = Rows::with_offsets(&self.spec);
         self.pieces.iter().try_for_each(|piece| rows.push_section(piece, 0, None))?;
-        Ok((write::encode(&rows, kind)?, self.digest))
+        Ok((write::encode(&self.spec, &rows, kind)?, self.digest))
     }
 }
 

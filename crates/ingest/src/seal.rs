@@ -119,7 +119,7 @@ impl Sealer {
                 let mut rows = write::gather(&spec, &taken, &wanted)?;
                 limit_output(&mut rows, &taken);
                 let described = |segment: Segment| Ok((segment.describe(FileId::default())?, segment));
-                write::encode(&rows, WriteKind::Seal)?.into_iter().map(described).collect()
+                write::encode(&spec, &rows, WriteKind::Seal)?.into_iter().map(described).collect()
             });
             let encoded = encoded.await;
             state.status.lock().seal_from = None;

@@ -7,7 +7,7 @@ use baton_decode::{Outcome, Record, RowGate, Schemas, Shaper};
 use baton_holder::tail::{TailBatch, known_section};
 use baton_log::Fetched;
 use baton_segment::{BLOCK, Error, Rows, Section, Segment, Split};
-use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec, dedupe::IdKey};
+use baton_types::{Millis, OFFSET, Offset, Offsets, Partition, Reject, TableSpec, dedupe::IdKey, shaping::Decoding};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -184,8 +184,10 @@ fn rows_in(section: &Section, wanted: &Offsets) -> Result<Vec<u32>, Error> {
 
 /// Encodes rows as segments. A checkpoint is one segment. A seal has a second for all its late and future rows, so that
 /// the first covers only a short time. Each is verified whole, since those who fetch it check only its checksums.
-pub fn encode(rows: &Rows, kind: WriteKind) -> Result<Vec<Segment>, Error> {
-    let segments = rows.write(&Split { strays_apart: kind == WriteKind::Seal, ..Split::default() })?;
+pub fn encode(spec: &TableSpec, rows: &Rows, kind: WriteKind) -> Result<Vec<Segment>, Error> {
+    // If one of two files were given up, nothing would tell which of the seal's ids go with it.
+    let has_ids = spec.dedupe.is_some() && spec.decoding >= Decoding::V0_4_1;
+    let segments = rows.write(&Split { strays_apart: kind == WriteKind::Seal && !has_ids, ..Split::default() })?;
     segments.iter().try_for_each(Segment::verify)?;
     Ok(segments)
 }

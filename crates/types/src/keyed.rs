@@ -298,7 +298,7 @@ impl TableSpec {
         Ok(())
     }
 
-    /// Refuses a definition by which the same record would have another key or version, and so would miss its saved row.
+    /// Refuses a definition by which the same record would have another key or version, or be left out, and so would miss its saved row.
     pub fn check_same_ranking(&self, next: &Self) -> Result<(), SpecError> {
         for stored in self.key.iter().chain(&self.version) {
             let Some((now, then)) = self.columns.owner_of(stored).zip(next.columns.owner_of(stored)) else { continue };
@@ -308,7 +308,30 @@ impl TableSpec {
                 then.name
             );
         }
+        require!(
+            self.keeps_no_more_than(next),
+            "source.where: once a table with a key has rows, it can only be widened or removed, since the rows of the keys that it \
+             left out would stay outdated; make a new table"
+        );
         Ok(())
+    }
+
+    /// Whether the `where` of `next` is sure to keep every row that this one's does.
+    fn keeps_no_more_than(&self, next: &Self) -> bool {
+        let [ours, theirs] = [self, next].map(|spec| spec.formulas.iter().find(|it| it.column.is_none()));
+        let Some((f, g)) = ours.zip(theirs) else { return theirs.is_none() };
+        let is_continued = |(ours, theirs): (&str, &str)| {
+            let column = self.columns.declared().iter().find(|it| it.name == ours);
+            column.and_then(|it| next.columns.successor_of(it)).is_some_and(|it| it.name == theirs)
+                && self.computes_like(ours, next, theirs)
+        };
+        let is_wider = f.value.as_condition().zip(g.value.as_condition()).is_some_and(|(f, g)| f.implies(g));
+        match is_wider || self.source.condition == next.source.condition {
+            true => f.operands().into_iter().all(|name| is_continued((name, name))),
+            false => {
+                unnamed(&f.value) == unnamed(&g.value) && f.operands().into_iter().zip(g.operands()).all(is_continued)
+            }
+        }
     }
 
     /// Whether a column gets the same values as `theirs` in `other`, whatever the columns and the fields are called.

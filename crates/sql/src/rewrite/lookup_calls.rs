@@ -19,7 +19,7 @@ use datafusion::{
     error::Result,
     logical_expr::{
         Aggregate, ColumnarValue, Expr, ExprSchemable, JoinType, LogicalPlan, LogicalPlanBuilder, ScalarFunctionArgs,
-        ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, expr_rewriter::NamePreserver, try_cast,
+        ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, expr_rewriter::NamePreserver, try_cast, when,
     },
     sql::sqlparser::ast,
 };
@@ -83,6 +83,11 @@ impl Pairs {
             (given, wanted) if given == *wanted => key,
             (_, DataType::Utf8) => cast(key, DataType::Utf8),
             (DataType::Utf8, DataType::Int64) => try_cast(key, DataType::Int64),
+            // As doubles, several large keys would be equal.
+            (given, DataType::Int64) if given.is_floating() => {
+                let whole = try_cast(key.clone(), DataType::Int64);
+                when(whole.clone().eq(key), whole).end()?
+            }
             _ => key,
         };
         let table = LogicalPlanBuilder::scan(TableReference::bare(name), self.source.clone(), None)?;
