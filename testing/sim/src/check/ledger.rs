@@ -37,7 +37,8 @@ pub struct Ledger {
 struct State {
     commits: Vec<(Bytes, Commit)>,
     catalog: Arc<Catalog>,
-    witnessed: Version,
+    /// When each version that was the newest witnessed one became that.
+    witnessed: BTreeMap<Version, Duration>,
     in_use: BTreeSet<FileId>,
     /// When each file that was once in use ceased to be.
     retired: BTreeMap<FileId, Duration>,
@@ -61,15 +62,26 @@ impl Ledger {
         self.state.lock().catalog.clone()
     }
 
-    /// The newest version that any node has read or made, but for a new one that may tell nobody yet.
+    /// The newest version that a client has been shown, or that any node has read or made, but for a new one that may tell nobody yet.
     pub fn witnessed(&self) -> Version {
-        self.state.lock().witnessed
+        self.witnessed_before(Duration::MAX)
+    }
+
+    pub fn witnessed_before(&self, time: Duration) -> Version {
+        self.state.lock().witnessed.iter().rfind(|(_, at)| **at < time).map(|(version, _)| *version).unwrap_or_default()
+    }
+
+    /// Clients call this for each acknowledgement and each answer.
+    pub fn note_witnessed(&self, version: Version) {
+        if version > self.witnessed() {
+            self.state.lock().witnessed.insert(version, self.world.elapsed());
+        }
     }
 
     fn note_seen_by(&self, node: &str, version: Version) {
-        let State { catalog, witnessed, .. } = &mut *self.state.lock();
+        let catalog = self.catalog();
         if catalog.witnesses(0).any(|it| it.name == node) || catalog.witnesses(0).all(|it| it.role != Role::Broker) {
-            *witnessed = version.max(*witnessed);
+            self.note_witnessed(version);
         }
     }
 

@@ -75,10 +75,8 @@ pub struct Asked {
     pub window: Interval,
     pub options: QueryOptions,
     pub at: Duration,
-    /// The head when it was asked. If its broker polled, the newest version that had been witnessed or acknowledged.
+    /// The head when it was asked. If its broker polled, the newest version that had been witnessed.
     pub head: Version,
-    /// The newest version that had been witnessed or acknowledged when it was asked.
-    pub witnessed: Version,
     /// How many queries had been answered by then.
     pub answers_before: usize,
     pub outcome: Result<Answered, QueryError>,

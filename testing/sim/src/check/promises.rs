@@ -47,7 +47,7 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
         let checks = || {
             is_honest(&model, asked)?;
             if let Ok(answered) = &asked.outcome {
-                goes_forwards(&history, asked, answered)?;
+                goes_forwards(cluster, &history, asked, answered)?;
                 has_the_right_rows(&model, asked, answered)?;
                 is_as_fresh_as_it_says(cluster, &history, &model, asked, answered)?;
             }
@@ -124,17 +124,12 @@ fn is_honest(model: &Model, asked: &Asked) -> Result<(), Violation> {
     Ok(())
 }
 
-fn goes_forwards(history: &History, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
+fn goes_forwards(cluster: &Cluster, history: &History, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
     let version = answered.version;
     if answered.is_of_old_version() {
         ensure!(asked.options.allow_stale, FORWARDS, "an unwanted answer from an old version");
-        // The version was current at most MAX_STALE ago, so it has what any query before then had to have.
-        // One that was still waiting may have had a head that only a newcomer knew, and that no client had been shown.
-        let long_ago = history.queries.iter().enumerate().filter(|(_, earlier)| earlier.at + MAX_STALE < asked.at);
-        let least = |(place, earlier): (usize, &Asked)| {
-            if place < asked.answers_before { earlier.head } else { earlier.witnessed }
-        };
-        let needed = long_ago.map(least).max().unwrap_or_default();
+        // The version was current at most MAX_STALE ago.
+        let needed = cluster.ledger.witnessed_before(asked.at.saturating_sub(MAX_STALE));
         ensure!(version >= needed, FORWARDS, "it is of version {version}, though {needed} is older than the bound");
         return Ok(());
     }

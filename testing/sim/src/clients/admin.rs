@@ -139,7 +139,7 @@ impl Cluster {
         let (id, sent) = (self.world.dice.word(), op.clone());
         let reply = self.on_broker(|broker| async move { broker.propose_as(id, sent, None).await }).await;
         let is_refused = matches!(reply, Some(Err(CallError::Refused(_))));
-        let acknowledged = reply.and_then(Result::ok);
+        let acknowledged = reply.and_then(Result::ok).inspect(|version| self.ledger.note_witnessed(*version));
         self.history.lock().proposals.push(Proposal { id, op, is_refused, acknowledged });
         acknowledged.map(drop)
     }

@@ -323,8 +323,7 @@ pub async fn run(
 }
 
 pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, window: Interval, options: QueryOptions) {
-    let acknowledged = cluster.history.lock().proposals.iter().filter_map(|proposal| proposal.acknowledged).max();
-    let (world, witnessed) = (&cluster.world, cluster.ledger.witnessed());
+    let world = &cluster.world;
     let has_no_sequence =
         || cluster.with_role(baton_catalog::Role::Broker).all(|it| world.is_cut(it.name, crate::outages::SEQUENCE));
     let had_no_sequence = has_no_sequence();
@@ -437,19 +436,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         Err(QueryError::Stale(_)) => "queries refused as stale",
         Err(_) => "errors",
     });
-    // A query that failed, or got an old version, may have neither polled nor read the head.
-    let is_current = outcome.as_ref().is_ok_and(|answered| !answered.is_of_old_version());
-    let witnessed = witnessed.max(acknowledged.unwrap_or_default());
-    let head = if is_current { head.max(witnessed) } else { witnessed };
-    cluster.history.lock().queries.push(Asked {
-        shape,
-        sample,
-        window,
-        options,
-        at,
-        head,
-        witnessed,
-        answers_before,
-        outcome,
-    });
+    if let Some(current) = outcome.as_ref().ok().filter(|answered| !answered.is_of_old_version()) {
+        cluster.ledger.note_witnessed(current.version);
+    }
+    cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });
 }
