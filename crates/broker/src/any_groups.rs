@@ -42,7 +42,7 @@ pub(crate) async fn answer(reader: &Reader<'_>, intervals: &Intervals) -> Option
 /// Reads another scan of the same table, and counts its work as the reader's.
 async fn read(reader: &Reader<'_>, scan: Scan, intervals: &Intervals) -> Option<RecordBatch> {
     let scan = Arc::new(scan);
-    let other = Reader::new(reader.broker, reader.catalog, reader.table, &scan, reader.options);
+    let other = reader.for_scan(&scan);
     *other.trace.lock() = std::mem::take(&mut *reader.trace.lock());
     let rows = other.answer(intervals).await;
     *reader.trace.lock() = other.trace.into_inner();

@@ -17,6 +17,7 @@ mod key_spread;
 mod lease;
 mod lookups;
 mod memory;
+mod outlived;
 mod overload;
 mod peers;
 mod pin;
@@ -493,6 +494,7 @@ impl Broker {
         let run = async {
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
+            let stage_place = Arc::default();
             loop {
                 let unread = options.only_waits.then_some(baton_types::Interval::ALL);
                 let without: Intervals = missing.iter().map(|missing| missing.interval).chain(unread).collect();
@@ -510,11 +512,13 @@ impl Broker {
                     finished: Default::default(),
                     system_memory: Default::default(),
                     stage_failures: Default::default(),
+                    stage_place: Arc::clone(&stage_place),
+                    outlived: Default::default(),
                     lookup_tables: Default::default(),
                     expects_few_rows: Default::default(),
                 });
-                let outcome = query(pinned.clone(), catalog.clone()).await;
-                let Some(stale) = check.end_run() else {
+                let outcome = pinned.outlived.unless_so(std::pin::pin!(query(pinned.clone(), catalog.clone()))).await;
+                let Some((stale, outcome)) = check.end_run().zip(outcome) else {
                     (catalog, missing, pilots) = (self.newest(), Vec::new(), pinned::Pilots::default());
                     continue;
                 };

@@ -65,6 +65,9 @@ pub(crate) struct Pinned {
     /// See [`Snapshot::expect_few_rows`].
     pub expects_few_rows: std::sync::atomic::AtomicBool,
     pub stage_failures: Mutex<crate::stages::Failures>,
+    /// The query's place on the servers, which it keeps when it is run again.
+    pub stage_place: Arc<tokio::sync::OnceCell<crate::stages::Place>>,
+    pub outlived: crate::outlived::Outlived,
 }
 
 /// The memory on each node for rows that could be streamed instead. Reading so many costs far more than a stream's lease.
@@ -115,7 +118,9 @@ impl Pinned {
         let unknown = || QueryError::Invalid(format!("there is no table {:?}", scan.table));
         let table = self.find(&scan.table).ok_or_else(unknown)?;
         let intervals = scan.intervals.intersect(&table.retained().into());
-        Ok((Reader::new(&self.broker, &self.catalog, table, &scan.scan, self.options), intervals))
+        let mut reader = Reader::new(&self.broker, &self.catalog, table, &scan.scan, self.options);
+        reader.outlived = self.lease.is_none().then_some(&self.outlived);
+        Ok((reader, intervals))
     }
 
     /// The one row of a scan of counts. Tuning does not hear of it, since no client asked for it.

@@ -82,6 +82,8 @@ pub(crate) struct Reader<'a> {
     pub priority: Mutex<Priority>,
     pub shape: ShapeKind,
     pub partners: &'a [baton_types::shuffle::PartnerFilter],
+    /// Only a query that can start again has this.
+    pub outlived: Option<&'a crate::outlived::Outlived>,
     pub trace: Mutex<Trace>,
     /// The memory for this scan's partials on each node.
     pub node_bytes: usize,
@@ -113,6 +115,7 @@ impl<'a> Reader<'a> {
             priority,
             shape,
             partners: &[],
+            outlived: None,
             trace,
             node_bytes: broker.node_bytes,
             reserved,
@@ -121,20 +124,21 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// A reader for another scan of the same query and table.
+    pub fn for_scan(&self, scan: &'a Arc<Scan>) -> Self {
+        Self { outlived: self.outlived, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+    }
+
     /// A reader for one step of a partitioned group-by. The query has been admitted already, so the step's reads count
     /// as continued.
     pub fn for_step(&self, scan: &'a Arc<Scan>) -> Self {
         let priority = Priority::Continued.into();
-        Self {
-            priority,
-            partners: self.partners,
-            ..Self::new(self.broker, self.catalog, self.table, scan, self.options)
-        }
+        Self { priority, partners: self.partners, ..self.for_scan(scan) }
     }
 
     /// A reader for another scan that does a part of this one's work.
     pub fn for_part(&self, scan: &'a Arc<Scan>) -> Self {
-        Self { shape: self.shape, ..Self::new(self.broker, self.catalog, self.table, scan, self.options) }
+        Self { shape: self.shape, ..self.for_scan(scan) }
     }
 
     pub fn query(&self) -> QueryId {

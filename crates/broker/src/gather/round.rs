@@ -301,7 +301,11 @@ impl<'a> Round<'_, 'a> {
         let again = |(index, why): (u32, String)| {
             sub_requests[index as usize].clone().tried(target, true, format!("{}: {why}", peer.name).into())
         };
-        let rest = self.gather(declined.into_iter().map(again).collect(), earlier).await?;
+        let again: Vec<_> = declined.into_iter().map(again).collect();
+        if target.read_through || self.history.is_some() {
+            self.reader.note_unreadable(&again, self.history.as_deref());
+        }
+        let rest = self.gather(again, earlier).await?;
         // If nobody can read a file, that says nothing of this server.
         if target.read_through && rest.lost.is_empty() {
             peer.note_bad_read_through();

@@ -71,7 +71,7 @@ impl SteppedEdge {
             return Ok(None);
         };
         let (scan, first) = (by_step.scan.clone(), Self::stepped_part(edge, step));
-        let mut in_steps = Reader::new(reader.broker, reader.catalog, reader.table, &scan, reader.options);
+        let mut in_steps = reader.for_scan(&scan);
         in_steps.shape = reader.shape;
         let steps = PrefetchedEdge::read(&in_steps, first, Strategy::whole(&scan));
         let rest = PrefetchedEdge::read(reader, Interval::new(first.to, edge.to), strategy);

@@ -10,7 +10,7 @@ mod output;
 mod places;
 mod tasks;
 
-pub(crate) use places::Places;
+pub(crate) use places::{Place, Places};
 
 use crate::{
     QueryOptions,
@@ -57,6 +57,9 @@ use tokio::time::{Instant, sleep};
 const MAX_FAILURES: usize = 8;
 /// A node is given up once it has been silent for this long. Making its rows again takes about as long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A stage waits this long for any server, and looks for one this often.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(5);
+const SERVER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A server has all but stopped if so many pings in a row each take this long. They are as far apart.
 const SLOW_PINGS: (usize, Duration) = (8, Duration::from_millis(100));
 /// A server that cannot be told to pause a query's tasks is told again after this long.
@@ -66,7 +69,7 @@ const MAX_BLOOM_WORDS: u32 = 4 << 20;
 /// What a value is taken to need in a run, where nodes do not count the rows.
 const USUAL_VALUE_BYTES: u64 = 3;
 
-/// One query's place on the servers, and what has gone wrong in its stages.
+/// What has gone wrong in one query's stages.
 #[derive(Default)]
 pub(crate) struct Failures {
     count: usize,
@@ -74,7 +77,6 @@ pub(crate) struct Failures {
     unfit: BTreeSet<NodeId>,
     /// Only one server is given up for being slow. If more seem so, the broker or the whole cluster is.
     slow: Option<NodeId>,
-    place: Option<places::Place>,
 }
 
 impl QueryOptions {
@@ -120,10 +122,9 @@ impl Pinned {
 
     /// Long queries need no place, since they give way on the servers.
     async fn take_place(&self) -> Result<(), QueryError> {
-        if !self.options.is_long && self.stage_failures.lock().place.is_none() {
+        if !self.options.is_long {
             let time = self.options.timeout.min(QueryOptions::LONGEST);
-            let place = self.broker.admission.in_stages.enter(self.options.user, time).await?;
-            self.stage_failures.lock().place = Some(place);
+            self.stage_place.get_or_try_init(|| self.broker.admission.in_stages.enter(self.options.user, time)).await?;
         }
         Ok(())
     }
@@ -197,8 +198,8 @@ impl Pinned {
             }
         }
         let sizes: Vec<_> = inputs.iter().map(|(input, share)| input.size(*share)).collect();
-        let find_servers = || async { self.servers() };
-        let servers = if self.lease.is_some() { with_retries(find_servers).await? } else { self.servers()? };
+        let find_servers = || self.wait_for_servers();
+        let servers = if self.lease.is_some() { with_retries(find_servers).await? } else { find_servers().await? };
         let tasks = tasks::cut(&sizes, &output.missing(), servers.len(), stage.is_costly);
         let assigned = servers.iter().zip(tasks::assign(tasks, servers.len()));
         let mut failures = Vec::new();
@@ -303,6 +304,17 @@ impl Pinned {
                 error => Failure::Node(node, format!("{}: {error}", peer.name)),
             }),
             silent = self.silence(node, peer) => Err(silent),
+        }
+    }
+
+    /// A new cluster has no server yet, and a single late ping makes one seem down.
+    async fn wait_for_servers(&self) -> Result<Vec<(NodeId, Arc<Peer>)>, QueryError> {
+        let give_up = Instant::now() + SERVER_TIMEOUT.min(self.options.timeout / 2);
+        loop {
+            match self.servers() {
+                Err(_) if Instant::now() < give_up => sleep(SERVER_CHECK_INTERVAL).await,
+                found => return found,
+            }
         }
     }
 

@@ -32,7 +32,7 @@ struct State {
 }
 
 /// A query's place, first in the queue and then on the servers, until this is dropped.
-pub(super) struct Place {
+pub(crate) struct Place {
     places: Arc<Places>,
     number: u64,
     deadline: Instant,
