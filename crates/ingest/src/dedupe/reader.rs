@@ -112,7 +112,17 @@ impl IdReader {
             let (start, rank) =
                 (fetches[0].offsets.start, state.claims.lock().next_rank(self.context.env.now(), state.partition));
             let claim = Claim { start, ids: their_ids(key).await.into(), rank, standing: Standing::Asking };
-            elsewhere = Some(self.comparer.compare(state, claim).await);
+            // A partition with outdated ids answers no others, so two such would wait for each other for ever.
+            let is_outdated = async {
+                while self.lock(state).await.is_some() {
+                    sleep(RETRY_PAUSE).await;
+                }
+            };
+            elsewhere = tokio::select! {
+                biased;
+                () = is_outdated => return Err(IdError::Changed),
+                stored = self.comparer.compare(state, claim) => Some(stored),
+            };
         }
         let locked = self.lock(state).await.filter(|(held, window)| !held.has_spilled_needlessly(window));
         let (held, window) = locked.ok_or(IdError::Changed)?;
