@@ -12,7 +12,7 @@ use crate::{
     save::Saver, source::LogSource,
 };
 use baton_catalog::{IdChange, IdFile, IdWindow, LogPartition, NewIds, SharedWindow, TableOp, Tail};
-use baton_log::{AppendOptions, RoutedRecords};
+use baton_log::{AppendOptions, LogError, RoutedRecords};
 use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId, shaping::Decoding};
 use baton_wire::RoutedReply;
 use std::{error::Error, sync::Arc, time::Duration};
@@ -108,9 +108,21 @@ impl IdKeeper {
         if log != LogPartition::Builtin {
             return !log.is_read_by(&spec);
         }
-        let Ok(contents) = self.source.log.builtin_contents().await else { return false };
-        let end = contents.ends.iter().find(|it| (it.0, it.1) == (state.table, state.partition));
-        tail.stop.is_none() && end.is_none_or(|(.., end)| *end == tail.log_offset(saved))
+        tail.stop.is_none() && self.settled_end(state, &tail).await == Some(tail.log_offset(saved))
+    }
+
+    /// Where the built-in log's partition ends after all appends that have been stamped, however long those wait for its disk.
+    async fn settled_end(&self, state: &PartitionState, tail: &Tail) -> Option<Offset> {
+        let options = AppendOptions { saved: tail.saved_in_log(), in_saved_run: true, ..AppendOptions::default() };
+        match self.source.log.append(state.table, state.partition, options, &[]).await {
+            // The log has started again, and has taken no append for the partition since.
+            Err(LogError::NewRun(_)) => {
+                let ends = self.source.log.builtin_contents().await.ok()?.ends;
+                let end = ends.into_iter().find(|it| (it.0, it.1) == (state.table, state.partition));
+                Some(end.map_or(tail.log_offset(tail.saved), |(.., end)| end))
+            }
+            empty => Some(empty.ok()?.end),
+        }
     }
 
     async fn keep_merging(&self, state: &PartitionState, epoch: Epoch) {
