@@ -292,7 +292,9 @@ impl GroupBy<'_> {
         }
         if runs.is_empty() {
             // An aggregation without keys has one group even if there are no rows, so some node must still run it.
-            let (node, peer) = self.data_nodes().into_iter().next().ok_or_else(|| lost("no server is running"))?;
+            let find =
+                || self.data_nodes(&broker.newest()).into_iter().next().ok_or_else(|| lost("no server is running"));
+            let (node, peer) = crate::peers::wait_for_nodes(reader.timeout(), find).await?;
             bytes.insert(node, 1);
             involved.insert(node, peer);
         }
@@ -334,7 +336,8 @@ impl GroupBy<'_> {
                 Err(error) => error,
             };
             // A node that has gone has taken its runs with it, but one that replied may only lack a disk.
-            let others = if matches!(error, CallError::Failed(_)) { self.data_nodes() } else { Vec::new() };
+            let others =
+                if matches!(error, CallError::Failed(_)) { self.data_nodes(self.reader.catalog) } else { Vec::new() };
             for (other, peer) in others.into_iter().filter(|(other, _)| *other != node).take(MAX_SUBSTITUTES) {
                 tokio::select! {
                     biased;
@@ -358,8 +361,8 @@ impl GroupBy<'_> {
     }
 
     /// The servers and ingesters, the healthiest first. Among those, servers come first, in an order of the query's own.
-    fn data_nodes(&self) -> Vec<(NodeId, Arc<Peer>)> {
-        let (catalog, peers, now) = (self.reader.catalog, &self.reader.broker.peers, Instant::now());
+    fn data_nodes(&self, catalog: &baton_catalog::Catalog) -> Vec<(NodeId, Arc<Peer>)> {
+        let (peers, now) = (&self.reader.broker.peers, Instant::now());
         let nodes = catalog.nodes.iter().filter(|(_, node)| matches!(node.role, Role::Server | Role::Ingester));
         let mut known: Vec<_> = nodes.filter_map(|(&id, _)| Some((id, peers.get(catalog, id)?))).collect();
         known.sort_by_cached_key(|(id, peer)| {

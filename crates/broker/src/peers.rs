@@ -41,6 +41,22 @@ const SLOW_PENALTY: u8 = 1;
 /// What it rises by while the node seems to be down. This is the larger, so a slow node is asked before such a one.
 pub(crate) const DOWN_PENALTY: u8 = 2;
 
+/// Work that any node can do waits this long for one, and looks this often.
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+const NODE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Repeats `find` for up to half of a query's timeout. A new cluster has no server yet, and a single late ping makes one seem down.
+pub(crate) async fn wait_for_nodes<T, E>(query_timeout: Duration, find: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    let give_up = Instant::now() + NODE_TIMEOUT.min(query_timeout / 2);
+    loop {
+        match find() {
+            Err(_) if Instant::now() < give_up => {}
+            found => return found,
+        }
+        sleep(NODE_CHECK_INTERVAL).await;
+    }
+}
+
 /// All the nodes that this broker has asked.
 pub(crate) struct Peers {
     env: Arc<dyn Env>,

@@ -15,7 +15,7 @@ pub(crate) use places::{Place, Places};
 use crate::{
     QueryOptions,
     exchange::{GroupBy, KeptRuns},
-    peers::{DOWN_PENALTY, Peer},
+    peers::{DOWN_PENALTY, Peer, wait_for_nodes},
     pinned::Pinned,
     rounds::with_retries,
     route::stable_hash,
@@ -57,9 +57,6 @@ use tokio::time::{Instant, sleep};
 const MAX_FAILURES: usize = 8;
 /// A node is given up once it has been silent for this long. Making its rows again takes about as long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A stage waits this long for any server, and looks for one this often.
-const SERVER_TIMEOUT: Duration = Duration::from_secs(5);
-const SERVER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A server has all but stopped if so many pings in a row each take this long. They are as far apart.
 const SLOW_PINGS: (usize, Duration) = (8, Duration::from_millis(100));
 /// A server that cannot be told to pause a query's tasks is told again after this long.
@@ -198,7 +195,7 @@ impl Pinned {
             }
         }
         let sizes: Vec<_> = inputs.iter().map(|(input, share)| input.size(*share)).collect();
-        let find_servers = || self.wait_for_servers();
+        let find_servers = || wait_for_nodes(self.options.timeout, || self.servers());
         let servers = if self.lease.is_some() { with_retries(find_servers).await? } else { find_servers().await? };
         let tasks = tasks::cut(&sizes, &output.missing(), servers.len(), stage.is_costly);
         let assigned = servers.iter().zip(tasks::assign(tasks, servers.len()));
@@ -304,17 +301,6 @@ impl Pinned {
                 error => Failure::Node(node, format!("{}: {error}", peer.name)),
             }),
             silent = self.silence(node, peer) => Err(silent),
-        }
-    }
-
-    /// A new cluster has no server yet, and a single late ping makes one seem down.
-    async fn wait_for_servers(&self) -> Result<Vec<(NodeId, Arc<Peer>)>, QueryError> {
-        let give_up = Instant::now() + SERVER_TIMEOUT.min(self.options.timeout / 2);
-        loop {
-            match self.servers() {
-                Err(_) if Instant::now() < give_up => sleep(SERVER_CHECK_INTERVAL).await,
-                found => return found,
-            }
         }
     }
 
