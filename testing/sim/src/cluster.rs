@@ -26,7 +26,7 @@ use tokio::time::sleep;
 pub const DEEP: &str = "deep-storage";
 const LOG: &str = "log";
 const INGESTERS: [&str; 3] = ["ingester-0", "ingester-1", "ingester-2"];
-const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
+pub const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
 const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
 const BROKERS: [&str; 2] = ["broker-0", "broker-1"];
 
@@ -75,7 +75,8 @@ impl Cluster {
         let machines = roles.iter().flat_map(|(role, names)| names.iter().map(|name| machine(*role, *name)));
         let newcomers = NEWCOMERS.into_iter().filter(|_| scenario.outages == Some(Outages::AmongFaults));
         let machines = machines.chain(newcomers.map(|(role, name)| machine(role, name))).collect();
-        let (kafka, ledger) = (Arc::new(Kafka::default()), Ledger::new(world.clone(), scenario.garbage_grace));
+        let kafka = Arc::new(Kafka::new(scenario.faults.contains(&Fault::LogCompaction)));
+        let ledger = Ledger::new(world.clone(), scenario.garbage_grace);
         for _ in 0..scenario.partitions {
             kafka.add_partition(Offset(world.dice.one_of([0, 0, 1_000])));
         }
@@ -191,9 +192,15 @@ impl Cluster {
             Role::Log => LogNode::start(env, disk).await?,
             Role::Ingester => {
                 let config = self.scenario.ingester(dice, node, coordinators);
+                tracing::debug!(?config);
+                self.history.lock().ingester_bytes.insert(name, config.memory_bytes);
                 Ingester::start(env, config, transport, deep, self.log(&process), pool)
             }
-            Role::Server => Server::start(env, Scenario::server(dice, node, coordinators), transport, deep, disk, pool),
+            Role::Server => {
+                let config = Scenario::server(dice, node, coordinators);
+                tracing::debug!(?config);
+                Server::start(env, config, transport, deep, disk, pool)
+            }
             Role::Coordinator => {
                 let (config, replica) = (self.scenario.coordinator(dice, node, coordinators), self.replica(&process));
                 Coordinator::start(env, config, transport, replica.await?, deep, disk, self.log(&process))

@@ -5,9 +5,8 @@ use crate::{
         admin, events,
         queries::{Shape, ask},
     },
-    cluster::Cluster,
-    scenario::{self, Scenario},
-    world::{Dice, Weather, World, ms},
+    scenario::Scenario,
+    world::ms,
 };
 use baton_broker::QueryOptions;
 use baton_catalog::Tail;
@@ -18,15 +17,8 @@ use tokio_util::sync::CancellationToken;
 /// Asks a healthy cluster once for one partition's newest rows, which two ingesters hold and any server can read from
 /// deep storage. Returns how many nodes the scan killed.
 pub fn nodes_killed_by_a_deadly_scan(seed: u64) -> u64 {
-    let runtime = crate::runtime();
-    let _inside = runtime.enter();
-    let dice = Dice::new(seed);
-    let calm = Scenario { gentle: true, weather: Weather::default(), ..Scenario::draw(&dice) };
-    let scenario = Scenario { partitions: 1, servers: 4, chunk: MINUTE, stray: 0.0, ..calm };
-    let origin = scenario::start_time(&dice);
-    let cluster = Cluster::new(World::new(dice, origin), scenario);
-    let (world, running) = (&cluster.world, cluster.clone());
-    runtime.block_on(world.run(async move {
+    let adjust = |drawn| Scenario { gentle: true, partitions: 1, servers: 4, chunk: MINUTE, stray: 0.0, ..drawn };
+    crate::run_script(seed, adjust, |running| async move {
         let (cluster, stop) = (&running, CancellationToken::new());
         cluster.start();
         admin::create_table(cluster).await;
@@ -41,8 +33,6 @@ pub fn nodes_killed_by_a_deadly_scan(seed: u64) -> u64 {
             stop.cancel();
         };
         tokio::join!(biased; deadly, events::produce(cluster, &stop));
-    }));
-    let killed = world.tally.lock().get(crate::world::KILLED_BY_A_SCAN).copied().unwrap_or(0);
-    cluster.end();
-    killed
+        cluster.world.tally.lock().get(crate::world::KILLED_BY_A_SCAN).copied().unwrap_or(0)
+    })
 }

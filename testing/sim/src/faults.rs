@@ -14,7 +14,11 @@ use baton_types::{
     time::{DAY, HOUR, MINUTE},
 };
 use bytes::Bytes;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::time::sleep;
 
 /// Of one partition. Bookmarks tell exactly where a log diverged only within its last dozen leader epochs.
@@ -149,10 +153,42 @@ impl Cluster {
                     self.damage(&self.deep, &path, path.ends_with(".claim"), "catalog files damaged");
                 }
             }
+            Fault::DamagedIds => self.damage_ids(length).await,
+            Fault::LogCompaction => self.compact_the_topic(),
             Fault::LogDivergence => self.lose_a_tail(),
             Fault::LogRetention => {
                 world.count("logs truncated");
                 self.kafka.forget(Partition(dice.below(self.kafka.kept().len() as u64) as u32));
+            }
+        }
+    }
+
+    /// The operator puts the file back after `length`, unless it is no longer used.
+    async fn damage_ids(&self, length: Duration) {
+        let table = self.table();
+        let files = table.tails.iter().filter_map(|tail| tail.ids.as_ref()).flat_map(|window| &window.files);
+        let Some(id) = self.world.dice.any(files).map(|it| it.file.object()) else { return };
+        let (path, original) = (id.path(), self.deep.state.lock().files.get(&id.path()).map(|it| it.0.clone()));
+        if self.deep.state.lock().spoilt.contains(&path) {
+            return;
+        }
+        self.damage(&self.deep, &path, true, "files of ids damaged");
+        self.world.endure(length).await;
+        if self.ledger.catalog().files().any(|file| file.object() == id) {
+            self.deep.state.lock().tamper(&path, original);
+        }
+    }
+
+    /// Of each key, keeps only the last record. The newest few records of a partition are not looked at.
+    fn compact_the_topic(&self) {
+        for (partition, log) in &mut self.history.lock().log {
+            let (mut keys, newest) = (BTreeSet::new(), self.world.dice.spread(1, 100) as usize);
+            for logged in log.iter_mut().rev().filter(|it| !it.is_lost && !it.is_compacted).skip(newest) {
+                if !keys.insert(logged.key) {
+                    self.world.count("records compacted away");
+                    self.kafka.compact_away(*partition, logged.offset);
+                    logged.is_compacted = true;
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ mod faults;
 mod keyed;
 mod outages;
 mod scenario;
+pub mod scripts;
 mod swapped_log;
 mod world;
 
@@ -26,13 +27,12 @@ pub use world::Whereabouts;
 use check::{Violation, promises, settling};
 use clients::{admin, comparisons, dashboards, events, joins, queries, tuning};
 use cluster::Cluster;
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join4};
 use parking_lot::Mutex;
 use scenario::Scenario;
 use std::{
     collections::BTreeMap,
     fmt,
-    ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
     time::Duration,
@@ -76,8 +76,26 @@ fn runtime() -> tokio::runtime::Runtime {
     runtime.expect("a runtime without threads or sockets")
 }
 
+/// Plays `script` on a cluster whose scenario is a drawn one, but for what `adjust` changes.
+fn run_script<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    seed: u64,
+    adjust: impl FnOnce(Scenario) -> Scenario,
+    script: impl FnOnce(Arc<Cluster>) -> F,
+) -> T {
+    let runtime = runtime();
+    let _inside = runtime.enter();
+    let dice = Dice::new(seed);
+    let (scenario, origin) = (adjust(Scenario::draw(&dice)), scenario::start_time(&dice));
+    let cluster = Cluster::new(World::new(dice, origin), scenario);
+    let (outcome, _) = runtime.block_on(cluster.world.run(script(cluster.clone())));
+    cluster.end();
+    outcome
+}
+
 /// One seed in so many has cold rows.
 const SEEDS_FOR_ONE_COLD: u64 = 4;
+/// In one seed of so many, a topic is compacted.
+const SEEDS_FOR_ONE_COMPACTED: u64 = 5;
 
 pub fn run(seed: u64) -> Outcome {
     let runtime = runtime();
@@ -92,6 +110,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = if seed >= FIRST_SHAPED_SEED { scenario.shaping() } else { scenario };
     let scenario =
         if seed % (2 * FIRST_DEDUPE_SEED) >= FIRST_DEDUPE_SEED { scenario.deduplicating() } else { scenario };
+    let has_key = KEYED_SEEDS.contains(&seed);
+    let scenario = if has_key { Scenario::draw(&dice).with_key(&dice) } else { scenario };
     let scenario = Scenario { has_tenants: seed % FIRST_DEDUPE_SEED >= FIRST_TENANT_SEED, ..scenario };
     let has_outages = (FIRST_OUTAGE_SEED..FIRST_BUSY_SEED).contains(&(seed % FIRST_ROLL_UP_SEED));
     let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
@@ -100,8 +120,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = Scenario { comparisons: COMPARISON_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let partitions = if seed % 10_000 >= FIRST_WIDE_SEED { scenario::WIDE_PARTITIONS } else { scenario.partitions };
     let scenario = Scenario { partitions, ..scenario };
-    let has_key = KEYED_SEEDS.contains(&seed);
-    let scenario = if has_key { Scenario::draw(&dice).with_key(&dice) } else { scenario };
+    let is_compacted = seed.is_multiple_of(if has_key { 2 } else { SEEDS_FOR_ONE_COMPACTED });
+    let scenario = if is_compacted { scenario.with_compacted_topic() } else { scenario };
     let origin = scenario::start_time(&dice);
     tracing::info!(?scenario, origin);
     let cluster = Cluster::new(World::new(dice, origin), scenario);
@@ -131,34 +151,11 @@ pub fn run(seed: u64) -> Outcome {
 }
 
 async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
-    let (world, stop) = (&cluster.world, CancellationToken::new());
+    let stop = CancellationToken::new();
     cluster.start();
     admin::create_table(cluster).await;
-    world.start(admin::keep_skipping(cluster.clone()));
-    let phases = async {
-        let storm = async {
-            tokio::join!(biased; faults::inflict(cluster), outages::inflict(cluster), admin::keep_changing(cluster), tuning::keep_choosing(cluster), dashboards::keep_erasing(cluster))
-        };
-        sleep(ms(world.dice.below(4_000))).await;
-        _ = timeout(cluster.scenario.storm, storm).await;
-
-        tracing::info!("the faults stop");
-        let calm = world.elapsed();
-        *world.weather.lock() = Weather::default();
-        world.calm.cancel();
-        world.start(cluster.clone().keep_tidying());
-        sleep(promises::RECOVERY / 3).await;
-        world.flushed.cancel();
-        sleep(promises::RECOVERY).await;
-        stop.cancel();
-        calm
-    };
-    let asking = stop.run_until_cancelled(queries::keep_asking(cluster));
-    let watching = cluster.scenario.dashboards.then(|| stop.run_until_cancelled(dashboards::keep_watching(cluster)));
-    let comparing =
-        cluster.scenario.comparisons.then(|| stop.run_until_cancelled(comparisons::keep_comparing(cluster)));
-    let joining = cluster.scenario.joins.then(|| stop.run_until_cancelled(joins::keep_joining(cluster)));
-    let (calm, ..) = tokio::join!(biased; phases, events::produce(cluster, &stop), asking, OptionFuture::from(watching), OptionFuture::from(joining), OptionFuture::from(comparing));
+    let (storm, asking) = (storm_and_calm(cluster, tuning::keep_choosing(cluster), &stop), ask_until(cluster, &stop));
+    let (calm, ..) = tokio::join!(biased; storm, events::produce(cluster, &stop), asking);
     // Wrong answers say more than what they lead to.
     let settled = match settling::settle(cluster).await {
         Ok(()) => settling::lose_a_node(cluster).await,
@@ -167,17 +164,52 @@ async fn play(cluster: &Arc<Cluster>) -> Result<(), Violation> {
     promises::check(cluster, calm).and(settled)
 }
 
+/// Inflicts the faults, beside the seed's changes and the `further` ones. Cancels `stop` once the cluster has had time to
+/// recover, and returns when the faults had stopped.
+async fn storm_and_calm(cluster: &Arc<Cluster>, further: impl Future, stop: &CancellationToken) -> Duration {
+    let world = &cluster.world;
+    world.start(admin::keep_skipping(cluster.clone()));
+    let storm = async {
+        tokio::join!(biased; faults::inflict(cluster), outages::inflict(cluster), admin::keep_changing(cluster), further, dashboards::keep_erasing(cluster))
+    };
+    sleep(ms(world.dice.below(4_000))).await;
+    _ = timeout(cluster.scenario.storm, storm).await;
+
+    tracing::info!("the faults stop");
+    let calm = world.elapsed();
+    *world.weather.lock() = Weather::default();
+    world.calm.cancel();
+    world.start(cluster.clone().keep_tidying());
+    sleep(promises::RECOVERY / 3).await;
+    world.flushed.cancel();
+    sleep(promises::RECOVERY).await;
+    stop.cancel();
+    calm
+}
+
+/// Runs all of the seed's clients that ask queries.
+async fn ask_until(cluster: &Arc<Cluster>, stop: &CancellationToken) {
+    let scenario = &cluster.scenario;
+    let watching = OptionFuture::from(scenario.dashboards.then(|| dashboards::keep_watching(cluster)));
+    let comparing = OptionFuture::from(scenario.comparisons.then(|| comparisons::keep_comparing(cluster)));
+    let joining = OptionFuture::from(scenario.joins.then(|| joins::keep_joining(cluster)));
+    stop.run_until_cancelled(join4(queries::keep_asking(cluster), watching, joining, comparing)).await;
+    while cluster.history.lock().joins_in_stages > 0 {
+        sleep(ms(100)).await;
+    }
+}
+
 /// Runs the seeds on `threads` threads, and shows each outcome to `seen` until that returns false.
-pub fn run_all(seeds: Range<u64>, threads: usize, seen: impl FnMut(Outcome) -> bool + Send) {
-    let shared = Mutex::new((seeds, seen));
-    let next = || shared.lock().0.next();
+pub fn run_all(seeds: impl Iterator<Item = u64> + Send, threads: usize, seen: impl FnMut(Outcome) -> bool + Send) {
+    let shared = Mutex::new((Some(seeds), seen));
+    let next = || shared.lock().0.as_mut()?.next();
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(outcome) = next().map(run) {
                     let (seeds, seen) = &mut *shared.lock();
                     if !seen(outcome) {
-                        seeds.end = seeds.start;
+                        *seeds = None;
                     }
                 }
             });

@@ -1,6 +1,6 @@
 //! Runs seeds of the simulation, and says what they covered.
 
-use baton_sim::Whereabouts;
+use baton_sim::{KEYED_SEEDS, Whereabouts};
 use clap::Parser;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,6 +11,9 @@ use std::{
 };
 use tracing_subscriber::fmt::format::Writer;
 
+/// It has no factor in common with the number of seeds, so none comes twice.
+const STEP: u64 = 1_234_567;
+
 #[derive(Parser)]
 #[command(about = "Runs Baton's roles on a fake clock, network and storage, and checks the promises")]
 struct Args {
@@ -18,6 +21,9 @@ struct Args {
     first: u64,
     #[arg(long, default_value_t = 1_000)]
     seeds: u64,
+    /// Visit every range of features, by steps that wrap around, and not consecutive seeds.
+    #[arg(long)]
+    scattered: bool,
     /// One for each core, unless given.
     #[arg(long)]
     threads: Option<usize>,
@@ -42,20 +48,21 @@ fn main() -> ExitCode {
     }
     let threads = args.threads.unwrap_or_else(|| available_parallelism().map_or(1, usize::from));
     let (started, mut tally, mut ran, mut failed) = (Instant::now(), BTreeMap::<_, u64>::new(), 0, 0);
-    let (mut done, mut oldest) = (BTreeSet::new(), args.first);
-    baton_sim::run_all(args.first..args.first.saturating_add(args.seeds), threads, |outcome| {
+    let nth = |n| if args.scattered { (args.first + n * STEP) % KEYED_SEEDS.end } else { args.first + n };
+    let (mut done, mut oldest) = (BTreeSet::new(), 0);
+    baton_sim::run_all((0..args.seeds).map(nth), threads, |outcome| {
         ran += 1;
         if outcome.failure.is_some() {
             failed += 1;
             println!("{outcome}");
         }
         done.insert(outcome.seed);
-        while done.remove(&oldest) {
+        while done.remove(&nth(oldest)) {
             oldest += 1;
         }
         // A seed whose task spins without ever yielding shows here.
         if ran % 1_000 == 0 {
-            println!("{ran} seeds so far; the oldest that still runs is {oldest}");
+            println!("{ran} seeds so far; the oldest that still runs is {}", nth(oldest));
         }
         outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         failed < args.failures

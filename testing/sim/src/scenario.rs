@@ -27,8 +27,12 @@ pub enum Fault {
     DamagedCopy,
     DamagedOriginal,
     DamagedCatalog,
+    /// A file of `dedupe`'s ids is damaged, until the operator restores it.
+    DamagedIds,
     LogRetention,
     LogDivergence,
+    /// Kafka removes the records whose keys have later ones.
+    LogCompaction,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,7 +99,7 @@ pub struct Scenario {
     pub dashboards: bool,
     /// A further client joins the table to itself.
     pub joins: bool,
-    /// Further dashboards compare periods. Brokers read margins, and tenants' windows watch for their rows.
+    /// Further dashboards compare periods.
     pub comparisons: bool,
 }
 
@@ -132,8 +136,11 @@ pub const COMPARISON_SEEDS: Range<u64> = 7_000..8_000;
 pub const FIRST_WIDE_SEED: u64 = 8_000;
 pub const WIDE_PARTITIONS: u32 = 24;
 
-/// In these seeds the table has a key, and none of the features above.
+/// In these seeds the table has a key, and those of the features above that go with one.
 pub const KEYED_SEEDS: Range<u64> = 9_000_000..10_000_000;
+
+/// The fewest and the most bytes of an ingester that is short of memory.
+pub const LITTLE_MEMORY: (u64, u64) = (20_000, 150_000);
 
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
@@ -226,13 +233,19 @@ impl Scenario {
 
     pub fn deduplicating(mut self) -> Self {
         self.changes.extend([Change::Dedupe; 2]);
+        self.faults.extend(self.faults.contains(&Fault::DamagedOriginal).then_some(Fault::DamagedIds));
         Self { dedupes: true, ..self }
     }
 
-    /// Its model needs a log that loses nothing. In some, the table would be mirrored if it had no key.
+    /// Its own client loads and updates such a table. In some seeds, the table would be mirrored if it had no key.
     pub fn with_key(mut self, dice: &Dice) -> Self {
-        self.faults.retain(|fault| ![Fault::LogRetention, Fault::LogDivergence].contains(fault));
-        Self { changes: Vec::new(), busy: dice.chance(0.3), ..self }
+        self.changes.retain(|change| [Change::Delete, Change::Drain, Change::OtherTable].contains(change));
+        Self { busy: dice.chance(0.3), ..self }
+    }
+
+    pub fn with_compacted_topic(mut self) -> Self {
+        self.faults.extend((self.kafka && !self.faults.is_empty()).then_some(Fault::LogCompaction));
+        self
     }
 
     /// The outages take the place of a gentle seed's faults.
@@ -246,6 +259,7 @@ impl Scenario {
         (self.shaped || !self.changes.contains(&Change::Layout))
             && !self.faults.contains(&Fault::LogRetention)
             && !self.faults.contains(&Fault::LogDivergence)
+            && !self.faults.contains(&Fault::LogCompaction)
     }
 
     /// Sizes and delays are shrunk, so that a few thousand rows in a minute reach every limit. They differ between starts.
@@ -262,7 +276,11 @@ impl Scenario {
             linger: dice.duration(1, 3_000),
             release_after: dice.duration(4_000, 20_000),
             scrub_interval: ms(2_000),
-            memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
+            memory_bytes: if self.gentle || dice.chance(0.7) {
+                1 << 30
+            } else {
+                dice.spread(LITTLE_MEMORY.0, LITTLE_MEMORY.1) as usize
+            },
             most_id_bytes: if self.dedupes && !self.gentle && dice.chance(0.5) {
                 dice.spread(200, 20_000)
             } else {
@@ -317,8 +335,7 @@ impl Scenario {
             every: dice.duration(500, 5_000),
             rows_for_a_read: 5,
             fewest_in_family,
-            watches_arrivals: self.comparisons,
-            reads_margins: self.comparisons,
+            ..BackgroundRefresh::default()
         };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };

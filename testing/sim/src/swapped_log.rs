@@ -6,8 +6,8 @@ use crate::{
         queries::{Shape, ask},
     },
     cluster::Cluster,
-    scenario::{self, Scenario},
-    world::{Dice, World, ms},
+    scenario::Scenario,
+    world::ms,
 };
 use baton_broker::QueryOptions;
 use baton_catalog::{Op, Role, TableOp};
@@ -27,14 +27,8 @@ struct Acknowledged {
 /// Returns how many acknowledged appends do not count in the end. Panics if one counts twice, or is lost although its
 /// partition has not stopped since it was sent.
 pub fn appends_lost_with_the_logs_disk(seed: u64) -> usize {
-    let runtime = crate::runtime();
-    let _inside = runtime.enter();
-    let dice = Dice::new(seed);
-    let scenario = Scenario { kafka: false, partitions: 3, ..Scenario::draw(&dice) };
-    let origin = scenario::start_time(&dice);
-    let cluster = Cluster::new(World::new(dice, origin), scenario);
-    let running = cluster.clone();
-    let (lost, _) = runtime.block_on(cluster.world.run(async move {
+    let adjust = |drawn| Scenario { kafka: false, partitions: 3, ..drawn };
+    crate::run_script(seed, adjust, |running| async move {
         let (cluster, mut acknowledged) = (&running, Vec::new());
         cluster.start();
         admin::create_table(cluster).await;
@@ -47,9 +41,7 @@ pub fn appends_lost_with_the_logs_disk(seed: u64) -> usize {
         sleep(ms(15_000)).await;
         ask(cluster.clone(), Shape::Totals, None, Interval::ALL, QueryOptions::new(QueryId(0))).await;
         count_lost(cluster, seed, &acknowledged)
-    }));
-    cluster.end();
-    lost
+    })
 }
 
 /// Stops the log a few times, and starts it on its disk as that was at any of those stops.

@@ -3,10 +3,11 @@
 
 pub mod horizons;
 mod ledger;
-mod model;
+pub mod model;
 pub mod promises;
 mod repeats;
 pub mod settling;
+mod stamps;
 
 pub use ledger::Ledger;
 
@@ -46,25 +47,36 @@ pub struct History {
     pub loads: Vec<Vec<Row>>,
     /// When each run of a broker began.
     pub broker_starts: Vec<Duration>,
+    /// How many have been asked for, and have not ended.
+    pub joins_in_stages: usize,
+    /// The memory of each ingester since its last start.
+    pub ingester_bytes: BTreeMap<&'static str, usize>,
     pub proposals: Vec<Proposal>,
     /// In the order of their answers.
     pub queries: Vec<Asked>,
 }
 
+#[derive(Default)]
 pub struct Logged {
     pub offset: Offset,
     /// `None` if it is malformed.
     pub rows: Option<Vec<Row>>,
     /// Its timestamp in the log, if the table has `dedupe`.
     pub timestamp: baton_types::Millis,
+    /// Whether that was in the future.
+    pub is_stamped_ahead: bool,
     /// When the log acknowledged it.
     pub at: Duration,
     /// Tells it from other records that Kafka has had at this offset. Zero in the built-in log.
     pub fingerprint: u64,
+    /// Its key in Kafka.
+    pub key: u64,
     /// The position in the history of the record that came before it in the log.
     pub previous: Option<usize>,
     /// Kafka has lost it with its tail. It may have been saved before.
     pub is_lost: bool,
+    /// Compaction has removed it. It may have been saved before.
+    pub is_compacted: bool,
     /// It took the place of a lost tail, which only a reader of the log can notice.
     pub reuses_offset: bool,
 }
@@ -79,6 +91,10 @@ pub struct Asked {
     pub head: Version,
     /// How many queries had been answered by then.
     pub answers_before: usize,
+    /// How many other joins in stages were under way when it began, or when it ended.
+    pub joins_beside: usize,
+    /// See [`crate::world::ReadingTime::has_filled`].
+    pub were_servers_reading: bool,
     pub outcome: Result<Answered, QueryError>,
 }
 

@@ -3,7 +3,10 @@
 //! It knows nothing of files, seals, handoffs, compaction or summaries.
 
 use super::{History, Logged, repeats::Repeats};
-use crate::clients::{TABLE, admin::left_out_key, events::Row, queries::key_is};
+use crate::{
+    clients::{TABLE, admin::left_out_key, events::Row, queries::key_is},
+    world::Kafka,
+};
 use baton_catalog::{Catalog, Checkpoint, Commit, Draft, Expiry, IdChange, Op, TableOp};
 use baton_types::{Interval, LoadId, Millis, Offset, Offsets, Partition, Version, sample::DrawGenerator};
 use std::collections::BTreeMap;
@@ -38,6 +41,8 @@ pub struct Model {
     saved: BTreeMap<Partition, BTreeMap<Version, Offset>>,
     /// By partition: our offsets less the log's, from each version on.
     shifts: BTreeMap<Partition, BTreeMap<Version, i64>>,
+    /// By the partition and the end of each checkpoint, the positions of its records in the history.
+    pub read: BTreeMap<(Partition, Offset), Vec<usize>>,
     /// By partition and position in the history.
     pub times_saved: BTreeMap<(Partition, usize), u32>,
     /// The version that first saved each of those.
@@ -54,15 +59,19 @@ pub struct Model {
 }
 
 /// The positions in `log` of the records at `offsets`. Where Kafka has had several, the checkpoint's last record says
-/// which history was read.
-fn read_by(checkpoint: &Checkpoint, log: &[Logged], has_diverged: bool, offsets: Offsets) -> Vec<usize> {
+/// which history was read. In a compacted topic, its digest says which of them were still there.
+fn read_by(checkpoint: &Checkpoint, log: &[Logged], kafka: &Kafka, has_diverged: bool, offsets: Offsets) -> Vec<usize> {
+    let position = |record| log.iter().position(|logged| (logged.offset, logged.fingerprint) == record);
+    if kafka.is_compacted {
+        let hash = checkpoint.bookmarks.as_slice().iter().fold(0, |sum, it| it.digest.hash.wrapping_add(sum));
+        let read = kafka.handed_out(checkpoint.partition, offsets, hash);
+        return read.expect("a checkpoint has what one reader was given").into_iter().filter_map(position).collect();
+    }
     if !has_diverged {
         return (0..log.len()).filter(|index| offsets.contains(&log[*index].offset)).collect();
     }
     let bookmark = checkpoint.bookmarks.as_slice().last();
-    let last = bookmark.and_then(|it| {
-        log.iter().position(|logged| (logged.offset, logged.fingerprint) == (it.offset, it.fingerprint))
-    });
+    let last = bookmark.and_then(|it| position((it.offset, it.fingerprint)));
     let backwards = std::iter::successors(last, |index| log[*index].previous);
     let mut read: Vec<_> = backwards.take_while(|index| offsets.contains(&log[*index].offset)).collect();
     read.reverse();
@@ -70,7 +79,7 @@ fn read_by(checkpoint: &Checkpoint, log: &[Logged], has_diverged: bool, offsets:
 }
 
 impl Model {
-    pub fn new(history: &History, commits: &[Commit]) -> Self {
+    pub fn new(history: &History, kafka: &Kafka, commits: &[Commit]) -> Self {
         let (mut model, mut catalog) = (Self { deleted_before: Millis::MIN, ..Self::default() }, Catalog::default());
         for commit in commits {
             let mut draft = Draft::new(&catalog, commit.at, commit.nonce);
@@ -88,7 +97,7 @@ impl Model {
                         model.repeats.declare(spec);
                     }
                     Op::Table(id, op) if table.is_some_and(|table| table.id == *id) => {
-                        model.apply(history, commit.version, op)
+                        model.apply(history, kafka, commit.version, op)
                     }
                     _ => {}
                 }
@@ -107,7 +116,7 @@ impl Model {
         }
     }
 
-    fn apply(&mut self, history: &History, version: Version, op: &TableOp) {
+    fn apply(&mut self, history: &History, kafka: &Kafka, version: Version, op: &TableOp) {
         let life = |row, brought_by| Life { row, born: version, brought_by, hidden_by: Vec::new() };
         match op {
             TableOp::Checkpoint(checkpoint) => {
@@ -116,14 +125,16 @@ impl Model {
                 let shift = self.shift(checkpoint.partition, version);
                 let in_log = |ours: Offset| Offset(ours.0.saturating_sub_signed(shift));
                 let has_diverged = history.divergences.contains_key(&checkpoint.partition);
-                for index in read_by(checkpoint, log, has_diverged, in_log(new.start)..in_log(new.end)) {
+                let read = read_by(checkpoint, log, kafka, has_diverged, in_log(new.start)..in_log(new.end));
+                self.read.entry((checkpoint.partition, new.end)).or_default().extend(&read);
+                for index in read {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     self.first_saved.entry((checkpoint.partition, index)).or_insert(version);
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
                     let read_at = checkpoint.ids.as_ref().and_then(|ids| ids.doubts).map(|it| it.read_at);
-                    self.repeats.pass(checkpoint.partition, logged.timestamp, read_at);
+                    self.repeats.pass_record(checkpoint.partition, logged, read_at);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;
@@ -146,6 +157,7 @@ impl Model {
             TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
                 files.iter().for_each(|file| self.repeats.pass(*heir, file.newest, None));
             }
+            TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } => self.repeats.expire(*partition),
             TableOp::Partitions(count) => self.repeats.find_partitions(*count),
             TableOp::AdvanceRerouting { from: None, .. } => self.repeats.end_rerouting(),
             TableOp::Skip { partition, resume, .. } => {
@@ -196,13 +208,16 @@ impl Model {
         self.shifts.get(&partition).and_then(|shifts| shifts.range(..=version).next_back()).map_or(0, |it| *it.1)
     }
 
+    pub fn expired_before(&self, version: Version) -> Millis {
+        self.expired_before.range(..=version).next_back().map_or(Millis::MIN, |it| *it.1)
+    }
+
+    /// With those that have expired, but may come back.
     pub fn rows_at(&self, version: Version) -> impl Iterator<Item = Row> {
         let in_force =
             move |change: &Version| (change..self.undone_at.get(change).unwrap_or(&NEVER)).contains(&&version);
-        let expired_before = self.expired_before.range(..=version).next_back().map_or(Millis::MIN, |it| *it.1);
         let born = self.rows.iter().take_while(move |life| life.born <= version);
         born.filter(move |life| life.brought_by.iter().all(in_force) && !life.hidden_by.iter().any(in_force))
             .map(|life| life.row)
-            .filter(move |row| row.time >= expired_before)
     }
 }

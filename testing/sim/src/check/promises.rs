@@ -2,10 +2,10 @@
 
 use super::{Answered, Asked, History, Logged, Proposal, Violation, ensure, model::Model};
 use crate::{
-    clients::samples::keeps,
+    clients::{events::Row, joins::Join, queries::Shape, samples::keeps},
     cluster::Cluster,
     outages::Outages,
-    scenario::{Fault, MAX_STALE, REROUTING_GRACE},
+    scenario::{Fault, LITTLE_MEMORY, MAX_STALE, REROUTING_GRACE, WIDE_PARTITIONS},
     world::ms,
 };
 use baton_catalog::{Catalog, Commit, Op, TableOp};
@@ -24,6 +24,8 @@ const OUTLIVES: &str = "summaries outlive the raw rows";
 const AVAILABLE: &str = "answers are complete when there is no excuse";
 const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
 
+pub const LATE_WHILE_READING: &str = "queries too late while servers kept reading";
+
 /// This long after the last fault, answers are complete and have all that was logged before.
 pub const RECOVERY: Duration = ms(15_000);
 /// An answer that does not say that it is stale has all that was logged this long before it was asked for.
@@ -31,12 +33,35 @@ const STALE_AFTER: Duration = ms(15_000);
 const VISIBLE_WHEN_HEALTHY: Duration = ms(2_500);
 /// Ingestion resumes within 5 s of a kill or a pause. An event may have just missed a checkpoint before that.
 const VISIBLE_ACROSS_A_FAULT: Duration = ms(6_000);
+/// A join in stages is part of a flood if so many others are under way.
+const FLOOD: usize = 4;
+/// Ingesters with a few kilobytes for each partition still work off a backlog this many times as fast as it was logged.
+const CATCH_UP_SPEED: u32 = 5;
 
 /// The faults stopped at `calm`.
 pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
     let (history, commits) = (cluster.history.lock(), cluster.ledger.commits());
-    let model = Model::new(&history, &commits);
+    let model = Model::new(&history, &cluster.kafka, &commits);
+    check_answers(cluster, &history, &model, calm, |version| model.rows_at(version))?;
+    counts_every_record(cluster, &model)?;
+    model.repeats.stamps.verdict()?;
+    reroutings_last_long_enough(&commits)?;
+    ids_last_long_enough(cluster, &commits)?;
+    check_commits(cluster, &history, &model, &commits)
+}
+
+/// `rows_at` gives the table's rows at a version, with those that have expired.
+pub fn check_answers<Rows: Iterator<Item = Row>>(
+    cluster: &Cluster,
+    history: &History,
+    model: &Model,
+    calm: Duration,
+    rows_at: impl Fn(Version) -> Rows,
+) -> Result<(), Violation> {
+    let backlog_from = start_of_backlog(cluster, history, model, calm);
     for asked in &history.queries {
+        let worked_off = asked.at.saturating_sub(calm + VISIBLE_ACROSS_A_FAULT) * CATCH_UP_SPEED;
+        let lag = backlog_from.map_or(Duration::ZERO, |from| asked.at.saturating_sub(from + worked_off));
         let in_context = |Violation { checker, what }| {
             let Asked { shape, sample, window, options, at, .. } = asked;
             Violation {
@@ -45,25 +70,33 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             }
         };
         let checks = || {
-            is_honest(&model, asked)?;
+            is_honest(model, asked)?;
             if let Ok(answered) = &asked.outcome {
-                goes_forwards(cluster, &history, asked, answered)?;
-                has_the_right_rows(&model, asked, answered)?;
-                is_as_fresh_as_it_says(cluster, &history, &model, asked, answered)?;
+                goes_forwards(cluster, history, asked, answered)?;
+                has_the_right_rows(model, rows_at(answered.version), asked, answered)?;
+                is_as_fresh_as_it_says(cluster, history, model, asked, answered)?;
+            }
+            if let Some(excuse) = excuse_of_load(asked, calm) {
+                cluster.world.count(excuse);
+                return Ok(());
             }
             match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
-                    is_complete_and_fresh(&history, &model, asked, VISIBLE_WHEN_HEALTHY)
+                    is_complete_and_fresh(history, model, asked, VISIBLE_WHEN_HEALTHY.max(lag))
                 }
-                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(&history, &model, asked, RECOVERY),
-                (true, _) => is_complete_and_fresh(&history, &model, asked, VISIBLE_ACROSS_A_FAULT),
-                (_, true) => is_complete_and_fresh(&history, &model, asked, RECOVERY),
-                _ if cluster.scenario.outages == Some(Outages::Alone) => outlasts_the_sequence(&model, asked),
+                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(history, model, asked, RECOVERY),
+                (true, _) => is_complete_and_fresh(history, model, asked, VISIBLE_ACROSS_A_FAULT),
+                (_, true) => is_complete_and_fresh(history, model, asked, RECOVERY.max(lag)),
+                _ if cluster.scenario.outages == Some(Outages::Alone) => outlasts_the_sequence(model, asked),
                 _ => Ok(()),
             }
         };
         checks().map_err(in_context)?;
     }
+    Ok(())
+}
+
+fn counts_every_record(cluster: &Cluster, model: &Model) -> Result<(), Violation> {
     let rejected = cluster.table().rejected;
     ensure!(rejected == model.rejected, EXACTLY_ONCE, "{rejected} events count as rejected, not {}", model.rejected);
     let filtered = cluster.table().filtered;
@@ -79,11 +112,13 @@ pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
             ("repeats of other partitions dropped", model.repeats.dropped_for_another_partition),
         ]);
     }
-    reroutings_last_long_enough(&commits)?;
-    ids_last_long_enough(cluster, &commits)?;
-    skips_only_what_was_lost(cluster, &history, &commits)?;
-    misses_nothing_after_a_divergence(cluster, &history, &model)?;
-    requests_happen_once(cluster, &history, &commits)
+    Ok(())
+}
+
+pub fn check_commits(cluster: &Cluster, history: &History, model: &Model, commits: &[Commit]) -> Result<(), Violation> {
+    skips_only_what_was_lost(cluster, history, commits)?;
+    misses_nothing_after_a_divergence(cluster, history, model)?;
+    requests_happen_once(cluster, history, commits)
 }
 
 /// The part of a window that has been due for roll-up.
@@ -146,7 +181,12 @@ fn goes_forwards(cluster: &Cluster, history: &History, asked: &Asked, answered: 
 }
 
 /// One comparison keeps three promises. What differs says which is broken.
-fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Result<(), Violation> {
+fn has_the_right_rows(
+    model: &Model,
+    rows: impl Iterator<Item = Row>,
+    asked: &Asked,
+    answered: &Answered,
+) -> Result<(), Violation> {
     let Answered { version, offsets, missing, sampling, sampling_if_complete, lines, explained, .. } = answered;
     let is_same_choice = sampling_if_complete.is_none() || sampling_if_complete == sampling;
     ensure!(is_same_choice, SAMPLED, "without {missing} it read {sampling:?}, and not {sampling_if_complete:?}");
@@ -155,7 +195,8 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
         ensure!(*offset == saved, EXACTLY_ONCE, "it claims offset {offset} of partition {partition}, not {saved}");
     }
     let wanted = Intervals::from(asked.window).subtract(missing);
-    let rows = model.rows_at(*version).filter(|row| wanted.contains(row.time));
+    let expired_before = model.expired_before(*version);
+    let rows = rows.filter(|row| row.time >= expired_before && wanted.contains(row.time));
     let expected = asked.shape.expected(rows.filter(|row| sampling.iter().all(|sampling| keeps(sampling, row))));
     if *lines == expected {
         return Ok(());
@@ -176,6 +217,25 @@ fn has_the_right_rows(model: &Model, asked: &Asked, answered: &Answered) -> Resu
     let what =
         format!("at version {version} it has {wrong:?} and lacks {lacking:?}\n  missing [{missing}], {explained:?}");
     Err(Violation { checker, what })
+}
+
+/// Why the query may have failed, if it asked for more than the servers can do. The faults stopped at `calm`.
+fn excuse_of_load(asked: &Asked, calm: Duration) -> Option<&'static str> {
+    let is_in_flood = matches!(asked.shape, Shape::Join(Join::InStages { .. })) && asked.joins_beside >= FLOOD;
+    match asked.outcome {
+        Err(QueryError::Overloaded(_)) if is_in_flood => Some("joins refused in a flood"),
+        // Without faults, a join that was let in must end in time.
+        Err(QueryError::Deadline) if is_in_flood && asked.at < calm => Some("joins too late in a flood among faults"),
+        Err(QueryError::Deadline) if asked.were_servers_reading => Some(LATE_WHILE_READING),
+        _ => None,
+    }
+}
+
+/// When the oldest record was logged that was not saved when the faults stopped, if an ingester has far too little memory.
+fn start_of_backlog(cluster: &Cluster, history: &History, model: &Model, calm: Duration) -> Option<Duration> {
+    let is_short = history.ingester_bytes.values().any(|bytes| *bytes <= LITTLE_MEMORY.1 as usize);
+    let unsaved = beyond(history, model, cluster.ledger.witnessed_before(calm));
+    unsaved.map(|(.., logged)| logged.at).min().filter(|_| is_short && cluster.scenario.partitions == WIDE_PARTITIONS)
 }
 
 /// Only a lease, or a limit on the lag, needs the sequence.
@@ -210,7 +270,7 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
     let answered = asked.outcome.as_ref().map_err(|error| Violation { checker: AVAILABLE, what: error.to_string() })?;
     let lacking = answered.missing.subtract(&may_be_gone(model, asked));
     ensure!(lacking.is_empty(), AVAILABLE, "it lacks {lacking}");
-    for (partition, _, Logged { offset, at, .. }) in beyond(history, model, answered) {
+    for (partition, _, Logged { offset, at, .. }) in beyond(history, model, answered.version) {
         ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
     }
     let alarm = answered.stale.as_ref().filter(|stale| can_wait || stale.lag.is_some() || !has_new_broker);
@@ -231,7 +291,7 @@ fn is_as_fresh_as_it_says(
     let lag = asked.options.max_lag.map_or(admitted, |most| most.min(admitted));
     let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
     let fresh_to = stale.filter(|_| has_true_clocks).map(|stale| stale.fresh_to - cluster.world.origin);
-    for (partition, index, Logged { offset, at, reuses_offset, .. }) in beyond(history, model, answered) {
+    for (partition, index, Logged { offset, at, reuses_offset, .. }) in beyond(history, model, answered.version) {
         // A skip may go back to before records that count already.
         let is_counted = model.first_saved.get(&(partition, index)).is_some_and(|it| *it <= answered.version);
         if is_counted || *reuses_offset {
@@ -250,11 +310,10 @@ fn is_as_fresh_as_it_says(
 fn beyond<'a>(
     history: &'a History,
     model: &Model,
-    answered: &Answered,
+    version: Version,
 ) -> impl Iterator<Item = (Partition, usize, &'a Logged)> {
-    history.log.iter().flat_map(|(&partition, log)| {
-        let read = answered.offsets.get(partition.0 as usize).copied().unwrap_or_default();
-        let read = Offset(read.0.saturating_sub_signed(model.shift(partition, answered.version)));
+    history.log.iter().flat_map(move |(&partition, log)| {
+        let read = Offset(model.saved(partition, version).0.saturating_sub_signed(model.shift(partition, version)));
         let records = log.iter().enumerate().filter(move |(_, logged)| logged.offset >= read && !logged.is_lost);
         records.map(move |(index, logged)| (partition, index, logged))
     })
@@ -347,7 +406,7 @@ fn misses_nothing_after_a_divergence(cluster: &Cluster, history: &History, model
         let start = cluster.kafka.kept()[partition.0 as usize].start;
         for (index, logged) in history.log.get(partition).into_iter().flatten().enumerate() {
             let times = model.times_saved.get(&(*partition, index)).copied().unwrap_or(0);
-            let is_missed = times == 0 && !logged.is_lost && logged.offset >= start;
+            let is_missed = times == 0 && !logged.is_lost && !logged.is_compacted && logged.offset >= start;
             let is_repeated = times > 1 && !began_new_epochs.contains(&false);
             let offset = logged.offset;
             ensure!(!is_missed && !is_repeated, EXACTLY_ONCE, "offset {offset} of {partition} is saved {times} times");

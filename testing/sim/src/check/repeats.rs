@@ -1,11 +1,13 @@
 //! Which rows a table with `dedupe` drops. It knows ids by their values, and nothing of hashes, files or leaders.
+//! It follows Baton's own rule for a Kafka partition's time, and `stamps` holds that rule against the guide.
 
+use super::{Logged, stamps::Stamps};
 use crate::clients::events::Row;
 use baton_catalog::Checkpoint;
 use baton_types::{Millis, Partition, TableSpec, dedupe::Routing};
 use std::collections::BTreeMap;
 
-type TenantAndId = (Option<i64>, i64);
+pub type TenantAndId = (Option<i64>, i64);
 
 #[derive(Clone, Default)]
 struct PartitionTime {
@@ -20,6 +22,8 @@ struct PartitionTime {
     reached: Millis,
     /// What a short window has forgotten stays forgotten when it is lengthened.
     forgotten_before: Millis,
+    /// The window under which its ids have expired since its last record. They stay forgotten only if the next is beyond that.
+    expired_within: Option<Millis>,
 }
 
 impl PartitionTime {
@@ -65,6 +69,7 @@ pub struct Repeats {
     topic_partitions: u32,
     /// During a rerouting, the partitions' times at its start.
     rerouted_at: Option<BTreeMap<Partition, PartitionTime>>,
+    pub stamps: Stamps,
     pub dropped: u64,
     pub dropped_for_another_partition: u64,
     pub kept_as_late: u64,
@@ -74,6 +79,7 @@ impl Repeats {
     pub fn declare(&mut self, spec: &TableSpec) {
         self.within = spec.dedupe.as_ref().map(|it| it.within.0);
         self.by_tenant = spec.tenant.is_some();
+        self.stamps.declare(self.within);
         if self.within.is_none() {
             (self.routing, self.times, self.stored_at, self.copies, self.rerouted_at) = Default::default();
             return;
@@ -112,14 +118,32 @@ impl Repeats {
         }
     }
 
-    /// Whether a row of the record that was last [passed](Self::pass) is dropped. If not, it counts as stored.
+    pub fn expire(&mut self, partition: Partition) {
+        self.times.entry(partition).and_modify(|time| time.expired_within = self.within);
+    }
+
+    pub fn pass_record(&mut self, partition: Partition, record: &Logged, read_at: Option<Millis>) {
+        let before = self.times.get(&partition).map_or(0, |time| time.now);
+        self.pass(partition, record.timestamp, read_at);
+        if let Some(time) = self.times.get_mut(&partition)
+            && let Some(within) = time.expired_within.take()
+        {
+            time.forgotten_before = time.forgotten_before.max((time.now - within).min(before + 1));
+        }
+        read_at.inspect(|read_at| self.stamps.pass(partition, record, *read_at));
+    }
+
+    /// Whether a row of the record that was last [passed](Self::pass_record) is dropped. If not, it counts as stored.
     pub fn drops(&mut self, checkpoint: &Checkpoint, row: &Row) -> bool {
         let partition = checkpoint.partition;
         let (Some(id), Some(time), Some(within)) = (row.id, self.times.get(&partition), self.within) else {
             return false;
         };
         let id = (self.routing.is_none().then_some(partition), self.by_tenant.then_some(row.key), id);
-        if self.stored_at.get(&id).is_some_and(|then| *then >= time.forgotten_before.max(time.of_record - within)) {
+        let is_repeat =
+            self.stored_at.get(&id).is_some_and(|then| *then >= time.forgotten_before.max(time.of_record - within));
+        self.stamps.judge(partition, (id.1, id.2), is_repeat);
+        if is_repeat {
             self.dropped += 1;
             return true;
         }
@@ -138,6 +162,7 @@ impl Repeats {
         }
         let kept_from = time.of_record.max(time.live).max(time.reached);
         copies.push((partition, kept_from));
+        self.stamps.store(partition, (id.1, id.2));
         self.kept_as_late += u64::from(self.stored_at.insert(id, kept_from).is_some());
         false
     }

@@ -252,13 +252,15 @@ impl Cluster {
         Interval::new(from / step * step, (to / step + 1) * step)
     }
 
+    pub fn new_load(&self) -> LoadId {
+        let loads = &mut self.history.lock().loads;
+        loads.push(Vec::new());
+        LoadId(loads.len() as u64)
+    }
+
     async fn load(&self, replaces: bool) -> Option<()> {
         let (dice, spec) = (&self.world.dice, self.table().spec.clone());
-        let (interval, load) = (self.busy_interval(spec.chunk.0), {
-            let loads = &mut self.history.lock().loads;
-            loads.push(Vec::new());
-            LoadId(loads.len() as u64)
-        });
+        let (interval, load) = (self.busy_interval(spec.chunk.0), self.new_load());
         self.alter(TableOp::BeginLoad { load, replace: replaces.then_some(interval) }).await?;
         let files = dice.below(3) + u64::from(!replaces);
         let mut staged = Vec::new();

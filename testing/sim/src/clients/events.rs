@@ -89,18 +89,48 @@ impl Cluster {
         appended.ok()?
     }
 
+    pub async fn append_until_acknowledged(
+        &self,
+        log: &dyn Log,
+        partition: Partition,
+        sequence: u64,
+        records: &[Bytes],
+    ) -> Offsets {
+        loop {
+            match self.append(log, partition, sequence, records).await {
+                Some(offsets) => return offsets,
+                None => sleep(ms(200)).await,
+            }
+        }
+    }
+
+    /// Adds a record that the log has acknowledged to the history, and returns its position there.
+    pub fn note_logged(&self, partition: Partition, record: Logged) -> usize {
+        let mut history = self.history.lock();
+        let log = history.log.entry(partition).or_default();
+        log.push(Logged {
+            at: self.world.elapsed(),
+            is_stamped_ahead: record.timestamp > self.world.now(),
+            previous: log.iter().rposition(|logged| !logged.is_lost),
+            reuses_offset: self.kafka.is_reused(partition, record.offset),
+            ..record
+        });
+        log.len() - 1
+    }
+
     /// A record, and all its rows unless it is to be rejected. One that is exploded is rejected whole for one bad item.
-    fn record(&self) -> (Bytes, Option<Vec<Row>>) {
+    fn record(&self, is_stamped_ahead: bool) -> (Bytes, Option<Vec<Row>>) {
         if !self.scenario.shaped {
-            let (record, row) = self.event();
+            let (record, row) = self.event(is_stamped_ahead);
             return (record, row.map(|row| vec![row]));
         }
-        let (items, rows): (Vec<_>, Vec<_>) = (0..self.world.dice.below(5)).map(|_| self.event()).unzip();
+        let (items, rows): (Vec<_>, Vec<_>) =
+            (0..self.world.dice.below(5)).map(|_| self.event(is_stamped_ahead)).unzip();
         (exploding_into(&items), rows.into_iter().collect())
     }
 
     /// An event, and its row unless it is to be rejected.
-    fn event(&self) -> (Bytes, Option<Row>) {
+    fn event(&self, is_stamped_ahead: bool) -> (Bytes, Option<Row>) {
         let (world, dice) = (&self.world, &self.world.dice);
         if dice.chance(0.02) {
             return (Bytes::from(dice.one_of(["{", r#"{"value":1}"#, r#"{"__time":1,"value":"many"}"#])), None);
@@ -110,13 +140,21 @@ impl Cluster {
             true => world.origin + dice.one_of(HAUNTS) + dice.below(HAUNT_LENGTH as u64) as Millis,
             false => world.now(),
         };
-        let row = self.row(time, 0);
+        let mut row = self.row(time, 0);
+        if is_stamped_ahead {
+            // How long an id from the future is kept depends on its file, so such ids are never repeated.
+            row.id = Some(-row.value);
+        }
         (row.json(), Some(row))
     }
 }
 
-/// Some of Kafka's records are stamped this far ahead, which is beyond every wrong clock of a node.
-const FAR_FUTURE: Millis = 100 * 366 * baton_types::time::DAY;
+/// Some of Kafka's records are stamped this far ahead. The last is beyond every wrong clock of a node.
+const WRONG_CLOCKS: [Millis; 4] = [5 * SECOND, 20 * SECOND, HOUR, 100 * 366 * DAY];
+/// So many other records lie between those. Where wrong stamps are the majority, they can pass for the end of a pause.
+const RECORDS_BETWEEN_WRONG_STAMPS: (u64, u64) = (30, 120);
+/// How many keys the records have in Kafka. They matter only if the topic is compacted.
+const KAFKA_KEYS: u64 = 20;
 
 /// Until `stop`, and then until its last batch is acknowledged.
 pub async fn produce(cluster: &Arc<Cluster>, stop: &CancellationToken) {
@@ -128,6 +166,7 @@ pub async fn produce(cluster: &Arc<Cluster>, stop: &CancellationToken) {
 async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &CancellationToken) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
     let (log, longest_gap) = (cluster.log(&world.outside()), dice.one_of([600, 600, 4_000]));
+    let mut until_wrong_stamp = dice.below(RECORDS_BETWEEN_WRONG_STAMPS.1);
     for sequence in (1..).take_while(|_| !stop.is_cancelled()) {
         sleep(dice.duration(100, longest_gap)).await;
         let partitions = if cluster.scenario.kafka { cluster.kafka.kept().len() } else { cluster.table().tails.len() };
@@ -136,45 +175,37 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
         if partition.0 as usize >= if is_routed { 1 } else { partitions } {
             continue;
         }
-        let (records, rows): (Vec<_>, Vec<_>) =
-            (0..dice.spread(1, if is_routed { 40 } else { 12 })).map(|_| cluster.record()).unzip();
-        let places: Vec<_> = if cluster.scenario.kafka {
-            let hole = || if dice.chance(0.1) { dice.spread(1, 20) } else { 0 };
-            let append = |(record, rows): (_, &Option<Vec<Row>>)| {
-                let timestamp = cluster.scenario.dedupes.then(|| world.now() - dice.spread(1, 3_000) as Millis);
-                // How long an id from the future is kept depends on its file, so only records without rows are stamped so.
-                let timestamp = timestamp.map(|it| if rows.is_none() { it + FAR_FUTURE } else { it });
-                timestamp.inspect(|timestamp| cluster.kafka.stamp_next(partition, *timestamp));
-                let (offset, fingerprint) = cluster.kafka.append(partition, record, hole());
-                ((partition, offset, timestamp.unwrap_or(0)), fingerprint)
-            };
-            records.into_iter().zip(&rows).map(append).collect()
-        } else if is_routed {
-            cluster.append_routed(&*log, sequence, &records).await.into_iter().map(|place| (place, 0)).collect()
+        let count = dice.spread(1, if is_routed { 40 } else { 12 });
+        if cluster.scenario.kafka {
+            for _ in 0..count {
+                send_to_kafka(cluster, partition, cluster.scenario.dedupes && until_wrong_stamp == 0);
+                let (fewest, most) = RECORDS_BETWEEN_WRONG_STAMPS;
+                until_wrong_stamp = until_wrong_stamp.checked_sub(1).unwrap_or_else(|| dice.spread(fewest, most));
+            }
+            continue;
+        }
+        let (records, rows): (Vec<_>, Vec<_>) = (0..count).map(|_| cluster.record(false)).unzip();
+        let places: Vec<_> = if is_routed {
+            cluster.append_routed(&*log, sequence, &records).await
         } else {
-            let offsets = loop {
-                match cluster.append(&*log, partition, sequence, &records).await {
-                    Some(offsets) => break offsets,
-                    None => sleep(ms(200)).await,
-                }
-            };
-            (offsets.start.0..offsets.end.0).map(|at| ((partition, Offset(at), 0), 0)).collect()
+            let offsets = cluster.append_until_acknowledged(&*log, partition, sequence, &records).await;
+            (offsets.start.0..offsets.end.0).map(|at| (partition, Offset(at), 0)).collect()
         };
-        let mut history = cluster.history.lock();
-        for (((partition, offset, timestamp), fingerprint), rows) in places.into_iter().zip(rows) {
-            let log = history.log.entry(partition).or_default();
-            let previous = log.iter().rposition(|logged| !logged.is_lost);
-            let reuses_offset = cluster.kafka.is_reused(partition, offset);
-            log.push(Logged {
-                offset,
-                fingerprint,
-                timestamp,
-                rows,
-                at: world.elapsed(),
-                previous,
-                is_lost: false,
-                reuses_offset,
-            });
+        for ((partition, offset, timestamp), rows) in places.into_iter().zip(rows) {
+            cluster.note_logged(partition, Logged { offset, timestamp, rows, ..Logged::default() });
         }
     }
+}
+
+fn send_to_kafka(cluster: &Cluster, partition: Partition, is_stamped_ahead: bool) {
+    let (dice, (record, rows), mut timestamp) = (&cluster.world.dice, cluster.record(is_stamped_ahead), 0);
+    if cluster.scenario.dedupes {
+        let error = if is_stamped_ahead { dice.one_of(WRONG_CLOCKS) } else { -(dice.spread(1, 3_000) as Millis) };
+        timestamp = cluster.world.now() + error;
+        cluster.kafka.stamp_next(partition, timestamp);
+    }
+    let (offset, fingerprint) =
+        cluster.kafka.append(partition, record, if dice.chance(0.1) { dice.spread(1, 20) } else { 0 });
+    let key = fingerprint % KAFKA_KEYS;
+    cluster.note_logged(partition, Logged { offset, timestamp, fingerprint, key, rows, ..Logged::default() });
 }

@@ -201,16 +201,14 @@ impl FragmentWorkers for Operators {
     }
 }
 
-/// Runs until it is dropped. Each analyst waits for its answers, since a simulated server runs only two tasks at once.
+/// Runs until it is dropped. In most seeds the analysts do not wait for answers, and so ask for more than the servers can do.
+/// In the others there is no flood, which could excuse a failure.
 pub async fn keep_joining(cluster: &Arc<Cluster>) {
-    // A new cluster refuses stages until its first server has joined.
-    while !cluster.ledger.catalog().nodes.values().any(|node| node.role == baton_catalog::Role::Server) {
-        sleep(ms(10)).await;
-    }
-    tokio::join!(biased; analyse(cluster), analyse(cluster));
+    let waits = cluster.world.dice.chance(0.4);
+    tokio::join!(biased; analyse(cluster, waits), analyse(cluster, waits));
 }
 
-async fn analyse(cluster: &Arc<Cluster>) {
+async fn analyse(cluster: &Arc<Cluster>, waits: bool) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
     loop {
         let dimension = dice.one_of([Share::Partitions, Share::Whole]);
@@ -222,7 +220,8 @@ async fn analyse(cluster: &Arc<Cluster>) {
             let (timeout, allow_partial) = (ms(20_000), dice.chance(0.3));
             let options =
                 QueryOptions { timeout, allow_partial, cache, summaries, ..QueryOptions::new(QueryId(dice.word())) };
-            ask(cluster.clone(), Shape::Join(join), None, window.at(world.now()), options).await;
+            let asking = ask(cluster.clone(), Shape::Join(join), None, window.at(world.now()), options);
+            if waits { _ = world.outside().run(asking).await } else { world.start(asking) }
         }
     }
 }

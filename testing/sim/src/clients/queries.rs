@@ -90,6 +90,15 @@ impl Shape {
         vec![Arc::new(Scan { filter, output, top: None, sieve: None })]
     }
 
+    pub fn table_scan(self, scan: Scan, window: Interval) -> TableScan {
+        TableScan {
+            table: TABLE.into(),
+            intervals: self.intervals(window),
+            scan: Arc::new(scan),
+            stages: self.stages(),
+        }
+    }
+
     pub fn scan(self) -> Scan {
         let groups = |key: Option<Expr>, summed| Output::Groups {
             keys: [column("origin")].into_iter().chain(key).collect(),
@@ -264,6 +273,11 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
     }
 }
 
+/// How long a query waits on purpose before it reads.
+pub fn idle_time(options: QueryOptions) -> std::time::Duration {
+    ms(if options.is_long { options.id.0 % LONG_QUERY_MAX_WAIT_MS } else { 0 })
+}
+
 /// The rows, the sample that they are from, and how they were read.
 type Read = (Lines, Option<Sampling>, Vec<String>);
 
@@ -274,7 +288,7 @@ async fn read(
     options: QueryOptions,
 ) -> Result<Read, QueryError> {
     if options.is_long {
-        sleep(ms(options.id.0 % LONG_QUERY_MAX_WAIT_MS)).await;
+        sleep(idle_time(options)).await;
     }
     if let Some(join) = join {
         return join.run(&*snapshot, scan).await.map(|(lines, explained)| (lines, None, explained));
@@ -341,17 +355,18 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             false => Filter::restricted(Filter::TRUE, scan.filter),
         };
     }
-    let scan = TableScan {
-        table: TABLE.into(),
-        intervals: shape.intervals(window),
-        scan: Arc::new(scan),
-        stages: shape.stages(),
-    };
+    let scan = shape.table_scan(scan, window);
     let is_restricted = scan.scan.filter.as_restricted().is_some();
     let join = if let Shape::Join(join) = shape { Some(join) } else { None };
-    let Some((answer, head)) = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await else {
-        return;
-    };
+    let in_stages = usize::from(matches!(join, Some(Join::InStages { .. })));
+    let (joins_before, reading) = (cluster.history.lock().joins_in_stages, *world.reading.lock());
+    cluster.history.lock().joins_in_stages += in_stages;
+    let ended = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await;
+    cluster.history.lock().joins_in_stages -= in_stages;
+    let joins_beside = cluster.history.lock().joins_in_stages.max(joins_before);
+    let were_servers_reading = world.reading.lock().has_filled(reading, world.elapsed() - at, idle_time(options));
+    let Some((answer, head)) = ended else { return };
+    tracing::debug!(query = %options.id, ?at, ?shape, reading = ?world.reading.lock().since(reading), error = ?answer.as_ref().err(), "a query has ended");
     let outcome = answer.map(|answer| {
         let (lines, sampling, explained) = answer.value;
         if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {
@@ -439,5 +454,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     if let Some(current) = outcome.as_ref().ok().filter(|answered| !answered.is_of_old_version()) {
         cluster.ledger.note_witnessed(current.version);
     }
-    cluster.history.lock().queries.push(Asked { shape, sample, window, options, at, head, answers_before, outcome });
+    let asked =
+        Asked { shape, sample, window, options, at, head, answers_before, joins_beside, were_servers_reading, outcome };
+    cluster.history.lock().queries.push(asked);
 }

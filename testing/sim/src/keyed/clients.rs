@@ -6,13 +6,14 @@ use super::{
     queries::is_in_group,
 };
 use crate::{
-    clients::TABLE,
+    check::Logged,
+    clients::{TABLE, events::KEYS},
     world::{Kafka, ms},
 };
 use baton_catalog::{Op, TableOp};
 use baton_segment::{Rows, Split};
 use baton_types::{
-    Column, ColumnType, Interval, LoadId, Millis, Offset, Partition, Span, TableSpec, Value,
+    Column, ColumnType, Interval, Millis, Offset, Partition, Span, TableSpec, Value,
     scan::{Expr, Filter},
     time::{DAY, MINUTE, SECOND},
 };
@@ -25,15 +26,15 @@ use tokio_util::sync::CancellationToken;
 
 pub const GROUPS: u64 = 5;
 /// A key of two columns is its remainder by this, as a string, and its quotient.
-const REGIONS: i64 = 3;
+const REGIONS: i64 = KEYS as i64;
 
 fn key_json(key: i64) -> serde_json::Value {
-    json!({"key": key, "name": format!("n{key}"), "region": format!("r{}", key % REGIONS), "number": key / REGIONS})
+    json!({"id": key, "name": format!("n{key}"), "key": (key % REGIONS).to_string(), "number": key / REGIONS})
 }
 
 fn row_json(row: &Row) -> Bytes {
     let mut event = key_json(row.key);
-    for (name, value) in [("__time", row.time), ("version", row.version), ("group", row.group), ("serial", row.serial)]
+    for (name, value) in [("__time", row.time), ("version", row.version), ("origin", row.group), ("value", row.serial)]
     {
         event[name] = value.into();
     }
@@ -45,19 +46,19 @@ impl Clients {
     pub async fn create_table(&self) {
         let (scenario, dice) = (&self.cluster.scenario, &self.cluster.world.dice);
         let column = |kind| move |name| json!({"name": name, "type": kind});
-        let mut columns = ["key", "number", "version", "group", "serial"].map(column("long")).to_vec();
-        columns.extend(["name", "region", "op"].map(column("string")));
+        let mut columns = ["id", "number", "version", "origin", "value"].map(column("long")).to_vec();
+        columns.extend(["name", "key", "op"].map(column("string")));
         columns.extend(self.has_time.then_some("__time").map(column("timestamp")));
         let spec = json!({
             "name": TABLE,
             "columns": columns,
-            "key": dice.one_of([&["key"][..], &["name"], &["region", "number"]]),
+            "key": dice.one_of([&["id"][..], &["name"], &["key", "number"]]),
             "version": self.has_version.then_some("version"),
             "deleted": "op = 'd'",
             "source": if scenario.kafka { json!({"kafka": "kafka"}) } else { json!({"partitions": scenario.partitions}) },
             "chunk": Span(scenario.chunk),
             "retention": dice.one_of([None, Some("1m")]).filter(|_| self.has_time),
-            "indexes": dice.chance(0.3).then_some("group").as_slice(),
+            "indexes": dice.chance(0.3).then_some("origin").as_slice(),
         });
         let mut spec = TableSpec::from_json(&spec.to_string()).expect("the table is valid");
         let op = Expr::Column(Column { name: "op".into(), kind: ColumnType::String });
@@ -95,14 +96,10 @@ impl Clients {
                     continue;
                 }
                 let events: Vec<_> = rows.iter().map(row_json).collect();
-                let offsets = loop {
-                    match cluster.append(&**log, partition, sequence, &events).await {
-                        Some(offsets) => break offsets,
-                        None => sleep(ms(200)).await,
-                    }
-                };
-                let places = (offsets.start.0..).map(|offset| (partition, Offset(offset)));
-                self.sent.lock().log.extend(places.zip(rows.into_iter().map(Record::Row)));
+                let offsets = cluster.append_until_acknowledged(&**log, partition, sequence, &events).await;
+                for (offset, row) in (offsets.start.0..).map(Offset).zip(rows) {
+                    self.note_logged(partition, Logged { offset, ..Logged::default() }, Record::Row(row));
+                }
             }
         };
         join_all((0..cluster.scenario.partitions).map(Partition).map(produce)).await;
@@ -115,8 +112,12 @@ impl Clients {
             true => (Record::WithoutValue { key: row.key }, Kafka::without_value(&key_json(row.key).to_string())),
             false => (Record::Row(row), row_json(&row)),
         };
-        let (offset, _) = self.cluster.kafka.append(partition, bytes, dice.one_of([0, 0, 0, 2]));
-        self.sent.lock().log.insert((partition, offset), record);
+        let (offset, fingerprint) = self.cluster.kafka.append(partition, bytes, dice.one_of([0, 0, 0, 2]));
+        self.note_logged(partition, Logged { offset, fingerprint, key: row.key as u64, ..Logged::default() }, record);
+    }
+
+    fn note_logged(&self, partition: Partition, logged: Logged, record: Record) {
+        self.sent.lock().log.insert((partition, self.cluster.note_logged(partition, logged)), record);
     }
 
     /// Runs until it is dropped. The changes overlap.
@@ -143,10 +144,12 @@ impl Clients {
             }
             _ => {
                 let retention = dice.one_of([None, Some(MINUTE), Some(MINUTE), Some(DAY)]).filter(|_| self.has_time);
-                let indexes = Vec::from_iter(dice.chance(0.5).then(|| "group".into()));
+                let indexes = Vec::from_iter(dice.chance(0.5).then(|| "origin".into()));
+                let tenant = dice.one_of([None, Some("key"), Some("origin")]);
                 TableOp::Update(Arc::new(TableSpec {
                     retention: retention.map(Span),
                     indexes,
+                    tenant: tenant.filter(|_| self.cluster.scenario.has_tenants).map(String::from),
                     ..(*table.spec).clone()
                 }))
             }
@@ -156,7 +159,7 @@ impl Clients {
 
     async fn load(&self, replaces: bool) -> Option<()> {
         let (cluster, dice, table) = (&self.cluster, &self.cluster.world.dice, self.cluster.table());
-        let (id, load, files) = (table.id, LoadId(dice.word()), dice.below(3) + u64::from(!replaces));
+        let (id, load, files) = (table.id, cluster.new_load(), dice.below(3) + u64::from(!replaces));
         cluster.propose(Op::Table(id, TableOp::BeginLoad { load, replace: replaces.then_some(Interval::ALL) })).await?;
         let mut loaded = Vec::new();
         for part in 0..files {

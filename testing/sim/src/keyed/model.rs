@@ -1,9 +1,19 @@
 //! The rows of a table with a key at each version, from what the clients sent and the order of its commits. It knows nothing
 //! of files, bases or folds, and works out each version from the table's creation on.
 
-use crate::check::horizons::{furthest_kept_from, kept_from};
+use super::queries::is_in_group;
+use crate::{
+    check::{
+        self,
+        horizons::{furthest_kept_from, kept_from},
+    },
+    clients::{
+        events::{self, KEYS},
+        queries::key_is,
+    },
+};
 use baton_catalog::{Catalog, Commit, Op, TableOp};
-use baton_types::{Interval, LoadId, Millis, Offset, Partition, Value, Version, scan::Filter};
+use baton_types::{Interval, LoadId, Millis, Partition, TableId, Version, scan::Filter};
 use std::collections::BTreeMap;
 
 #[derive(Clone, Copy, Debug)]
@@ -11,11 +21,23 @@ pub struct Row {
     pub key: i64,
     pub version: i64,
     pub time: Millis,
-    /// One of a few values, which filters and deletions go by.
+    /// One of a few values, which filters and deletions go by. Its column is `origin`.
     pub group: i64,
-    /// Tells it from all other rows.
+    /// Tells it from all other rows. Its column is `value`.
     pub serial: i64,
     pub is_deleted: bool,
+}
+
+impl Row {
+    /// As the queries of all runs see it. Their `key` is only a part of this one.
+    pub fn as_queried(self) -> events::Row {
+        let Self { key, time, group, serial, .. } = self;
+        events::Row { time, origin: group, key: key % KEYS as i64, value: serial, extra: None, draw: 0, id: None }
+    }
+
+    fn meets(self, filter: &Filter) -> bool {
+        filter.is_true() || *filter == is_in_group(self.group) || *filter == key_is(self.as_queried().key)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -26,14 +48,15 @@ pub enum Record {
 
 #[derive(Default)]
 pub struct Sent {
-    pub log: BTreeMap<(Partition, Offset), Record>,
+    /// By partition and position in the history.
+    pub log: BTreeMap<(Partition, usize), Record>,
     pub loads: BTreeMap<LoadId, Vec<Row>>,
 }
 
 enum Step {
     Change(Record),
-    /// Of the winners in this time, and in this group if one is named.
-    Erase(Interval, Option<i64>),
+    /// Of the winners in this time that meet the filter.
+    Erase(Interval, Filter),
 }
 
 /// A replacement, with the positions that it has among all operations.
@@ -58,24 +81,28 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(sent: &Sent, commits: Vec<Commit>) -> Self {
+    pub fn new(sent: &Sent, of_log: &check::model::Model, table: TableId, commits: &[Commit]) -> Self {
         let (mut model, mut catalog, mut began, mut op) = (Self::default(), Catalog::default(), BTreeMap::new(), 0);
         for commit in commits {
             let (version, next) = (commit.version, catalog.apply(commit.clone()).expect("the ledger has applied it"));
-            if let Some(before) =
-                furthest_kept_from(&catalog, &commit).filter(|before| kept_from(&next) < Some(*before))
+            if let Some(before) = furthest_kept_from(&catalog, commit).filter(|before| kept_from(&next) < Some(*before))
             {
-                let step = Step::Erase(Interval::new(Interval::ALL.from, before), None);
+                let step = Step::Erase(Interval::new(Interval::ALL.from, before), Filter::TRUE);
                 model.events.push(Event { version, partition: None, op, step });
             }
             catalog = next;
-            for table_op in commit.ops.iter().filter_map(|op| if let Op::Table(_, op) = op { Some(op) } else { None }) {
+            for any_op in &commit.ops {
+                let table_op = match any_op {
+                    Op::Table(id, table_op) if *id == table => table_op,
+                    _ => continue,
+                };
                 op += 1;
                 let mut add = |partition, step| model.events.push(Event { version, partition, op, step });
                 match table_op {
                     TableOp::Checkpoint(it) => {
-                        let records = sent.log.range((it.partition, it.offsets.start)..(it.partition, it.offsets.end));
-                        records.for_each(|(_, record)| add(Some(it.partition), Step::Change(*record)));
+                        for index in &of_log.read[&(it.partition, it.offsets.end)] {
+                            add(Some(it.partition), Step::Change(sent.log[&(it.partition, *index)]));
+                        }
                     }
                     TableOp::BeginLoad { load, replace: Some(_) } => _ = began.insert(*load, op),
                     TableOp::FinishLoad { load, .. } => {
@@ -91,7 +118,7 @@ impl Model {
                         let undone = model.replacements.iter_mut().find(|it| it.in_force.start == *undone);
                         undone.expect("only replacements are rolled back").in_force.end = version;
                     }
-                    TableOp::Delete { interval, filter, .. } => add(None, Step::Erase(*interval, group_of(filter))),
+                    TableOp::Delete { interval, filter, .. } => add(None, Step::Erase(*interval, filter.clone())),
                     _ => {}
                 }
             }
@@ -117,20 +144,13 @@ impl Model {
                 Step::Change(Record::WithoutValue { key }) => {
                     _ = winners.entry(key).and_modify(|it| it.is_deleted = true)
                 }
-                Step::Erase(time, group) => {
-                    for winner in winners.values_mut() {
-                        winner.is_deleted |= time.contains(winner.time) && group.is_none_or(|it| it == winner.group);
+                Step::Erase(time, ref filter) => {
+                    for winner in winners.values_mut().filter(|it| !it.is_deleted) {
+                        winner.is_deleted = time.contains(winner.time) && winner.meets(filter);
                     }
                 }
             }
         }
         winners.into_values().filter(|row| !row.is_deleted).collect()
-    }
-}
-
-fn group_of(filter: &Filter) -> Option<i64> {
-    match filter.values_of("group")? {
-        [Value::Long(group)] => Some(*group),
-        _ => unreachable!("the clients delete one group at a time"),
     }
 }

@@ -6,14 +6,17 @@ use super::{
     model::{Model, Row},
 };
 use crate::{
-    check::{Violation, ensure, promises::RECOVERY},
+    check::{
+        Violation, ensure,
+        promises::{LATE_WHILE_READING, RECOVERY},
+    },
     clients::{
         TABLE,
-        queries::{Lines, run},
+        queries::{Lines, idle_time, run},
     },
 };
 use baton_broker::QueryOptions;
-use baton_catalog::{Op, TableOp};
+use baton_catalog::{Commit, Op, TableOp};
 use baton_types::{
     Column, ColumnType, Interval, Intervals, Millis, QueryError, QueryId, TableScan, Value, Version,
     keyed::ALL_BUCKETS,
@@ -28,7 +31,7 @@ fn long(name: &str) -> Expr {
 }
 
 pub fn is_in_group(group: i64) -> Filter {
-    Filter::In(long("group"), vec![Value::Long(group)])
+    Filter::In(long("origin"), vec![Value::Long(group)])
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,13 +49,13 @@ enum Shape {
 
 impl Shape {
     fn scan(self) -> Scan {
-        let rows = |filter| Scan { output: Output::Rows(vec![long("key"), long("serial")]), ..Scan::count(filter) };
+        let rows = |filter| Scan { output: Output::Rows(vec![long("id"), long("value")]), ..Scan::count(filter) };
         match self {
             Self::EveryRow => rows(Filter::TRUE),
             Self::Count => Scan::count(Filter::TRUE),
             Self::TotalsByGroup => {
-                let aggregates = vec![Aggregate { function: Function::Sum(long("serial")), filter: Filter::TRUE }];
-                Scan { output: Output::Groups { keys: vec![long("group")], aggregates }, ..Scan::count(Filter::TRUE) }
+                let aggregates = vec![Aggregate { function: Function::Sum(long("value")), filter: Filter::TRUE }];
+                Scan { output: Output::Groups { keys: vec![long("origin")], aggregates }, ..Scan::count(Filter::TRUE) }
             }
             Self::Group { group, is_row_filter: true } => rows(Filter::restricted(is_in_group(group), Filter::TRUE)),
             Self::Group { group, .. } => rows(is_in_group(group)),
@@ -112,10 +115,15 @@ impl Clients {
             scan: Arc::new(shape.scan()),
             stages: Vec::new(),
         };
-        let at = world.elapsed();
+        let (at, reading) = (world.elapsed(), *world.reading.lock());
         let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, (None, None), options)).await else {
             return;
         };
+        let was_late = matches!(answer, Err(QueryError::Deadline));
+        tracing::debug!(query = %options.id, ?at, ?shape, error = ?answer.as_ref().err(), "a query has ended");
+        if was_late && world.reading.lock().has_filled(reading, world.elapsed() - at, idle_time(options)) {
+            return world.count(LATE_WHILE_READING);
+        }
         let outcome = answer.map(|answer| {
             let ((mut lines, _, explained), catalog) = (answer.value, answer.as_of.catalog);
             if explained.iter().any(|line| line.starts_with("cache:")) {
@@ -129,8 +137,8 @@ impl Clients {
         self.asked.lock().push(Asked { shape, at, head, outcome });
     }
 
-    pub fn check_answers(&self, calm: Duration) -> Result<(), Violation> {
-        let (world, scenario, commits) = (&self.cluster.world, &self.cluster.scenario, self.cluster.ledger.commits());
+    pub fn check_answers(&self, model: &Model, commits: &[Commit], calm: Duration) -> Result<(), Violation> {
+        let (world, scenario) = (&self.cluster.world, &self.cluster.scenario);
         for op in commits.iter().flat_map(|commit| &commit.ops) {
             if let Op::Table(_, TableOp::Fold(fold)) = op {
                 world.count(if fold.buckets == ALL_BUCKETS {
@@ -140,7 +148,6 @@ impl Clients {
                 });
             }
         }
-        let model = Model::new(&self.sent.lock(), commits);
         for Asked { shape, at, head, outcome } in &*self.asked.lock() {
             let (version, time, lines) = match outcome {
                 Ok(answer) => answer,

@@ -1,9 +1,9 @@
 //! What sets Kafka apart from the built-in log: holes among its offsets, a start above zero, partitions that appear,
-//! retention that does not wait for its readers, and a tail that is lost and written again.
+//! retention that does not wait for its readers, compaction, and a tail that is lost and written again.
 
 use super::{Process, ms};
 use async_trait::async_trait;
-use baton_catalog::{Bookmarks, LogIdentity};
+use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_log::{
     AppendOptions, Fetched, Log, LogError, Place, Reader, Stream,
     divergence::{self, ReadPosition, Record, Replay},
@@ -19,9 +19,13 @@ const IDENTITY: LogIdentity = LogIdentity(7);
 /// The start of what is stored for a record without a value. Its key follows.
 const WITHOUT_VALUE: &[u8] = b"key:";
 
-/// One topic, by partition.
-#[derive(Default)]
-pub struct Kafka(Mutex<Vec<Lane>>);
+/// One topic.
+pub struct Kafka {
+    /// By partition.
+    lanes: Mutex<Vec<Lane>>,
+    /// Whether its `cleanup.policy` allows compaction.
+    pub is_compacted: bool,
+}
 
 struct Lane {
     kept: Offsets,
@@ -32,6 +36,9 @@ struct Lane {
     lost_end: Offset,
     /// Of the last record. Each is one later.
     timestamp: Millis,
+    is_compacted: bool,
+    /// For each reader of a compacted topic, a bookmark for each record that it was given.
+    handed_out: Vec<Vec<Bookmark>>,
 }
 
 impl Lane {
@@ -51,34 +58,39 @@ impl Replay for Lane {
         Ok(())
     }
 
-    /// The topic is never compacted.
     fn never_had(&mut self, _: Offset) -> Result<bool, LogError> {
-        Ok(true)
+        Ok(!self.is_compacted)
     }
 }
 
 impl Kafka {
     pub const NAME: &str = "kafka";
 
+    pub fn new(is_compacted: bool) -> Self {
+        Self { lanes: Mutex::default(), is_compacted }
+    }
+
     pub fn add_partition(&self, start: Offset) {
-        self.0.lock().push(Lane {
+        self.lanes.lock().push(Lane {
             kept: start..start,
             records: BTreeMap::new(),
             leader_epoch: 0,
             lost_end: start,
             timestamp: 0,
+            is_compacted: self.is_compacted,
+            handed_out: Vec::new(),
         });
     }
 
     /// By partition.
     pub fn kept(&self) -> Vec<Offsets> {
-        self.0.lock().iter().map(|lane| lane.kept.clone()).collect()
+        self.lanes.lock().iter().map(|lane| lane.kept.clone()).collect()
     }
 
     /// Leaves `hole` offsets unused after the record, as transaction markers and aborted records do.
     /// Returns its offset and its fingerprint.
     pub fn append(&self, partition: Partition, record: Bytes, hole: u64) -> (Offset, u64) {
-        let lane = &mut self.0.lock()[partition.0 as usize];
+        let lane = &mut self.lanes.lock()[partition.0 as usize];
         let offset = lane.kept.end;
         lane.timestamp += 1;
         lane.records.insert(offset, (lane.leader_epoch, lane.timestamp, record));
@@ -94,12 +106,12 @@ impl Kafka {
 
     /// The next record gets this timestamp, as from a producer that sets its own.
     pub fn stamp_next(&self, partition: Partition, timestamp: Millis) {
-        self.0.lock()[partition.0 as usize].timestamp = timestamp - 1;
+        self.lanes.lock()[partition.0 as usize].timestamp = timestamp - 1;
     }
 
     /// Loses up to `offsets` of the newest, which later records get again. Returns the first of them.
     pub fn lose_tail(&self, partition: Partition, offsets: u64, starts_new_epoch: bool) -> Offset {
-        let lane = &mut self.0.lock()[partition.0 as usize];
+        let lane = &mut self.lanes.lock()[partition.0 as usize];
         lane.lost_end = lane.lost_end.max(lane.kept.end);
         lane.kept.end = Offset(lane.kept.end.0.saturating_sub(offsets)).max(lane.kept.start);
         lane.records.split_off(&lane.kept.end);
@@ -109,11 +121,24 @@ impl Kafka {
 
     /// Whether an offset has been used before, by a tail that was lost.
     pub fn is_reused(&self, partition: Partition, offset: Offset) -> bool {
-        self.0.lock().get(partition.0 as usize).is_some_and(|lane| offset < lane.lost_end)
+        self.lanes.lock().get(partition.0 as usize).is_some_and(|lane| offset < lane.lost_end)
+    }
+
+    pub fn compact_away(&self, partition: Partition, offset: Offset) {
+        self.lanes.lock()[partition.0 as usize].records.remove(&offset);
+    }
+
+    /// The offsets and fingerprints of the records at `offsets` that one reader was given, and whose digest has this hash.
+    pub fn handed_out(&self, partition: Partition, offsets: Offsets, hash: u64) -> Option<Vec<(Offset, u64)>> {
+        self.lanes.lock()[partition.0 as usize].handed_out.iter().find_map(|all| {
+            let read = all.iter().filter(|it| offsets.contains(&it.offset));
+            let has_hash = read.clone().fold(0, |sum, it| it.digest.hash.wrapping_add(sum)) == hash;
+            has_hash.then(|| read.map(|it| (it.offset, it.fingerprint)).collect())
+        })
     }
 
     pub fn forget(&self, partition: Partition) {
-        let lane = &mut self.0.lock()[partition.0 as usize];
+        let lane = &mut self.lanes.lock()[partition.0 as usize];
         lane.kept.start = lane.kept.end;
     }
 }
@@ -139,7 +164,7 @@ impl KafkaClient {
 #[async_trait]
 impl Log for KafkaClient {
     async fn describe(&self, _: &Stream) -> Result<(LogIdentity, u32), LogError> {
-        self.reach().await.map(|()| (IDENTITY, self.kafka.0.lock().len() as u32))
+        self.reach().await.map(|()| (IDENTITY, self.kafka.lanes.lock().len() as u32))
     }
 
     async fn offsets_at(&self, _: &Stream, start: Start) -> Result<Vec<Offset>, LogError> {
@@ -157,7 +182,10 @@ impl Log for KafkaClient {
     fn reader(&self, stream: &Stream, partition: Partition, from: Place) -> Box<dyn Reader> {
         let with_envelopes = matches!(stream, Stream::Kafka(topic) if topic.with_envelopes);
         let Place { next, start, bookmarks, .. } = from;
-        Box::new(KafkaReader { client: self.clone(), partition, from: next, start, bookmarks, with_envelopes })
+        let readers = &mut self.kafka.lanes.lock()[partition.0 as usize].handed_out;
+        let number = readers.len();
+        readers.push(Vec::new());
+        Box::new(KafkaReader { client: self.clone(), partition, number, from: next, start, bookmarks, with_envelopes })
     }
 
     async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: &[Bytes]) -> Result<Offsets, LogError> {
@@ -172,6 +200,8 @@ impl Log for KafkaClient {
 struct KafkaReader {
     client: KafkaClient,
     partition: Partition,
+    /// Among the partition's readers.
+    number: usize,
     from: Offset,
     start: Offset,
     bookmarks: Bookmarks,
@@ -182,12 +212,12 @@ struct KafkaReader {
 impl Reader for KafkaReader {
     async fn fetch(&mut self) -> Result<Fetched, LogError> {
         let (KafkaClient { kafka, process }, lane) = (&self.client, self.partition.0 as usize);
-        if kafka.0.lock()[lane].kept.end == self.from {
+        if kafka.lanes.lock()[lane].kept.end == self.from {
             sleep(ms(100)).await;
         }
         self.client.reach().await?;
-        let log_partitions = kafka.0.lock().len() as u32;
-        let lane = &mut kafka.0.lock()[lane];
+        let log_partitions = kafka.lanes.lock().len() as u32;
+        let lane = &mut kafka.lanes.lock()[lane];
         let kept = lane.kept.clone();
         let position = ReadPosition { log: IDENTITY, next: self.from, start: self.start, bookmarks: &self.bookmarks };
         let evidence = divergence::verify(&position, &kept, lane)?;
@@ -212,7 +242,7 @@ impl Reader for KafkaReader {
         // A value serves as its own Kafka key, since it has the key's fields.
         let envelopes =
             read.iter().map(|it| Envelope { key: key_of(it).or(Some(it.payload.into())), ..Envelope::default() });
-        Ok(Fetched {
+        let fetched = Fetched {
             log_start: Offset(0),
             log: IDENTITY,
             offsets,
@@ -224,6 +254,9 @@ impl Reader for KafkaReader {
             end: kept.end,
             log_partitions,
             evidence,
-        })
+        };
+        let given: Vec<_> = read.iter().take_while(|_| kafka.is_compacted).map(Record::bookmark).collect();
+        lane.handed_out[self.number].extend(given);
+        Ok(fetched)
     }
 }

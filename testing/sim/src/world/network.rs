@@ -123,7 +123,9 @@ impl Socket {
             }
         };
         world.strike(&[&self.process, &callee], || is_step(&request));
+        let began = Instant::now();
         let reply = callee.run(work).await.flatten();
+        tracing::trace!(from, to, what = ?decode_request(&request).map(|it| it.name()), took = ?began.elapsed(), "call");
         world.strike(&[&self.process, &callee], || is_step(&request));
         cross(world, to, from).await?;
         reply.ok_or_else(broken)

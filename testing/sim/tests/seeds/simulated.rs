@@ -1,7 +1,7 @@
 use baton_sim::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
     FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS,
-    run, run_all,
+    run, run_all, scripts,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -245,4 +245,27 @@ fn a_partition_stops_if_a_swapped_disk_takes_its_acknowledged_appends_away() {
     let threads: Vec<_> = (0..150).step_by(15).map(|first| std::thread::spawn(move || lost_from(first))).collect();
     let lost: usize = threads.into_iter().map(|thread| thread.join().unwrap()).sum();
     assert!(lost >= 100, "only {lost} appends were lost");
+}
+
+/// A script meets its case with any seed. These few only vary the nodes' settings.
+const SCRIPT_SEEDS: Range<u64> = 0..4;
+
+#[test]
+fn a_repeat_that_waited_for_the_logs_disk_is_dropped() {
+    SCRIPT_SEEDS.for_each(scripts::repeat_waits_for_a_hung_disk);
+}
+
+#[test]
+fn partitions_with_outdated_ids_do_not_wait_for_each_other() {
+    SCRIPT_SEEDS.for_each(scripts::checkpoints_outlive_their_ingester_in_a_rerouting);
+}
+
+#[test]
+fn a_query_whose_files_are_gone_starts_again() {
+    SCRIPT_SEEDS.for_each(scripts::query_outlives_its_version);
+}
+
+#[test]
+fn a_join_waits_for_a_new_clusters_first_server() {
+    SCRIPT_SEEDS.for_each(scripts::join_comes_before_the_first_server);
 }
