@@ -75,6 +75,11 @@ fn retype(field: &FieldRef, leaves: &mut dyn Iterator<Item = Leaf>) -> FieldRef 
         DataType::FixedSizeList(item, size) => DataType::FixedSizeList(retype(item, leaves), *size),
         DataType::Map(entries, is_sorted) => DataType::Map(retype(entries, leaves), *is_sorted),
         kind => {
+            // The reader can make a dictionary only of some types, and only strings gain from one.
+            let kind = match kind {
+                DataType::Dictionary(_, values) if !values.is_string() => values,
+                other => other,
+            };
             let Leaf { is_int96, annotation } = leaves.next().unwrap_or_default();
             if let Some(annotation) = annotation.filter(|it| *it != Annotation::Julian || kind.is_temporal()) {
                 retyped = annotation.on(retyped);

@@ -14,6 +14,7 @@ use crate::{functions::Scalar, resolve::pg_catalog::postgres_type};
 use baton_pg_catalog::Type as PostgresType;
 use baton_types::ColumnType;
 use datafusion::{
+    arrow::datatypes::DataType,
     common::tree_node::{TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
@@ -34,10 +35,10 @@ pub struct Inferred {
 
 /// What is inferred for each of a plan's `count` parameters.
 pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
-    let (planned, mut beside_sums) = (plan.get_parameter_types()?, BTreeSet::new());
+    let (planned, mut beside_sums) = (planned_types(plan)?, BTreeSet::new());
     let finer = finer_types(plan, &mut beside_sums)?;
     let kind = |id: &String| {
-        let planned = planned.get(id)?.as_ref().filter(|it| !it.is_null());
+        let planned = planned.get(id);
         if planned.is_some_and(|it| Type::of(it) == Type::Interval) {
             return Some(PostgresType::INTERVAL);
         }
@@ -55,9 +56,24 @@ pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
     Ok(ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) }).collect())
 }
 
+/// For each placeholder, by its id: the type of the first of its uses for which DataFusion has found one.
+fn planned_types(plan: &LogicalPlan) -> Result<BTreeMap<String, DataType>> {
+    let mut found = BTreeMap::new();
+    let mut note = |expr: &Expr| {
+        if let Expr::Placeholder(it) = expr
+            && let Some(field) = it.field.as_ref().filter(|field| !field.data_type().is_null())
+        {
+            found.entry(it.id.clone()).or_insert_with(|| field.data_type().clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+    Ok(found)
+}
+
 /// For each placeholder that meets another value, by its id: `DATE`, `TIMESTAMP` or `NUMERIC` if that is PostgreSQL's type
 /// for the first such value, the type of a sum that it is added to or stands in for, and otherwise `None`. Where that
-/// leaves the type open, it is the one that the first function with such an argument takes.
+/// leaves the type open, it is the one that the first function or choice with such an argument takes.
 fn finer_types(
     plan: &LogicalPlan,
     beside_sums: &mut BTreeSet<String>,
@@ -104,6 +120,13 @@ struct Inference<'a> {
 impl Inference<'_> {
     fn visit(&mut self, term: &Expr) {
         self.unify(&subtypes::choices(term), true);
+        self.take_type_among(&subtypes::choices(term));
+        self.take_type_among(&match term {
+            Expr::Between(it) => vec![&*it.expr, &it.low, &it.high],
+            Expr::InList(it) => it.list.iter().chain([&*it.expr]).collect(),
+            Expr::Case(it) => it.expr.iter().chain(it.when_then_expr.iter().map(|it| &it.0)).map(|it| &**it).collect(),
+            _ => Vec::new(),
+        });
         match term {
             Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Date => {
                 self.note(&it.expr, Some(PostgresType::DATE))
@@ -165,6 +188,18 @@ impl Inference<'_> {
                 _ => takes(place),
             };
             if let Some(kind) = kind.filter(|it| *it != ColumnType::String) {
+                self.taken.entry(placeholder.id.clone()).or_insert(postgres_type(kind));
+            }
+        }
+    }
+
+    /// Has the placeholders among values of one type take that of the others. A long beside a double is a double.
+    fn take_type_among(&mut self, values: &[&Expr]) {
+        let types = values.iter().filter_map(|it| it.get_type(self.scope.schema).ok()).filter(|it| !it.is_null());
+        let Some(widest) = types.min_by_key(|it| (!it.is_string(), !it.is_floating())) else { return };
+        let kind = shown_kind(&widest);
+        for value in values.iter().filter(|_| kind != ColumnType::String && Type::of(&widest) != Type::Interval) {
+            if let Expr::Placeholder(placeholder) = value {
                 self.taken.entry(placeholder.id.clone()).or_insert(postgres_type(kind));
             }
         }

@@ -69,6 +69,8 @@ pub struct Session {
     /// The portal that has run for its description, with nothing flushed or executed since. To execute it is part of the
     /// same request, so its rights need no second look at the catalog's head.
     just_run: Option<Name>,
+    /// The statement that has just been parsed, if its parameters have no types yet.
+    just_parsed: Option<Name>,
     /// The time zone and the `default_transaction_read_only` that the client was last told of.
     reported: Option<(Option<baton_types::Zone>, bool)>,
 }
@@ -87,6 +89,7 @@ impl Session {
             stopping_since: None,
             last_fractions: LastFractions::default(),
             just_run: None,
+            just_parsed: None,
             reported: None,
         }
     }
@@ -230,6 +233,7 @@ impl Session {
     async fn handle(&mut self, message: Front, link: &mut Link) -> Result<(), Failure> {
         link.require_utf8()?;
         self.runner.started = Instant::now();
+        let just_parsed = self.just_parsed.take_if(|_| !matches!(message, Front::Flush(_)));
         match message {
             Front::Query(query) => self.simple(&query.query, link).await?,
             Front::Parse(parse) => self.parse(parse).map(|()| link.send(ParseComplete::new()))??,
@@ -274,6 +278,13 @@ impl Session {
                 }
                 link.send(CloseComplete::new())?;
             }
+            // A driver that waits for the reply to `Parse` expects a wrong statement to fail here, and not at its `Bind`.
+            Front::Sync(_) if let Some(name) = just_parsed => {
+                if let Err(failure) = link.unless_disconnected(self.resolve(&name, true)).await? {
+                    self.statements.remove(&name);
+                    return Err(failure);
+                }
+            }
             Front::Sync(_) | Front::Flush(_) => {}
             _ => return Err(io::Error::from(io::ErrorKind::InvalidData).into()),
         }
@@ -309,9 +320,12 @@ impl Session {
         if self.statements.len() >= MAX_STATEMENTS || held + bytes > MAX_STATEMENT_BYTES {
             return Err(Code::TooLarge.because("this session has too many prepared statements; close some").into());
         }
+        let lacks_types = types.contains(&None) || query.contains(&format!("${}", types.len() + 1));
         let statement = Statement::new(&query, types, bytes)?;
         self.admit(&statement.command)?;
-        Ok(self.keep(name, statement)?)
+        self.keep(name.clone(), statement)?;
+        self.just_parsed = lacks_types.then_some(name);
+        Ok(())
     }
 
     /// Small reservations may take the last of the memory for requests, so the statements of all a user's sessions have a share.
