@@ -487,7 +487,7 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
             // A server counts as up for a moment after its death, and a job that never reached it has not killed it.
             term.call(server, Ping, PING_TIMEOUT).await?;
             // A silence is waited out for as long as the job has run, which is what starting again elsewhere would cost.
-            let job = RunJob { precision: Precision::Fine, ..job }.sharing_filters();
+            let job = RunJob { precision: Precision::of(term.catalog().format), ..job }.sharing_filters();
             let done = tokio::select! {
                 biased;
                 done = term.call_tolerating_silence(server, job, TIMEOUT, |worked| worked) => done,

@@ -253,7 +253,7 @@ fn upper_half(inputs: &[Input], columns: &[Column]) -> Result<Option<Filter>, Sc
 
 /// Whether a day may be rolled up in parts. A fine sketch of quantiles can take more memory than the values that it counts.
 fn may_divide_days(run: &JobContext, summaries: &[LeafSource]) -> bool {
-    run.precision == Precision::Fine && summaries.iter().any(has_quantiles)
+    run.precision != Precision::Coarse && summaries.iter().any(has_quantiles)
 }
 
 /// Cuts an interval of two or more whole `unit`s between two of them.

@@ -172,8 +172,8 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
             let spread = values.chunk_by(|a, b| nearest_of_7_bits(a) == nearest_of_7_bits(b)).count();
             let are_few = values.chunk_by(|a, b| a == b).count() <= 2_048 && spread <= 256;
             let error = match precision {
-                Precision::Fine if are_few || millionths % 1_000_000 == 0 => 0.0,
-                Precision::Fine => 0.002,
+                Precision::Fine | Precision::Full if are_few || millionths % 1_000_000 == 0 => 0.0,
+                Precision::Fine | Precision::Full => 0.002,
                 Precision::Coarse => 0.008,
             };
             (double(at), if error == 0.0 { 0.0 } else { at.abs() * error })

@@ -1,6 +1,6 @@
 //! `APPROX_QUANTILE` above the scans. It uses the scans' own sketch, so its answer is the same wherever it is computed.
 
-use crate::{error::invalid, typing::values};
+use crate::{error::invalid, pushdown::quantile_precision, typing::values};
 use baton_scan::Quantiles;
 use baton_types::{Value, scan::Precision};
 use datafusion::{
@@ -31,12 +31,20 @@ pub fn millionths(fraction: &Expr, order: &[SortExpr]) -> Option<u32> {
 pub fn sketched(arguments: &[Expr], order: &[SortExpr]) -> Result<Arc<AggregateUDF>> {
     let millionths = arguments.get(1).and_then(|fraction| millionths(fraction, order));
     let millionths = millionths.ok_or_else(|| invalid("a quantile's fraction must be a constant from 0 to 1"))?;
-    Ok(Arc::new(Quantile { millionths, signature: Signature::variadic_any(Volatility::Immutable) }.into()))
+    Ok(Arc::new(
+        Quantile {
+            millionths,
+            precision: quantile_precision(),
+            signature: Signature::variadic_any(Volatility::Immutable),
+        }
+        .into(),
+    ))
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Quantile {
     millionths: u32,
+    precision: Precision,
     signature: Signature,
 }
 
@@ -58,24 +66,21 @@ impl AggregateUDFImpl for Quantile {
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Sketched { millionths: self.millionths, sketch: Quantiles::default() }))
+        Ok(Box::new(Sketched { millionths: self.millionths, precision: self.precision, sketch: Quantiles::default() }))
     }
 }
 
 #[derive(Debug)]
 struct Sketched {
     millionths: u32,
+    precision: Precision,
     sketch: Quantiles,
 }
 
 impl Accumulator for Sketched {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let doubles = cast(&columns[0], &DataType::Float64)?;
-        doubles
-            .as_primitive::<Float64Type>()
-            .iter()
-            .flatten()
-            .for_each(|value| self.sketch.add(value, Precision::Fine));
+        doubles.as_primitive::<Float64Type>().iter().flatten().for_each(|value| self.sketch.add(value, self.precision));
         Ok(())
     }
 

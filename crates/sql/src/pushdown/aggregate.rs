@@ -91,7 +91,7 @@ fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Func
         (quantile::NAME, [value, fraction, ..], false) => Function::ApproxQuantile(
             uncast(value)?,
             quantile::millionths(fraction, &call.order_by)?,
-            scan::Precision::Fine,
+            super::quantile_precision(),
         ),
         (funnel::NAME, [interval, steps, time, bits], false) => Function::Funnel(
             Box::new([table.value(time)?, table.value(bits)?]),

@@ -1,7 +1,7 @@
 //! Limits pushdown during a rolling upgrade. What the previous release cannot compute is not pushed down, and the
 //! broker computes it above the scan.
 
-use baton_types::{Format, TableSpec, ZoneRules, shaping::Decoding};
+use baton_types::{Format, TableSpec, ZoneRules, scan::Precision, shaping::Decoding};
 use serde::Serialize;
 use std::cell::Cell;
 
@@ -64,6 +64,11 @@ pub fn corrects_unusual_values() -> bool {
 /// The rules of time zones in the plan that this thread is making.
 pub fn zone_rules() -> ZoneRules {
     ZoneRules::of(TARGET.get())
+}
+
+/// The precision of quantiles in the plan that this thread is making.
+pub fn quantile_precision() -> Precision {
+    Precision::of(TARGET.get())
 }
 
 /// Whether the format that this thread is planning for can express `part_of_scan`.

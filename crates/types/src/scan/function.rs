@@ -125,6 +125,15 @@ pub enum Precision {
     Coarse,
     /// As many bits as it has room for, and the least and the greatest value.
     Fine,
+    /// Like `Fine`, but subnormal doubles keep as many significant bits as others. New in 0.4.1.
+    Full,
+}
+
+impl Precision {
+    /// The best that a cluster with this format can store and send.
+    pub fn of(format: crate::Format) -> Self {
+        if format >= crate::Format::V0_4_1 { Self::Full } else { Self::Fine }
+    }
 }
 
 /// How the partials of an exact distinct count hold each group's values. It never changes a result.

@@ -5,6 +5,7 @@
 //! step only joins buckets, so the bits that are lost depend on the values alone, and not on their order.
 //!
 //! A *fine* sketch keeps at least 10 significant bits. Values that are [widely spread](is_spread) lose all others at once.
+//! That counts the leading zeros of a subnormal double. A *full* sketch does not, and otherwise is a fine one.
 //!
 //! A *coarse* sketch has only the 7 bits, and does not know its least and greatest value. That is DDSketch with the
 //! double's own exponent for a logarithm. Releases before 0.3.1 know no other. Whatever is merged with it loses the bits too.
@@ -24,13 +25,16 @@ const MAX_BUCKETS: usize = 2048;
 const MAX_SPREAD: usize = 256;
 /// A bell can be widely spread by its tail towards 0 if its deviation is a sixth of its mean. A bucket in its middle then has
 /// up to 0.5% of the values. With one bit less, it would have 1%.
-const MAX_DROPPED_FINE_BITS: u32 = f64::MANTISSA_DIGITS - 10;
-const MAX_DROPPED_BITS: u32 = f64::MANTISSA_DIGITS - 7;
+const MAX_DROPPED_FINE_BITS: u8 = f64::MANTISSA_DIGITS as u8 - 10;
+const MAX_DROPPED_BITS: u8 = f64::MANTISSA_DIGITS as u8 - 7;
 const INFINITE: u64 = f64::INFINITY.to_bits();
 /// The encoding of a coarse sketch counts its buckets from here.
 const BEFORE_FIRST: i64 = -(1 << 17) - 1;
 /// Starts the encoding of a sketch that is not coarse. No coarse one starts so, and earlier releases refuse it.
 const FINE: [u8; 2] = [1, 0];
+/// Added to the dropped bits in the encoding of a full sketch that has subnormal values. Releases before 0.4.1 refuse it.
+const FULL: u64 = 64;
+const LEAST_NORMAL: u64 = f64::MIN_POSITIVE.to_bits();
 /// The window is placed, or placed anew, once the list has gained at least this many buckets.
 const MIN_NEW_BUCKETS: usize = 16;
 /// So many new buckets in the window count for one in the list. They may let it grow over busy buckets that are listed.
@@ -52,11 +56,13 @@ pub struct Quantiles {
     /// hold, and the counter is then not 0.
     listed: Vec<(i64, u64)>,
     window: Option<Box<Window>>,
-    /// The keys of the least and the greatest value. Invariant: they round to the first and the last bucket.
+    /// The keys of the least and the greatest value. Invariant: they round to the first and the last bucket, unless
+    /// they are subnormal, and a full sketch has taken them from one that was not.
     ends: [i64; 2],
     /// How many buckets have a count, apart from those that only wait.
     len: u32,
-    dropped_bits: u32,
+    dropped_bits: u8,
+    is_full: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -85,13 +91,28 @@ fn value(key: i64) -> f64 {
 
 /// Clears the last bits of a key's distance from the nearest finite number of 7 significant bits.
 #[inline(always)]
-fn rounded(key: i64, dropped_bits: u32) -> i64 {
+fn rounded(key: i64, dropped_bits: u8) -> i64 {
     const STEP: u64 = 1 << MAX_DROPPED_BITS;
     let magnitude = key.unsigned_abs();
     let nearest = ((magnitude + STEP / 2) & !(STEP - 1)).min(INFINITE - STEP);
     let distance = magnitude.abs_diff(nearest) >> dropped_bits << dropped_bits;
     let moved = if magnitude < nearest { nearest - distance } else { nearest + distance };
     if key < 0 { (moved as i64).wrapping_neg() } else { moved as i64 }
+}
+
+/// [`rounded`], for a sketch that may be full.
+#[inline(always)]
+fn rounded_as(key: i64, dropped_bits: u8, is_full: bool) -> i64 {
+    if is_subnormal(key) && is_full && dropped_bits < MAX_DROPPED_BITS {
+        let leading_zeros = key.unsigned_abs().leading_zeros() - LEAST_NORMAL.leading_zeros();
+        return rounded(key, dropped_bits.saturating_sub(leading_zeros as u8));
+    }
+    rounded(key, dropped_bits)
+}
+
+#[inline(always)]
+fn is_subnormal(key: i64) -> bool {
+    (1..LEAST_NORMAL).contains(&key.unsigned_abs())
 }
 
 /// How many last bits are 0 in all these buckets.
@@ -129,7 +150,7 @@ impl Window {
 
 impl Default for Quantiles {
     fn default() -> Self {
-        Self { listed: Vec::new(), window: None, ends: [i64::MAX, i64::MIN], len: 0, dropped_bits: 0 }
+        Self { listed: Vec::new(), window: None, ends: [i64::MAX, i64::MIN], len: 0, dropped_bits: 0, is_full: false }
     }
 }
 
@@ -157,10 +178,10 @@ impl Quantiles {
     #[inline(always)]
     pub(crate) fn count_in_window(&mut self, key: i64, times: u64, precision: Precision) -> bool {
         let Some(window) = &mut self.window else { return false };
-        if !window.count_again(rounded(key, self.dropped_bits), times) {
+        if !window.count_again(rounded_as(key, self.dropped_bits, self.is_full), times) {
             return false;
         }
-        if precision == Precision::Fine && times > 0 {
+        if precision != Precision::Coarse && times > 0 {
             self.reach([key; 2]);
         }
         true
@@ -168,8 +189,9 @@ impl Quantiles {
 
     pub(crate) fn count(&mut self, key: i64, times: u64, precision: Precision) {
         if times > 0 {
+            self.is_full |= precision == Precision::Full;
             self.reach([key; 2]);
-            if times > 1 || !self.let_wait(rounded(key, self.dropped_bits)) {
+            if times > 1 || !self.let_wait(rounded_as(key, self.dropped_bits, self.is_full)) {
                 self.count_in_bucket(key, times);
             }
             self.limit_to(precision);
@@ -196,6 +218,7 @@ impl Quantiles {
 
     /// Forgets what a sketch of this precision does not know.
     pub(crate) fn limit_to(&mut self, precision: Precision) {
+        self.is_full |= precision == Precision::Full;
         if precision == Precision::Coarse && self.len > 0 {
             self.ends = self.ends.map(|end| rounded(end, MAX_DROPPED_BITS));
             if self.dropped_bits < MAX_DROPPED_BITS {
@@ -218,7 +241,7 @@ impl Quantiles {
     }
 
     fn count_in_bucket(&mut self, key: i64, times: u64) {
-        let bucket = rounded(key, self.dropped_bits);
+        let bucket = rounded_as(key, self.dropped_bits, self.is_full);
         let (mut is_new, mut rest) = (true, times);
         if let Some(count) = self.window.as_mut().and_then(|window| window.counter(bucket)) {
             is_new = *count == 0;
@@ -245,14 +268,14 @@ impl Quantiles {
 
     /// Takes in the `added` buckets, and drops at least `dropped_bits`.
     #[cold]
-    fn rebuild(&mut self, added: Vec<(i64, u64)>, dropped_bits: u32) {
+    fn rebuild(&mut self, added: Vec<(i64, u64)>, dropped_bits: u8) {
         let mut all = self.buckets();
         all.extend(added);
         all.sort_by_key(|it| it.0);
         let drops_all = dropped_bits < MAX_DROPPED_FINE_BITS && is_spread(&all);
         self.dropped_bits = if drops_all { MAX_DROPPED_FINE_BITS } else { dropped_bits };
         loop {
-            all.iter_mut().for_each(|it| it.0 = rounded(it.0, self.dropped_bits));
+            all.iter_mut().for_each(|it| it.0 = rounded_as(it.0, self.dropped_bits, self.is_full));
             join_equal(&mut all);
             if !is_too_many(all.len(), self.dropped_bits) {
                 break;
@@ -332,7 +355,7 @@ impl Quantiles {
         })?;
         let (Some(first), Some(last)) = (listed.first(), listed.last()) else { return Ok(Self::default()) };
         let (ends, len) = ([first.0, last.0], listed.len() as u32);
-        Ok(Self { listed, window: None, ends, len, dropped_bits: MAX_DROPPED_BITS })
+        Ok(Self { listed, window: None, ends, len, dropped_bits: MAX_DROPPED_BITS, is_full: false })
     }
 
     /// [`FINE`], the dropped bits, the bits of a step, and the number of buckets. Then for each its steps from the one
@@ -340,7 +363,9 @@ impl Quantiles {
     fn write_fine(&self, buckets: &[(i64, u64)], to: &mut Writer) {
         let step_bits = step_bits(buckets);
         to.0.extend(FINE);
-        [self.dropped_bits, step_bits, self.len].into_iter().for_each(|it| to.number(it.into()));
+        let shows_as_full = self.is_full && buckets.iter().map(|it| it.0).chain(self.ends).any(is_subnormal);
+        to.number(u64::from(self.dropped_bits) + if shows_as_full { FULL } else { 0 });
+        [step_bits, self.len].into_iter().for_each(|it| to.number(it.into()));
         let mut before = None;
         for &(bucket, times) in buckets {
             match before.replace(bucket) {
@@ -350,29 +375,32 @@ impl Quantiles {
             to.number(times);
         }
         if self.dropped_bits > 0 {
-            self.ends.into_iter().for_each(|end| write_signed(end - rounded(end, self.dropped_bits), to));
+            let outer = [buckets[0].0, buckets[buckets.len() - 1].0];
+            self.ends.into_iter().zip(outer).for_each(|(end, bucket)| write_signed(end - bucket, to));
         }
     }
 
     fn read_fine(from: &mut Reader) -> Result<Self, Malformed> {
         let (dropped_bits, step_bits) = (from.number()?, from.number()?);
+        let (is_full, dropped_bits) = (dropped_bits & FULL != 0, dropped_bits & !FULL);
         Malformed::unless(dropped_bits <= MAX_DROPPED_BITS.into() && step_bits < 64)?;
-        let dropped_bits = dropped_bits as u32;
+        let dropped_bits = dropped_bits as u8;
         let listed = read_buckets(from, |from, before| {
             let bucket = match before {
                 None => read_signed(from)? << step_bits,
                 Some(before) => before.wrapping_add_unsigned(from.number()? << step_bits),
             };
-            Malformed::unless(bucket != i64::MIN && rounded(bucket, dropped_bits) == bucket).map(|()| bucket)
+            Malformed::unless(bucket != i64::MIN && rounded_as(bucket, dropped_bits, is_full) == bucket)
+                .map(|()| bucket)
         })?;
         let mut ends = [listed.first().ok_or(Malformed)?.0, listed[listed.len() - 1].0];
         for end in ends.iter_mut().filter(|_| dropped_bits > 0) {
             let key = end.checked_add(read_signed(from)?).ok_or(Malformed)?;
-            Malformed::unless(rounded(key, dropped_bits) == *end)?;
+            Malformed::unless(rounded(key, dropped_bits) == rounded(*end, dropped_bits))?;
             *end = key;
         }
         Malformed::unless(ends[0] <= ends[1] && !is_too_many(listed.len(), dropped_bits))?;
-        Ok(Self { len: listed.len() as u32, listed, window: None, ends, dropped_bits })
+        Ok(Self { len: listed.len() as u32, listed, window: None, ends, dropped_bits, is_full })
     }
 }
 
@@ -381,7 +409,7 @@ fn is_spread(buckets: &[(i64, u64)]) -> bool {
     buckets.chunk_by(|a, b| rounded(a.0, MAX_DROPPED_BITS) == rounded(b.0, MAX_DROPPED_BITS)).nth(MAX_SPREAD).is_some()
 }
 
-fn is_too_many(buckets: usize, dropped_bits: u32) -> bool {
+fn is_too_many(buckets: usize, dropped_bits: u8) -> bool {
     buckets > MAX_BUCKETS && dropped_bits < MAX_DROPPED_FINE_BITS
 }
 
@@ -453,12 +481,13 @@ impl Sketch for Quantiles {
             return;
         }
         self.reach(other.ends);
+        self.is_full |= other.is_full;
         if other.dropped_bits > self.dropped_bits {
             return self.rebuild(other.buckets(), other.dropped_bits);
         }
         let mut new = Vec::new();
         for (key, times) in other.unsorted_buckets() {
-            let bucket = rounded(key, self.dropped_bits);
+            let bucket = rounded_as(key, self.dropped_bits, self.is_full);
             let is_counted = self.window.as_mut().is_some_and(|window| window.count_again(bucket, times));
             if !is_counted && self.count_in_list(bucket, times).is_err() {
                 new.push((key, times));

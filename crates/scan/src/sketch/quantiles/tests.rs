@@ -1,5 +1,5 @@
 use super::*;
-use Precision::{Coarse, Fine};
+use Precision::{Coarse, Fine, Full};
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::SliceRandom};
 use std::collections::BTreeMap;
 
@@ -215,5 +215,36 @@ fn values_that_lie_close_together_are_told_apart() {
             let rank = values.partition_point(|&it| it < answer) as f64 / values.len() as f64;
             assert!((rank - f64::from(millionths) / 1e6).abs() < 0.004, "{answer} at {rank} for {millionths}");
         }
+    }
+}
+
+#[test]
+fn subnormal_values_keep_their_leading_bits_however_they_are_merged() {
+    let random = &mut SmallRng::seed_from_u64(7);
+    for exponents in [-1074.0..-1060.0, -1045.0..-1044.0, -1074.0..-1000.0_f64] {
+        let draw = |n: i32| f64::from(n % 5 - 1).signum() * random.random_range(exponents.clone()).exp2();
+        let mut values: Vec<_> = (0..20_000).map(draw).collect();
+        let whole = sketch_of(&values, Full);
+        // One that 0.4.0 has stored can be merged with them.
+        let (mut merged, mut mixed) = (Quantiles::default(), sketch_of(&values, Fine));
+        values.sort_by(f64::total_cmp);
+        for part in values.chunks(700).map(|part| sketch_of(part, Full).encode()) {
+            merged.merge_encoded(&part).unwrap();
+            mixed.merge_encoded(&part).unwrap();
+            assert_eq!(Quantiles::read(&mut Reader(&mixed.encode())).unwrap().encode(), mixed.encode());
+        }
+        assert_eq!(merged.encode(), whole.encode());
+        for millionths in (5_000..=1_000_000).step_by(5_000) {
+            let (answer, exact) = (whole.estimate(millionths).unwrap(), values[millionths as usize / 50 - 1]);
+            assert!((answer / exact - 1.0).abs() < 0.002, "{answer:e} for {exact:e}");
+        }
+    }
+}
+
+#[test]
+fn without_subnormal_values_a_full_sketch_has_the_bytes_of_a_fine_one() {
+    for mut values in samples() {
+        values.retain(|it| !it.is_subnormal());
+        assert_eq!(sketch_of(&values, Full).encode(), sketch_of(&values, Fine).encode());
     }
 }
