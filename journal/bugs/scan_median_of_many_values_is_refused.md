@@ -1,15 +1,15 @@
-# Median of many values is refused
+# The median of many values was refused
 
-**How it showed.** MEDIAN, MODE and SUM(DISTINCT) of 20 million different values are too_large on nodes of 1 GiB, although grouping by that column is
-answered.
+**How it showed.** `MEDIAN`, `MODE` and `SUM(DISTINCT)` of 20 million different values were `too_large` on nodes of 1 GiB.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: not traced. The error comes from the stage above the scan (crates/sql/src/run/partitioned), where one group's values must all
-fit in one task's share of `--operator-memory`.
+**Cause.** One task held all values of a group, and DataFusion spills only whole groups.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** `SUM` and `AVG` with `DISTINCT` are split by their value, as `COUNT` was. In a task that may spill, exact percentiles and `MODE` write sorted
+runs and merge them (`sql/src/functions/counted.rs`). The first attempt was still refused: DataFusion adds up each rise of a total's size and ignores
+each fall, so the size must be the highest so far.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** The merge runs on one core.

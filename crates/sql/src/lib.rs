@@ -115,14 +115,18 @@ pub struct Dialect {
     pub is_druids: bool,
     /// Whether the query stands for a summary. That groups JSON by its text, so that it can answer any function of it.
     pub is_summary: bool,
-    /// Whether JSON is parsed and tested for equality, and times are read by templates, as in the summaries that 0.4.0 has made.
+    /// Whether JSON, templates of times, decimals, intervals and patterns mean what they do in the summaries that 0.4.0 has made.
     /// The engine sets this for a query that needs rolled-up days which have no other.
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub reads_summaries_of_0_4: bool,
+    /// Whether an `INSERT` stores the result. See [`typing::stored`].
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub is_inserted: bool,
 }
 
 impl Dialect {
-    pub const BATON: Self = Self { is_druids: false, is_summary: false, reads_summaries_of_0_4: false };
+    pub const BATON: Self =
+        Self { is_druids: false, is_summary: false, reads_summaries_of_0_4: false, is_inserted: false };
     pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
 }
 

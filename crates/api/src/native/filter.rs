@@ -235,6 +235,14 @@ fn one_of(term: &Term, values: &[Json]) -> Result<String> {
     })
 }
 
+/// What [`one_of`] looks at: an array as it is, or a single value after its extraction.
+fn values_of(term: Term, extraction: &Option<Extraction>) -> Result<Term> {
+    match term {
+        array if array.kind.element().is_some() && extraction.is_none() => Ok(array),
+        other => Extraction::apply(extraction, other.scalar()?),
+    }
+}
+
 fn compare(term: &Term, sign: &str, value: &Json) -> Result<String> {
     let value = operand(term, value)?.ok_or_else(|| invalid(format!("{value} is not a {}", term.kind)))?;
     Ok(format!("{} {sign} {value}", term.sql))
@@ -286,6 +294,10 @@ impl Filter {
             Self::And { fields } => joined(each(fields)?, "AND"),
             Self::Or { fields } => joined(each(fields)?, "OR"),
             Self::Not { field } => format!("(({}) IS NOT TRUE)", field.having_sql(names)?),
+            // Unlike a filter, `dimSelector` does not tell null from the empty string.
+            Self::Selector { dimension, value, extraction_fn } if value.is_null() || value == "" => {
+                one_of(&values_of(names(dimension)?, extraction_fn)?, &[Json::Null, "".into()])?
+            }
             other => other.sql(names)?,
         })
     }
@@ -294,10 +306,7 @@ impl Filter {
         let each = |filters: &[Self]| filters.iter().map(|filter| filter.sql(names)).collect::<Result<_>>();
         let value = |name, extraction| Extraction::apply(extraction, names(name)?.scalar()?);
         let string = |name, extraction| value(name, extraction).map(|term| term.to(ColumnType::String).sql);
-        let listed = |name, extraction: &Option<_>| match names(name)? {
-            array if array.kind.element().is_some() && extraction.is_none() => Ok(array),
-            other => Extraction::apply(extraction, other.scalar()?),
-        };
+        let listed = |name, extraction| values_of(names(name)?, extraction);
         Ok(match self {
             Self::True {} => "true".into(),
             Self::False {} => "false".into(),
@@ -366,7 +375,10 @@ impl Filter {
             Self::Regex { dimension, pattern, extraction_fn } => {
                 Search::Regex { pattern: pattern.clone() }.sql(&string(dimension, extraction_fn)?)
             }
-            Self::Search { dimension, query, extraction_fn } => query.sql(&string(dimension, extraction_fn)?),
+            Self::Search { dimension, query, extraction_fn } => match string(dimension, extraction_fn)? {
+                it if matches!(query, Search::All {}) => format!("{it} = {it}"), // true, or for null unknown
+                it => query.sql(&it),
+            },
             Self::Interval { dimension, intervals } => {
                 let time = format!("MILLIS_TO_TIMESTAMP({})", names(dimension)?.to(ColumnType::Long).sql);
                 parts::within(

@@ -296,7 +296,7 @@ impl Columns<'_> {
                 return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({marked})"), Long)));
             }
             ("cardinality" | "hyperUnique" | "thetaSketch" | "HLLSketchBuild", _) => {
-                return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.sql), Long)));
+                return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.scalar()?.sql), Long)));
             }
             (_, Some(("Sum", to))) => ("SUM", to),
             (_, Some(("Min", to))) => ("MIN", to),

@@ -8,7 +8,7 @@ use arrow_array::{
     types::{Float64Type, Int64Type},
 };
 use arrow_schema::Schema;
-use baton_sql::{Parameter, repeated};
+use baton_sql::repeated;
 use baton_types::{
     Column, ColumnType, TIME, TableSpec, Value, Zone, json,
     scan::{Expr, Filter},
@@ -73,20 +73,6 @@ pub fn destinations<'a>(
 
 fn is_exact_as_double(long: i64) -> bool {
     long as f64 as i128 == i128::from(long)
-}
-
-/// Refuses a whole number that its `double` column cannot hold. A fraction in another row would round it before [`convert`] sees it.
-pub fn require_exact_numbers(values: &[(Token, &DeclaredColumn)], parameters: &[Parameter]) -> Result<(), ApiError> {
-    for (value, to) in values.iter().filter(|(_, to)| to.kind == ColumnType::Double) {
-        let long = match value.parameter().and_then(|place| parameters.get(place)) {
-            Some(Parameter::Value(Value::Long(long))) => Some(*long),
-            _ => value.text.parse().ok(),
-        };
-        if let Some(long) = long.filter(|long| !is_exact_as_double(*long)) {
-            return Err(invalid(format!("the column {} is a double, which would round {long}; cast it", to.name)));
-        }
-    }
-    Ok(())
 }
 
 /// What a formula stores in a column of the type `to`, if that is the same in every row.

@@ -121,7 +121,7 @@ impl Statement<'_> {
                 Action::Drop { kind: Kind::View, .. } | Action::Rename { kind: Kind::View, .. },
                 Some(Relation::Table(_)),
             ) => Err(invalid(format!("{name} is a table, not a view"))),
-            (Action::Insert, Some(Relation::Table(id))) => self.insert(&caller.catalog.tables[&id]).await,
+            (Action::Insert, Some(Relation::Table(id))) => self.insert(caller, &caller.catalog.tables[&id]).await,
             (&Action::Drop { cascades, .. }, Some(relation)) => Ok(RelationOp::Drop { relation, cascades }.into()),
             (Action::Rename { to, .. }, Some(relation)) => {
                 // The catalog refuses a table that has taken an append, but learns of one only when it is saved.

@@ -1,7 +1,7 @@
 //! `CREATE TABLE ... AS` and `INSERT`: a stream of rows becomes a load.
 
 use super::{
-    Changed, Prepared, Statement,
+    Action, Changed, Prepared, Statement,
     columns::{self, Mapping},
     invalid,
 };
@@ -9,8 +9,8 @@ use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service, buffer, runn
 use arrow_array::RecordBatch;
 use baton_broker::{Broker, QueryOptions};
 use baton_catalog::{Op, RelationOp, Table, TableOp};
-use baton_sql::{Parameter, Rows};
-use baton_types::{Column, Env, LoadId, SystemEnv, dedupe::Dedupe};
+use baton_sql::{Dialect, Parameter, Rows};
+use baton_types::{Column, Env, Format, LoadId, SystemEnv, dedupe::Dedupe};
 use baton_wire::CallError;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -137,7 +137,7 @@ impl OpenLoad {
 impl Statement<'_> {
     pub(super) async fn create_table(&self, caller: &Caller) -> Result<Prepared, ApiError> {
         caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
-        let (first, rest) = self.open_result().await?;
+        let (first, rest) = self.open_result(caller).await?;
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
         self.refuse_intervals(&columns).await?;
         let spec =
@@ -147,15 +147,12 @@ impl Statement<'_> {
         self.load(OpenLoad::begin(self, begin).await?, &mapping, first, rest).await
     }
 
-    pub(super) async fn insert(&self, table: &Table) -> Result<Prepared, ApiError> {
+    pub(super) async fn insert(&self, caller: &Caller, table: &Table) -> Result<Prepared, ApiError> {
         let begin = |load| Op::Table(table.id, TableOp::BeginLoad { load, replace: None });
         // From here on, a change of the table's columns aborts the load.
         let load = OpenLoad::begin(self, begin).await?;
-        let ((first, rest), spec) = (self.open_result().await?, &load.table.spec);
+        let ((first, rest), spec) = (self.open_result(caller).await?, &load.table.spec);
         let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
-        let (text, names) = (self.query.text, &self.change.columns);
-        let values = buffer::off_network_thread(text.len(), || columns::destinations(text, names, spec));
-        columns::require_exact_numbers(&values, self.parameters)?;
         let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
         self.load(load, &mapping, first, rest).await
     }
@@ -180,9 +177,12 @@ impl Statement<'_> {
         )))
     }
 
-    async fn open_result(&self) -> Result<(RecordBatch, RowStream), ApiError> {
+    async fn open_result(&self, Caller { catalog, .. }: &Caller) -> Result<(RecordBatch, RowStream), ApiError> {
         let time_limit = self.query.own_timeout.unwrap_or(QueryOptions::LONGEST_LEASED);
-        let mut rows = RowStream::open(self.service, &self.query, self.parameters, time_limit).await?;
+        // Servers plan the statement again, so they must all know this.
+        let is_inserted = matches!(self.change.action, Action::Insert) && catalog.format >= Format::V0_4_1;
+        let query = Query { dialect: Dialect { is_inserted, ..self.query.dialect }, lease: None, ..self.query };
+        let mut rows = RowStream::open(self.service, &query, self.parameters, time_limit).await?;
         Ok((rows.first().await?, rows))
     }
 

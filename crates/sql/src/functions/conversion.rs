@@ -7,6 +7,7 @@ use baton_types::{
     Value,
 };
 use datafusion::error::Result;
+use std::sync::LazyLock;
 
 pub use baton_types::functions::{
     DIGITS_TO_WHOLE, DIGITS_TO_WHOLE_PART, TEXT_TO_EQUAL_DOUBLE, TEXT_TO_EQUAL_LONG, TEXT_TO_LONG, TEXT_TO_LONG_CEIL,
@@ -27,6 +28,11 @@ pub const EXACT_DIFFERENCE: &str = "exact_double_difference";
 pub const EXACT_PRODUCT: &str = "exact_double_product";
 /// Gives null for a string that is not a finite number. See [`crate::typing::copies`].
 pub const TEXT_TO_DOUBLE: &str = "text_to_double";
+/// Makes a double of a long, and fails if that would round it.
+pub const LOSSLESS_DOUBLE: &str = "lossless_double";
+/// These pass on a rounded double if it fits a `DECIMAL` of some precision and scale. Otherwise the first fails, and the second gives null.
+pub const FIT_DECIMAL: &str = "fit_decimal";
+pub const TRY_FIT_DECIMAL: &str = "try_fit_decimal";
 pub const TEXT_TO_BOOLEAN: &str = "text_to_boolean";
 pub const TRY_TEXT_TO_BOOLEAN: &str = "try_text_to_boolean";
 
@@ -65,6 +71,17 @@ pub const FUNCTIONS: &[Definition] =
             Ok(Value::Double(number(c.text(0)).unwrap_or(f64::NAN)))
         }),
         define(TEXT_TO_DOUBLE, &[Text], 1..=1, Double, |c| Ok(number(c.text(0)).map_or(Value::Null, Value::Double))),
+        define(LOSSLESS_DOUBLE, &[Long], 1..=1, Double, |c| match c.long(0) {
+            long if long as f64 as i128 == i128::from(long) => Ok(Value::Double(long as f64)),
+            long => Err(invalid(format!("among doubles, INSERT would round {long}; cast it to DOUBLE"))),
+        }),
+        define(TRY_FIT_DECIMAL, &[Double, Long, Long], 3..=3, Double, |c| Ok(as_decimal(c).unwrap_or(Value::Null))),
+        define(FIT_DECIMAL, &[Double, Long, Long], 3..=3, Double, |c| {
+            as_decimal(c).ok_or_else(|| {
+                let (number, precision, scale) = (c.double(0), c.long(1), c.long(2));
+                invalid(format!("{number:?} does not fit a DECIMAL({precision}, {scale}); TRY_CAST gives null instead"))
+            })
+        }),
         define(TRY_TEXT_TO_BOOLEAN, &[Text], 1..=1, Boolean, |c| {
             Ok(boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
         }),
@@ -77,6 +94,18 @@ pub const FUNCTIONS: &[Definition] =
 /// The number that a string spells. `nan` and `inf` spell none.
 pub fn number(text: &str) -> Option<f64> {
     text.trim().parse().ok().filter(|number: &f64| number.is_finite())
+}
+
+fn as_decimal(call: &Call) -> Option<Value> {
+    /// Each power of ten that a double has, from the least. Computing them would round more than once.
+    static POWERS: LazyLock<Vec<f64>> =
+        LazyLock::new(|| (-MAX_POWER..=MAX_POWER).filter_map(|it| format!("1e{it}").parse().ok()).collect());
+    const MAX_POWER: i64 = f64::MAX_10_EXP as i64 + 1;
+    let (number, precision) = (call.double(0), call.long(1));
+    let bound = POWERS[(precision.saturating_sub(call.long(2)).clamp(-MAX_POWER, MAX_POWER) + MAX_POWER) as usize];
+    // A double rounds more nines than it has digits up to the bound.
+    let may_be_nines = number.abs() == bound && number.is_finite() && precision > f64::DIGITS.into();
+    (number.abs() < bound || number.is_nan() || may_be_nines).then_some(Value::Double(number))
 }
 
 const FIRST_INEXACT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;

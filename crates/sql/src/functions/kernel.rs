@@ -34,7 +34,8 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     text_to_long text_to_long_ceil text_to_long_floor try_text_to_boolean empty_to_null fold_case logarithm \
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double \
     ascii md5 octet_length sha256 to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path \
-    url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key json_scalar_of_sort_key";
+    url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key json_scalar_of_sort_key \
+    try_fit_decimal try_millis_to_timestamp";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -262,8 +263,10 @@ impl BoundCall {
             "lpad" | "rpad" => count.min(MAX_STRING_BYTES) * CHARACTER_BYTES,
             "replace" => capped(text.saturating_mul(bytes_of(2).max(1))),
             // Each of the matches, which may be empty, gets a replacement that may repeat the match.
-            "regexp_replace" | super::REPLACE_ANY_GROUP => capped((2 * text + 1).saturating_mul(bytes_of(2) + 1)),
-            "java_pattern" => capped(text.saturating_mul(PATTERN_GROWTH)),
+            "regexp_replace" | super::REPLACE_ANY_GROUP | super::POSTGRES_REPLACE => {
+                capped((2 * text + 1).saturating_mul(bytes_of(2) + 1))
+            }
+            "java_pattern" | super::POSTGRES_CLASSES => capped(text.saturating_mul(PATTERN_GROWTH)),
             "like_escape" => capped(2 * text),
             "string_format" => {
                 let pattern = self.literals[0].as_ref().and_then(|literal| literal.try_as_str().flatten());
@@ -317,7 +320,8 @@ impl Kernel for BoundCall {
             "string_format" => SLOW_CALL_NANOS * bytes[0],
             _ if is_regexp => {
                 let pattern = self.literals[1].as_ref().and_then(|literal| literal.try_as_str().flatten());
-                regexp::usual_nanos(bytes[0], pattern)
+                let divides_matches = [super::POSTGRES_EXTRACT, super::POSTGRES_REPLACE].contains(&name);
+                regexp::usual_nanos(bytes[0], pattern) + if divides_matches { CALL_NANOS * bytes[0] } else { 0 }
             }
             _ if is_nested(name) => NESTED_BYTE_NANOS * bytes.iter().sum::<usize>(),
             _ if super::time::defines(name) => SLOW_CALL_NANOS,

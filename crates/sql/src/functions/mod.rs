@@ -1,10 +1,12 @@
 //! The functions that a query may call: ours, and a chosen list of DataFusion's.
 
 mod address;
+mod alphabet;
 mod array;
 pub mod calendar;
 pub mod canonical;
 pub mod conversion;
+pub mod counted;
 pub mod foreign;
 pub mod funnel;
 mod java_pattern;
@@ -15,6 +17,7 @@ pub mod moving;
 mod numeric;
 pub mod ordered_set;
 pub mod percentile;
+pub mod postgres_match;
 mod printf;
 pub mod quantile;
 pub mod regexp;
@@ -31,7 +34,7 @@ mod whole_columns;
 
 pub use array::array as array_text;
 pub use numeric::CHECKED;
-pub use regexp::REPLACE_ANY_GROUP;
+pub use regexp::{POSTGRES_CLASSES, POSTGRES_EXTRACT, POSTGRES_REPLACE, REPLACE_ANY_GROUP};
 pub use scalar::{MAX_STRING_BYTES, Scalar};
 pub use text::{EMPTY_TO_NULL, FOLD_CASE, GROWING};
 
@@ -78,6 +81,8 @@ pub const NAMED: &str = "named";
 pub const TYPED_CASE: &str = "typed_case";
 /// Like `COALESCE`, but it computes all its arguments. See [`crate::typing::copies`].
 pub const FIRST_KNOWN: &str = "first_known";
+/// Gives its first argument. The others are [further keys](crate::optimizer::ties) of the window that reads it.
+pub const TIE_KEYS: &str = "(tie keys)";
 
 /// The functions that do not depend on a query's time zone, by name and alias, and the extensions of DataFusion's
 /// planner. The functions that we define row by row are found with [`scalar()`].
@@ -160,6 +165,10 @@ pub fn is_window(name: &str) -> bool {
 /// Builds a call to one of the scalar functions of the [`Library`].
 pub fn library_call(name: &str, arguments: Vec<Expr>) -> Expr {
     kernel::LIBRARY.scalars[name].call(arguments)
+}
+
+pub fn with_tie_keys(arguments: Vec<Expr>) -> Expr {
+    ScalarUDF::from(FirstArgument(TIE_KEYS, Signature::variadic_any(Volatility::Immutable))).call(arguments)
 }
 
 pub fn scalar_names() -> impl Iterator<Item = &'static str> {

@@ -1,7 +1,7 @@
 //! `PERCENTILE_DISC` and `MODE`, which pick one of a group's values. They take each value with a count of its rows, so that a
 //! scan can group by the value, as for the other [exact percentiles](super::percentile).
 
-use super::percentile::at_rank;
+use super::counted::{Counted, Disk};
 use crate::{
     error::{invalid, unsupported},
     typing::{Type, is_nested, values},
@@ -9,11 +9,11 @@ use crate::{
 use baton_types::{ColumnType, Value};
 use datafusion::{
     arrow::{
-        array::{ArrayRef, AsArray, Int64Array},
+        array::{ArrayRef, AsArray},
         compute::cast,
         datatypes::{DataType, FieldRef, Int64Type},
     },
-    common::{ScalarValue, utils::SingleRowListArrayBuilder},
+    common::ScalarValue,
     error::Result,
     logical_expr::{
         Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility,
@@ -21,7 +21,7 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 pub const NAMES: [&str; 2] = [PERCENTILE_DISC, MODE];
 const PERCENTILE_DISC: &str = "percentile_disc";
@@ -44,6 +44,11 @@ pub fn of_counts(call: &AggregateFunction) -> Result<AggregateUDF> {
     Ok(OrderedSet::new(name, Some(Choice { fraction_bits, descending })).into())
 }
 
+/// The same aggregate with a disk, if it is one of [`of_counts`].
+pub fn with_disk(function: &AggregateUDF, disk: &Disk) -> Option<AggregateUDF> {
+    Some(OrderedSet { disk: Some(disk.clone()), ..function.inner().downcast_ref::<OrderedSet>()?.clone() }.into())
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Choice {
     /// `None` for the most frequent value.
@@ -51,17 +56,18 @@ struct Choice {
     descending: bool,
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct OrderedSet {
     name: &'static str,
     /// Set if it takes counts.
     choice: Option<Choice>,
     signature: Signature,
+    disk: Option<Disk>,
 }
 
 impl OrderedSet {
     fn new(name: &'static str, choice: Option<Choice>) -> Self {
-        Self { name, choice, signature: Signature::user_defined(Volatility::Immutable) }
+        Self { name, choice, signature: Signature::user_defined(Volatility::Immutable), disk: None }
     }
 }
 
@@ -107,57 +113,64 @@ impl AggregateUDFImpl for OrderedSet {
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
         let choice = self.choice.ok_or_else(|| unsupported("PERCENTILE_DISC and MODE take no window"))?;
-        Ok(Box::new(Counted { choice, kind: arguments.return_type().clone(), values: Vec::new(), text_bytes: 0 }))
+        Ok(Box::new(Choosing {
+            choice,
+            kind: arguments.return_type().clone(),
+            values: Counted::new(self.disk.clone()),
+        }))
     }
 }
 
 #[derive(Debug)]
-struct Counted {
+struct Choosing {
     choice: Choice,
     kind: DataType,
-    /// Each with its count. A value may be there several times.
-    values: Vec<(Value, i64)>,
-    text_bytes: usize,
+    values: Counted<Value>,
 }
 
-impl Counted {
-    fn chosen(&mut self) -> Option<Value> {
-        let Choice { fraction_bits, descending } = self.choice;
-        let count = |values: &[(Value, i64)]| values.iter().map(|it| it.1).sum::<i64>();
-        let Some(fraction) = fraction_bits.map(f64::from_bits) else {
-            // Of equally frequent values the first in the order wins, and `max_by_key` gives the last.
-            self.values.sort_unstable_by(|a, b| if descending { a.0.cmp(&b.0) } else { b.0.cmp(&a.0) });
-            return Some(self.values.chunk_by(|a, b| a.0 == b.0).max_by_key(|equal| count(equal))?[0].0.clone());
-        };
-        let rows = Some(count(&self.values)).filter(|rows| *rows > 0)?;
+impl Choosing {
+    fn chosen(&mut self) -> Result<Value> {
+        let (Choice { fraction_bits, descending }, rows) = (self.choice, self.values.rows());
+        let Some(fraction) = fraction_bits.map(f64::from_bits).filter(|_| rows > 0) else { return self.mode() };
         let place = ((fraction * rows as f64).ceil() as i64).clamp(1, rows);
-        Some(at_rank(&mut self.values, if descending { rows - place } else { place - 1 }, Value::cmp).clone())
+        self.values.at_rank(if descending { rows - place } else { place - 1 })
+    }
+
+    /// Of equally frequent values, the first in the order wins.
+    fn mode(&mut self) -> Result<Value> {
+        let (mut best, mut current) = ((Value::Null, 0), (Value::Null, 0));
+        self.values.in_order(|value, count| {
+            current = (value.clone(), count + if current.0 == *value { current.1 } else { 0 });
+            if current.1 > best.1 || current.1 == best.1 && self.choice.descending {
+                best = current.clone();
+            }
+            ControlFlow::Continue(())
+        })?;
+        Ok(best.0)
     }
 }
 
-impl Accumulator for Counted {
+impl Accumulator for Choosing {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let given = cast(&columns[0], &kept_as(&self.kind).arrow())?;
         for (row, count) in columns[1].as_primitive::<Int64Type>().iter().enumerate() {
             let value = values::value(&ScalarValue::try_from_array(&given, row)?).filter(|it| *it != Value::Null);
-            self.text_bytes += value.as_ref().map_or(0, Value::text_bytes);
-            self.values.extend(value.zip(count));
+            value.zip(count).map_or(Ok(()), |(value, count)| self.values.push(value, count))?;
         }
         Ok(())
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        values::scalar(self.chosen().unwrap_or(Value::Null), kept_as(&self.kind)).cast_to(&self.kind)
+        values::scalar(self.chosen()?, kept_as(&self.kind)).cast_to(&self.kind)
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.values.capacity() * size_of::<(Value, i64)>() + self.text_bytes
+        size_of::<Self>() + self.values.heap_bytes()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let kept = values::array(self.values.iter().map(|it| Ok(it.0.clone())), kept_as(&self.kind))?;
-        let counts: ArrayRef = Arc::new(Int64Array::from_iter_values(self.values.iter().map(|it| it.1)));
-        Ok([kept, counts].map(|it| SingleRowListArrayBuilder::new(it).build_list_scalar()).into())
+        let (kept, counts) = self.values.lists()?;
+        Ok(super::percentile::state(values::array(kept.into_iter().map(Ok), kept_as(&self.kind))?, counts))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Exact percentiles of values that each come with a count of their rows, as a scan that groups by them gives them.
 
+use super::counted::{Counted, Disk};
 use crate::typing::values;
 use baton_types::Value;
 use datafusion::{
@@ -15,7 +16,7 @@ use datafusion::{
         function::{AccumulatorArgs, StateFieldsArgs},
     },
 };
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
 /// The aggregate of doubles and their counts that gives what `call` gives of rows. `None` unless that is a `MEDIAN`, or a
 /// `PERCENTILE_CONT` with a constant from 0 to 1.
@@ -29,13 +30,19 @@ pub fn of_counts(call: &AggregateFunction) -> Option<AggregateUDF> {
         _ => return None,
     };
     let signature = Signature::exact(vec![DataType::Float64, DataType::Int64], Volatility::Immutable);
-    Some(Percentile { fraction_bits: f64::to_bits(fraction), signature }.into())
+    Some(Percentile { fraction_bits: f64::to_bits(fraction), signature, disk: None }.into())
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+/// The same aggregate with a disk, if it is one of [`of_counts`].
+pub fn with_disk(function: &AggregateUDF, disk: &Disk) -> Option<AggregateUDF> {
+    Some(Percentile { disk: Some(disk.clone()), ..function.inner().downcast_ref::<Percentile>()?.clone() }.into())
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Percentile {
     fraction_bits: u64,
     signature: Signature,
+    disk: Option<Disk>,
 }
 
 impl AggregateUDFImpl for Percentile {
@@ -56,15 +63,18 @@ impl AggregateUDFImpl for Percentile {
     }
 
     fn accumulator(&self, _: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
-        Ok(Box::new(Counted { fraction: f64::from_bits(self.fraction_bits), values: Vec::new() }))
+        Ok(Box::new(Interpolating {
+            fraction: f64::from_bits(self.fraction_bits),
+            values: Counted::new(self.disk.clone()),
+        }))
     }
 }
 
 #[derive(Debug)]
-struct Counted {
+struct Interpolating {
     fraction: f64,
-    /// Each with its count. A value may be there several times.
-    values: Vec<(f64, i64)>,
+    /// See [`ordered`].
+    values: Counted<i64>,
 }
 
 /// The state of the aggregate `name` is a list of values and a list of their counts.
@@ -73,57 +83,53 @@ pub fn state_fields(name: &str, values: DataType) -> Vec<FieldRef> {
     vec![list("values", values).into(), list("counts", DataType::Int64).into()]
 }
 
+pub fn state(values: ArrayRef, counts: Vec<i64>) -> Vec<ScalarValue> {
+    [values, Arc::new(Int64Array::from(counts))].map(|it| SingleRowListArrayBuilder::new(it).build_list_scalar()).into()
+}
+
 pub fn merge_states(into: &mut impl Accumulator, states: &[ArrayRef]) -> Result<()> {
     let lists = states[0].as_list::<i32>().iter().zip(states[1].as_list::<i32>().iter());
     lists.filter_map(|(values, counts)| Some([values?, counts?])).try_for_each(|it| into.update_batch(&it))
 }
 
-/// The value of the row that `rank` rows precede in order, which must exist. It takes linear time.
-pub fn at_rank<T>(mut values: &mut [(T, i64)], mut rank: i64, compare: impl Fn(&T, &T) -> Ordering) -> &T {
-    loop {
-        let (below, &mut (ref middle, count), above) =
-            values.select_nth_unstable_by(values.len() / 2, |a, b| compare(&a.0, &b.0));
-        let before: i64 = below.iter().map(|it| it.1).sum();
-        if rank < before {
-            values = below;
-        } else if rank >= before + count {
-            (values, rank) = (above, rank - before - count);
-        } else {
-            return middle;
-        }
-    }
+/// Maps a double's bits to a long that has the same order, and back.
+fn ordered(bits: i64) -> i64 {
+    if bits < 0 { bits ^ i64::MAX } else { bits }
 }
 
-impl Accumulator for Counted {
+fn double(key: i64) -> f64 {
+    f64::from_bits(ordered(key) as u64)
+}
+
+impl Accumulator for Interpolating {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let rows = columns[0].as_primitive::<Float64Type>().iter().zip(columns[1].as_primitive::<Int64Type>());
-        self.values.extend(rows.filter_map(|(value, count)| value.zip(count)));
-        Ok(())
+        let mut rows = rows.filter_map(|(value, count)| value.zip(count));
+        rows.try_for_each(|(value, count)| self.values.push(ordered(value.to_bits() as i64), count))
     }
 
     /// It interpolates as DataFusion does from rows, to six digits, so that the answer does not depend on the plan.
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        let rows: i64 = self.values.iter().map(|it| it.1).sum();
+        let rows = self.values.rows();
         if rows == 0 {
             return Ok(ScalarValue::Float64(None));
         }
         let rank = self.fraction * (rows - 1) as f64;
-        let lower = *at_rank(&mut self.values, (rank as i64).min(rows - 1), f64::total_cmp);
+        let lower = double(self.values.at_rank((rank as i64).min(rows - 1))?);
         if rank.fract() == 0.0 {
             return Ok(lower.into());
         }
-        let upper = *at_rank(&mut self.values, rank as i64 + 1, f64::total_cmp);
+        let upper = double(self.values.at_rank(rank as i64 + 1)?);
         Ok((lower + (upper - lower) * ((rank.fract() * 1e6).trunc() / 1e6)).into())
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.values.capacity() * size_of::<(f64, i64)>()
+        size_of::<Self>() + self.values.heap_bytes()
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
-        let (values, counts): (Vec<_>, Vec<_>) = self.values.iter().copied().unzip();
-        let columns: [ArrayRef; 2] = [Arc::new(Float64Array::from(values)), Arc::new(Int64Array::from(counts))];
-        Ok(columns.map(|it| SingleRowListArrayBuilder::new(it).build_list_scalar()).into())
+        let (keys, counts) = self.values.lists()?;
+        Ok(state(Arc::new(Float64Array::from_iter_values(keys.into_iter().map(double))), counts))
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {

@@ -4,10 +4,15 @@
 //! each byte. So each search is charged to the [`baton_types::work_budget`] at that worst case before it starts.
 
 use super::{
+    alphabet::Alphabet,
+    postgres_match::PostgresMatch,
     scalar::{Call, Definition, check_length, define},
     simple_pattern::SimplePattern,
 };
-use crate::error::{invalid, spend, too_large};
+use crate::{
+    error::{invalid, spend, too_large},
+    rewrite::patterns::with_classes,
+};
 use baton_types::{
     ColumnType::{Boolean, Long, String as Text},
     Value,
@@ -21,13 +26,13 @@ use regex_automata::{
 use regex_syntax::ast::{
     self, Ast, ClassBracketed, ClassSet, ClassSetItem, Flag, Flags, RepetitionKind, RepetitionRange,
 };
-use std::{cell::RefCell, collections::VecDeque};
+use std::{borrow::Cow, cell::RefCell, collections::VecDeque};
 
 const MAX_PROGRAM_BYTES: usize = 1 << 20;
 /// A program of the largest size has no more states than this.
 const MAX_STATES: usize = MAX_PROGRAM_BYTES / 16;
 /// A short pattern can compile to the largest program, so each is charged as if it did.
-const COMPILE_STEPS: usize = 4 * MAX_PROGRAM_BYTES;
+pub(super) const COMPILE_STEPS: usize = 4 * MAX_PROGRAM_BYTES;
 /// A search cannot be stopped halfway, so one that could take more steps than this is refused. A step of a state takes
 /// up to ten nanoseconds. It lets a pattern of 60 characters search a string of a mebibyte.
 const MAX_SEARCH_STEPS: usize = 64 << 20;
@@ -48,23 +53,47 @@ const KEPT_PATTERNS: usize = 64;
 /// `regexp_replace` reads one digit after a `$`, and stored expressions rely on that. This function reads as many as
 /// name a group, as Java does.
 pub const REPLACE_ANY_GROUP: &str = "regexp_replace_any_group";
+/// Like `regexp_extract` and `regexp_replace`, with [PostgreSQL's choice](super::postgres_match) among the matches.
+pub const POSTGRES_EXTRACT: &str = "regexp_postgres_extract";
+pub const POSTGRES_REPLACE: &str = "regexp_postgres_replace";
+/// Gives a computed pattern PostgreSQL's named classes.
+pub const POSTGRES_CLASSES: &str = "postgres_classes";
 
 pub const FUNCTIONS: &[Definition] = &[
     define("regexp_like", &[Text, Text], 2..=2, Boolean, like),
-    define("regexp_extract", &[Text, Text, Long], 2..=3, Text, extract),
-    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, |c| replace(c, false)),
-    define(REPLACE_ANY_GROUP, &[Text, Text, Text], 3..=3, Text, |c| replace(c, true)),
+    define("regexp_extract", &[Text, Text, Long], 2..=3, Text, |c| extract(c, Rules::Java)),
+    define(POSTGRES_EXTRACT, &[Text, Text, Long], 2..=3, Text, |c| extract(c, Rules::Postgres)),
+    define(POSTGRES_REPLACE, &[Text, Text, Text], 3..=3, Text, |c| replace(c, Rules::Postgres, false)),
+    define(POSTGRES_CLASSES, &[Text], 1..=1, Text, |c| {
+        // A longer pattern is refused when it is compiled.
+        let pattern = c.text(0);
+        let wide = if pattern.len() > MAX_STATES { pattern.into() } else { with_classes(pattern) };
+        Ok(Value::String(wide))
+    }),
+    define("regexp_replace", &[Text, Text, Text], 3..=3, Text, |c| replace(c, Rules::Java, false)),
+    define(REPLACE_ANY_GROUP, &[Text, Text, Text], 3..=3, Text, |c| replace(c, Rules::Java, true)),
     define("regexp_split", &[Text, Text], 2..=2, Text, split),
 ];
+
+/// Whose rules choose among the ways in which a pattern matches at one place.
+#[derive(Clone, Copy, PartialEq)]
+enum Rules {
+    Java,
+    Postgres,
+}
 
 struct Compiled {
     pattern: String,
     regex: Regex,
+    /// Set if the pattern is too large without one.
+    alphabet: Option<Alphabet>,
     states: usize,
     cache: Cache,
     groups: Captures,
     /// With room for the ends of its groups.
     simple: Option<(SimplePattern, Vec<Option<usize>>)>,
+    /// Set for [`Rules::Postgres`].
+    postgres: Option<PostgresMatch>,
 }
 
 thread_local! {
@@ -180,13 +209,18 @@ pub fn usual_nanos(text_bytes: usize, pattern: Option<&str>) -> usize {
     }
 }
 
-/// Whether the pattern is valid, and within the limits on size.
-pub fn compiles(pattern: &str) -> bool {
-    Compiled::new(pattern).is_ok()
+/// Whether its classes can be worked out once more without much time.
+pub fn is_quick_to_read(pattern: &str) -> bool {
+    pattern.len() <= MAX_COUNTED_BYTES && folded_characters(pattern) <= MAX_FOLDED_CHARACTERS / 2
+}
+
+/// Whether the pattern is valid, and within the limits on size that 0.4.0 has.
+pub fn compiles_in_0_4(pattern: &str) -> bool {
+    Compiled::new(pattern, Rules::Java).is_ok_and(|it| it.alphabet.is_none())
 }
 
 impl Compiled {
-    fn new(pattern: &str) -> Result<Self> {
+    fn new(pattern: &str, rules: Rules) -> Result<Self> {
         let too_big = || invalid("the regular expression is too large");
         if pattern.len() > MAX_STATES {
             return Err(too_big());
@@ -196,19 +230,42 @@ impl Compiled {
         if folded_characters(&unquoted) > MAX_FOLDED_CHARACTERS {
             return Err(invalid("the regular expression has too many large classes to ignore their case"));
         }
-        let regex = Regex::builder().configure(config).build(&unquoted);
-        let regex = regex.map_err(|error| error.syntax_error().map_or_else(too_big, |it| invalid(it.to_string())))?;
+        let mut builder = Regex::builder();
+        let (regex, alphabet) = match builder.configure(config).build(&unquoted) {
+            Ok(regex) => (regex, None),
+            Err(ref error) if let Some(mistake) = error.syntax_error() => return Err(invalid(mistake.to_string())),
+            Err(_) => {
+                let (alphabet, narrow) =
+                    is_quick_to_read(&unquoted).then(|| Alphabet::of(&unquoted)).flatten().ok_or_else(too_big)?;
+                (builder.build_from_hir(&narrow).map_err(|_| too_big())?, Some(alphabet))
+            }
+        };
         let states = count_states(pattern);
         if states * regex.captures_len() > MAX_GROUP_STATES {
             return Err(too_big());
         }
         let (cache, groups) = (regex.create_cache(), regex.create_captures());
         let simple = SimplePattern::new(&unquoted).map(|simple| (simple, vec![None; groups.slots().len()]));
-        Ok(Self { pattern: pattern.to_owned(), regex, states, cache, groups, simple })
+        let postgres =
+            (rules == Rules::Postgres).then(|| PostgresMatch::new(&unquoted, alphabet.as_ref())).transpose()?;
+        Ok(Self { pattern: pattern.to_owned(), regex, alphabet, states, cache, groups, simple, postgres })
+    }
+
+    /// What to search in place of `text`.
+    fn spell<'a>(&self, text: &'a str) -> Cow<'a, str> {
+        self.alphabet.as_ref().filter(|_| !text.is_ascii()).map_or(text.into(), |it| it.spell(text).into())
     }
 
     /// Sets its `groups` to those of the first match at or after the byte `from`.
-    fn find_groups(&mut self, text: &str, from: usize) {
+    fn find_groups(&mut self, text: &str, from: usize) -> Result<()> {
+        self.find_as_java(text, from);
+        match (&self.postgres, self.groups.get_match()) {
+            (Some(postgres), Some(found)) => postgres.choose(text, found.start(), self.groups.slots_mut()),
+            _ => Ok(()),
+        }
+    }
+
+    fn find_as_java(&mut self, text: &str, from: usize) {
         if let Some((simple, slots)) = &mut self.simple
             && let Ok(is_found) = simple.find(text, from, slots)
         {
@@ -220,7 +277,10 @@ impl Compiled {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.regex.memory_usage() + self.cache.memory_usage()
+        self.regex.memory_usage()
+            + self.cache.memory_usage()
+            + self.alphabet.as_ref().map_or(0, Alphabet::heap_bytes)
+            + self.postgres.as_ref().map_or(0, PostgresMatch::heap_bytes)
     }
 
     /// Charges a search of `bytes` bytes to the work budget, or refuses it if it could take too long.
@@ -234,14 +294,15 @@ impl Compiled {
 }
 
 /// Runs `search` with the pattern that is the call's second argument.
-fn with_pattern(call: &Call, search: impl FnOnce(&mut Compiled) -> Result<Value>) -> Result<Value> {
+fn with_pattern(call: &Call, rules: Rules, search: impl FnOnce(&mut Compiled) -> Result<Value>) -> Result<Value> {
     let pattern = call.text(1);
+    let is_wanted = |it: &Compiled| it.pattern == pattern && it.postgres.is_some() == (rules == Rules::Postgres);
     COMPILED.with_borrow_mut(|kept| {
-        if kept.front().is_none_or(|last| last.pattern != pattern) {
-            let known = kept.iter().position(|it| it.pattern == pattern).and_then(|place| kept.remove(place));
+        if !kept.front().is_some_and(is_wanted) {
+            let known = kept.iter().position(is_wanted).and_then(|place| kept.remove(place));
             let compiled = match known {
                 Some(compiled) => compiled,
-                None => spend(COMPILE_STEPS).and_then(|()| Compiled::new(pattern))?,
+                None => spend(COMPILE_STEPS).and_then(|()| Compiled::new(pattern, rules))?,
             };
             while kept.len() >= KEPT_PATTERNS || kept.iter().map(Compiled::heap_bytes).sum::<usize>() > KEPT_BYTES {
                 kept.pop_back();
@@ -253,18 +314,19 @@ fn with_pattern(call: &Call, search: impl FnOnce(&mut Compiled) -> Result<Value>
 }
 
 fn like(call: &Call) -> Result<Value> {
-    with_pattern(call, |compiled| {
+    with_pattern(call, Rules::Java, |compiled| {
         compiled.spend(call.text(0).len())?;
-        let input = Input::new(call.text(0)).earliest(true);
+        let searched = compiled.spell(call.text(0));
+        let input = Input::new(&*searched).earliest(true);
         Ok(Value::Boolean(compiled.regex.search_half_with(&mut compiled.cache, &input).is_some()))
     })
 }
 
-fn extract(call: &Call) -> Result<Value> {
-    with_pattern(call, |compiled| {
+fn extract(call: &Call, rules: Rules) -> Result<Value> {
+    with_pattern(call, rules, |compiled| {
         let text = call.text(0);
         compiled.spend(text.len())?;
-        compiled.find_groups(text, 0);
+        compiled.find_groups(&compiled.spell(text), 0)?;
         let group = usize::try_from(call.long(2)).ok().filter(|&group| group < compiled.groups.group_len());
         let span = group.and_then(|group| compiled.groups.get_group(group));
         Ok(span.map_or(Value::Null, |span| Value::String(text[span.range()].into())))
@@ -272,14 +334,15 @@ fn extract(call: &Call) -> Result<Value> {
 }
 
 /// Replaces every match. With `reads_on`, a group's number may have several digits.
-fn replace(call: &Call, reads_on: bool) -> Result<Value> {
-    with_pattern(call, |compiled| {
+fn replace(call: &Call, rules: Rules, reads_on: bool) -> Result<Value> {
+    with_pattern(call, rules, |compiled| {
         let (text, replacement) = (call.text(0), call.text(2));
         let (mut result, mut copied, mut from) = (String::new(), 0, 0);
+        let searched = compiled.spell(text);
         while from <= text.len() {
             // Finding the next match may read all the rest of the text.
             compiled.spend(text.len() - copied)?;
-            compiled.find_groups(text, from);
+            compiled.find_groups(&searched, from)?;
             let Some(found) = compiled.groups.get_match() else { break };
             // As in Java and PostgreSQL, an empty match may follow one that is not empty.
             let next_character = text[found.end()..].chars().next().map_or(1, char::len_utf8);
@@ -299,9 +362,10 @@ fn replace(call: &Call, reads_on: bool) -> Result<Value> {
 
 /// The canonical text of an array of what is between the matches. As in Druid, empty strings at its end are left out.
 fn split(call: &Call) -> Result<Value> {
-    with_pattern(call, |compiled| {
+    with_pattern(call, Rules::Java, |compiled| {
         let text = call.text(0);
-        let mut searcher = regex_automata::util::iter::Searcher::new(Input::new(text));
+        let searched = compiled.spell(text);
+        let mut searcher = regex_automata::util::iter::Searcher::new(Input::new(&*searched));
         let (mut parts, mut start) = (Vec::new(), 0);
         loop {
             compiled.spend(text.len() - start)?;

@@ -23,7 +23,7 @@ use sha2::{Digest, Sha256};
 use std::sync::Arc;
 
 /// The functions whose result can be much longer than any argument.
-pub const GROWING: [&str; 17] = [
+pub const GROWING: [&str; 19] = [
     "concat",
     "concat_ws",
     "url_encode",
@@ -36,6 +36,8 @@ pub const GROWING: [&str; 17] = [
     "replace",
     "regexp_replace",
     super::REPLACE_ANY_GROUP,
+    super::POSTGRES_REPLACE,
+    super::POSTGRES_CLASSES,
     "like_escape",
     "java_pattern",
     "array_slice",

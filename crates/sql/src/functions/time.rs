@@ -7,6 +7,7 @@ use super::{
     to_char::Template,
 };
 use crate::error::{carry, invalid, unsupported};
+use crate::typing::intervals;
 use baton_types::{
     ColumnType::{Long, String as Text, Timestamp},
     Grain, Interval, Millis, Value, Zone,
@@ -57,6 +58,10 @@ pub const TO_CHAR: &str = "to_char";
 pub const LOCAL_TO_CHAR: &str = "local_to_char";
 /// Reads the text of an interval, and gives the part that its second argument names.
 pub const INTERVAL_PART: &str = "interval_part";
+/// Gives null for a time that no table can hold.
+pub const TRY_MILLIS_TO_TIME: &str = "try_millis_to_timestamp";
+/// Like [`INTERVAL_PART`], but it reads fractions of weeks and years as a literal does.
+pub const POSTGRES_INTERVAL_PART: &str = "postgres_interval_part";
 /// The functions whose days have 24 hours in any zone, each with the one that follows the calendar of the query's zone instead.
 pub const BY_CALENDAR_DAYS: [(&str, &str); 4] = [
     ("timestampadd", "calendar_add"),
@@ -128,7 +133,10 @@ pub const FUNCTIONS: &[Definition] = &[
     define(TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, Some(c.query_zone().unwrap_or_default()))),
     define(LOCAL_TO_CHAR, &[Timestamp, Text], 2..=2, Text, |c| to_char(c, None)),
     define(INTERVAL_PART, &[Text, Text], 2..=2, Long, |c| {
-        crate::typing::intervals::part_of_text(c.text(0), c.text(1)).map(Value::Long)
+        intervals::named_part(intervals::by_arrow(c.text(0))?, c.text(1)).map(Value::Long)
+    }),
+    define(POSTGRES_INTERVAL_PART, &[Text, Text], 2..=2, Long, |c| {
+        intervals::named_part(intervals::in_words(c.text(0))?, c.text(1)).map(Value::Long)
     }),
     define(series::OF_TIMES, &[Timestamp, Timestamp, Long], 5..=5, Text, series::of_times),
     define(WALL_TIME, &[Timestamp], 1..=1, Timestamp, beside_dates),
@@ -164,6 +172,9 @@ pub const FUNCTIONS: &[Definition] = &[
     define("millis_to_timestamp", &[Long], 1..=1, Timestamp, |c| Ok(Value::Long(c.long(0)))).with_array_form(
         |millis| Arc::new(millis.as_primitive::<Int64Type>().reinterpret_cast::<TimestampMillisecondType>()),
     ),
+    define(TRY_MILLIS_TO_TIME, &[Long], 1..=1, Timestamp, |c| {
+        Ok(if baton_types::Interval::ALL.contains(c.long(0)) { Value::Long(c.long(0)) } else { Value::Null })
+    }),
     define("timestamp_to_millis", &[Timestamp], 1..=1, Long, |c| Ok(Value::Long(c.long(0)))).with_array_form(|times| {
         Arc::new(times.as_primitive::<TimestampMillisecondType>().reinterpret_cast::<Int64Type>())
     }),

@@ -3,7 +3,9 @@
 
 use crate::{
     functions::{
-        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical, moments, moving, ordered_set, quantile,
+        self, APPROX_DISTINCT, CHECKED, FOLD_CASE, NAMED, WHOLE, canonical,
+        conversion::FIT_DECIMAL,
+        moments, moving, ordered_set, quantile,
         time::{COMPARED_CLOCK, ROUND_DOWN, ROUND_NEVER, ROUND_UP},
     },
     optimizer::{guards, pitfalls},
@@ -69,6 +71,19 @@ pub fn expressions(plan: LogicalPlan, calendar: Calendar) -> Result<LogicalPlan>
         }))
     };
     plan.transform_up_with_subqueries(node).data()
+}
+
+/// Makes each cast to a `DECIMAL` in a condition only round, since a stored condition must not fail. It runs after [`expressions`].
+pub fn with_unchecked_decimals(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let unchecked = |term: Expr| {
+        let checked = arguments_of(&term, canonical::NAME).and_then(|it| arguments_of(it.first()?, FIT_DECIMAL));
+        Ok(checked.map(|it| it[0].clone()).map_or(Transformed::no(term), Transformed::yes))
+    };
+    let node = |node: LogicalPlan| match node {
+        LogicalPlan::Filter(_) => node.map_expressions(|condition| condition.transform_up(unchecked)),
+        _ => Ok(Transformed::no(node)),
+    };
+    plan.transform_up(node).data()
 }
 
 struct Rewriter<'a> {

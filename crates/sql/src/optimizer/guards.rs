@@ -5,10 +5,11 @@
 //! cast, as in `CAST(CASE WHEN k = 'n' THEN s END AS BIGINT)`. That costs keys and pushdown, so it is not the first plan.
 
 use super::{
-    columns, condition_of,
+    chained_conditions, columns, condition_of,
     decorrelate::{as_outer, has_subquery, needs_join},
     detach::is_correlated,
-    is_fallible_cast,
+    filtered, is_fallible_cast,
+    needed::column_at,
 };
 use crate::{error::spend, functions::kernel, parse::bounds};
 use baton_types::TIME;
@@ -38,6 +39,34 @@ pub(super) fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
         || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()) && call.name() != super::inexact::PIN)
 }
 
+pub(super) fn may_fail_in_some_row(value: &Expr, schema: &DFSchema) -> Result<bool> {
+    value.exists(|term| Ok(may_fail(term, schema) && has_varying_operand(term, schema)?))
+}
+
+/// Keeps the conditions that may fail out of a subquery or a view, if they could pass a join or a `HAVING` there, and so meet rows
+/// that it does not have. `None` for any other plan.
+pub(super) fn stop_above_subquery(plan: &LogicalPlan) -> Result<Option<Transformed<LogicalPlan>>> {
+    let (conditions, LogicalPlan::SubqueryAlias(subquery)) = chained_conditions(plan) else { return Ok(None) };
+    let (kept, moved): (Vec<_>, Vec<_>) =
+        conditions.into_iter().cloned().partition(|it| may_fail_in_some_row(it, &subquery.schema).unwrap_or(true));
+    let drops_rows_late = |node: &LogicalPlan| match node {
+        LogicalPlan::Filter(_) => node
+            .exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::Unnest(_)))),
+        _ => Ok(matches!(node, LogicalPlan::Join(_))),
+    };
+    if kept.is_empty() || !subquery.input.exists(drops_rows_late)? {
+        return Ok(None);
+    }
+    let inside = |term: Expr| match term.try_as_col() {
+        Some(column) => Ok(Transformed::yes(column_at(&subquery.input, subquery.schema.index_of_column(column)?))),
+        None => Ok(Transformed::no(term)),
+    };
+    let moved = moved.into_iter().map(|it| it.transform_up(inside).data()).collect::<Result<Vec<_>>>()?;
+    let (has_changed, mut subquery) = (!moved.is_empty(), subquery.clone());
+    subquery.input = filtered((*subquery.input).clone(), moved)?.into();
+    Ok(Some(Transformed::new_transformed(filtered(LogicalPlan::SubqueryAlias(subquery), kept)?, has_changed)))
+}
+
 /// Whether a value of a `SELECT` list is taken apart, as one with `IN (SELECT ...)` is to make a join.
 fn is_taken_apart(value: &Expr) -> bool {
     has_subquery(value) || value.contains_outer()
@@ -53,8 +82,7 @@ pub fn may_be_needed(plan: &LogicalPlan) -> Result<bool> {
             _ => Vec::new(),
         };
         for place in places {
-            let schema = merge_schema(&node.inputs());
-            if place.exists(|term| Ok(may_fail(term, &schema) && has_varying_operand(term, &schema)?))? {
+            if may_fail_in_some_row(place, &merge_schema(&node.inputs()))? {
                 return Ok(TreeNodeRecursion::Stop);
             }
         }

@@ -4,21 +4,25 @@
 //! approximate or exact, depending on the aggregates beside it. So each copy of such an aggregate gets a *pin*: a filter that
 //! holds for all rows, and reads the columns that any copy needs. Copies that are still equal after the optimizer keep their pin
 //! until pushdown, which takes nothing from above it. They then become equal scans, and those share one result.
+//!
+//! Where the uses have different conditions, the pins are *fences*, which no condition passes.
 
 use super::{
-    columns, guards,
+    columns,
+    decorrelate::has_subquery,
+    filtered, guards,
     needed::{self, Places, column_at},
 };
-use crate::{functions::APPROX_DISTINCT, typing::comparisons::is_constant};
+use crate::{functions::APPROX_DISTINCT, parse::bounds, typing::comparisons::is_constant};
 use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     error::Result,
     logical_expr::{
-        ColumnarValue, Distinct, Expr, ExprSchemable, Filter, LogicalPlan, Projection, ScalarFunctionArgs, ScalarUDF,
+        ColumnarValue, Distinct, Expr, ExprSchemable, LogicalPlan, Projection, ScalarFunctionArgs, ScalarUDF,
         ScalarUDFImpl, Signature, Volatility,
         expr::{InSubquery, SetComparison},
-        utils::{conjunction, merge_schema, split_conjunction},
+        utils::{conjunction, disjunction, merge_schema, split_conjunction, split_conjunction_owned},
     },
 };
 use std::cell::LazyCell;
@@ -28,8 +32,13 @@ pub const PIN: &str = "(pin)";
 /// These give one of their values. Any other aggregate rounds, if its result is a double.
 const EXACT: [&str; 4] = ["min", "max", "first_value", "last_value"];
 
-/// Runs `optimize` on the plan with its pins, and leaves those that pushdown must heed.
-pub fn while_pinned(plan: LogicalPlan, optimize: impl Fn(LogicalPlan) -> Result<LogicalPlan>) -> Result<LogicalPlan> {
+/// Runs `optimize` on the plan with its pins, and leaves those that pushdown must heed. Fences can make it compute a total for
+/// a group where no use wants it, so they need a further attempt for the case that it fails.
+pub fn while_pinned(
+    plan: LogicalPlan,
+    may_fence: bool,
+    optimize: impl Fn(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
     // Sharing costs pushdown, so rounding matters only where two doubles meet.
     let compares = compares_doubles(&plan)?;
     let is_inexact = |node: &LogicalPlan| {
@@ -45,22 +54,39 @@ pub fn while_pinned(plan: LogicalPlan, optimize: impl Fn(LogicalPlan) -> Result<
     if copies.is_empty() {
         return optimize(plan);
     }
-    let with_pins = |may_fail| -> Result<_> {
-        let plan =
-            optimize(needed::rewrite_copies(plan.clone(), &copies, &|node, needed| pin(node, needed, may_fail))?)?;
-        let mut pinned = Vec::new();
-        plan.apply_with_subqueries(|node| {
-            pinned.extend(split_pin(node).map(|(.., rows)| rows.clone()));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        Ok((plan, pinned))
+    let with_pins = |may_fail, is_fence| {
+        optimize(needed::rewrite_copies(plan.clone(), &copies, &|node, needed| pin(node, needed, may_fail, is_fence))?)
     };
-    let (plan, pinned) = with_pins(true)?;
+    let mut plan = with_pins(true, false)?;
     // Copies that now differ read other rows, in which the total that only one of them needs could fail.
-    let different = pinned.iter().enumerate().filter(|(place, rows)| !pinned[..*place].contains(rows)).count();
-    let (plan, pinned) = if different > copies.len() { with_pins(false)? } else { (plan, pinned) };
-    let is_shared = |rows: &LogicalPlan| compares && pinned.iter().filter(|other| *other == rows).count() > 1;
+    let different = count_different(&uses(&plan)?);
+    if different > copies.len() {
+        plan = with_pins(false, false)?;
+        if compares
+            && may_fence
+            && let fenced = with_pins(true, true)?
+            && let fences = uses(&fenced)?
+            && count_different(&fences) < different
+        {
+            plan = optimize(fenced.transform_down_with_subqueries(|node| narrow(node, &fences))?.data)?;
+        }
+    }
+    let uses = uses(&plan)?;
+    let is_shared = |rows: &LogicalPlan| compares && uses.iter().filter(|it| it.rows == *rows).count() > 1;
     separate(plan, &is_shared).data()
+}
+
+fn uses(plan: &LogicalPlan) -> Result<Vec<Use>> {
+    let mut uses = Vec::new();
+    plan.apply_with_subqueries(|node| {
+        uses.extend(Use::of(node));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(uses)
+}
+
+fn count_different(uses: &[Use]) -> usize {
+    uses.iter().enumerate().filter(|(place, it)| uses[..*place].iter().all(|other| other.rows != it.rows)).count()
 }
 
 /// Gives each pin of shared rows a filter of its own, and removes the others.
@@ -70,15 +96,64 @@ fn separate(node: LogicalPlan, is_shared: &dyn Fn(&LogicalPlan) -> bool) -> Resu
     let node = node.map_children(|input| separate(input, is_shared))?.data;
     let Some((pin, others, rows)) = split_pin(&node) else { return Ok(Transformed::yes(node)) };
     let mut conditions = keeps_pin.then(|| pin.clone()).into_iter().chain(others);
-    conditions.try_fold(rows.clone(), filtered).map(Transformed::yes)
+    conditions.try_fold(rows.clone(), |rows, it| filtered(rows, [it])).map(Transformed::yes)
 }
 
-fn filtered(rows: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
-    Filter::try_new(condition, rows.into()).map(LogicalPlan::Filter)
+/// The number of keys of a pin that is a fence.
+fn fenced_keys(condition: &Expr) -> Option<usize> {
+    let Expr::ScalarFunction(call) = condition else { return None };
+    call.func.inner().downcast_ref::<Pin>()?.fenced_keys
+}
+
+pub fn has_fence(plan: &LogicalPlan) -> Result<bool> {
+    let mut found = false;
+    bounds::for_each_term(plan, |term| found |= fenced_keys(term).is_some()).map(|()| found)
+}
+
+/// Merges a chain of filters down to a fence, and leaves it there. `None` for any other plan.
+pub(super) fn stop_at_fence(plan: &LogicalPlan) -> Result<Option<Transformed<LogicalPlan>>> {
+    let LogicalPlan::Filter(filter) = plan else { return Ok(None) };
+    if split_conjunction(&filter.predicate).into_iter().any(|it| fenced_keys(it).is_some()) {
+        return Ok(Some(Transformed::no(plan.clone())));
+    }
+    let Some(LogicalPlan::Filter(mut fence)) = stop_at_fence(&filter.input)?.map(|it| it.data) else { return Ok(None) };
+    fence.predicate = fence.predicate.and(filter.predicate.clone());
+    Ok(Some(Transformed::yes(LogicalPlan::Filter(fence))))
+}
+
+/// Lets all copies below fences leave out the groups that none of their `uses` wants.
+fn narrow(node: LogicalPlan, uses: &[Use]) -> Result<Transformed<LogicalPlan>> {
+    let Some((.., rows)) = split_pin(&node) else { return Ok(Transformed::no(node)) };
+    // The keys are taken one by one, since only a condition on the time alone bounds a scan's intervals.
+    let wanted_by_any = |key| {
+        let wanted =
+            |it: &Use| conjunction(it.on_keys.iter().filter(|it| it.column_refs().into_iter().eq([&key])).cloned());
+        disjunction(uses.iter().filter(|it| it.rows == *rows).map(wanted).collect::<Option<Vec<_>>>()?)
+    };
+    let conditions: Vec<_> = rows.schema().columns().into_iter().filter_map(wanted_by_any).collect();
+    node.map_children(|rows| filtered(rows, conditions.clone()).map(Transformed::yes))
+}
+
+/// One copy of a pinned aggregate.
+struct Use {
+    rows: LogicalPlan,
+    /// The conditions beside its pin that read only keys.
+    on_keys: Vec<Expr>,
+}
+
+impl Use {
+    fn of(node: &LogicalPlan) -> Option<Self> {
+        let (pin, others, rows) = split_pin(node)?;
+        let Expr::ScalarFunction(call) = pin else { return None };
+        let keys = call.args[..fenced_keys(pin).unwrap_or(0)].iter().flat_map(Expr::column_refs).collect();
+        let is_on_keys = |it: &Expr| it.column_refs().is_subset(&keys) && !has_subquery(it);
+        let on_keys = others.into_iter().flat_map(split_conjunction_owned).filter(is_on_keys).collect();
+        Some(Self { rows: rows.clone(), on_keys })
+    }
 }
 
 /// `may_fail` says whether to pin also the totals that can fail on a row.
-fn pin(node: LogicalPlan, needed: &Places, may_fail: bool) -> Result<LogicalPlan> {
+fn pin(node: LogicalPlan, needed: &Places, may_fail: bool, is_fence: bool) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(it) = &node else { return Ok(node) };
     let keys = it.schema.fields().len() - it.aggr_expr.len();
     let fails = |term: &Expr| Ok(guards::may_fail(term, it.input.schema()));
@@ -87,7 +162,9 @@ fn pin(node: LogicalPlan, needed: &Places, may_fail: bool) -> Result<LogicalPlan
     if totals.is_empty() {
         return Ok(node);
     }
-    filtered(node, ScalarUDF::from(Pin(Signature::variadic_any(Volatility::Stable))).call(totals))
+    let pin = Pin { signature: Signature::variadic_any(Volatility::Stable), fenced_keys: is_fence.then_some(keys) };
+    let read = (0..pin.fenced_keys.unwrap_or(0)).map(|place| column_at(&node, place)).chain(totals).collect();
+    filtered(node, [ScalarUDF::from(pin).call(read)])
 }
 
 /// If `node` is a filter with a pin: the pin, its other conditions, and its input.
@@ -105,7 +182,7 @@ pub fn is_pin(node: &LogicalPlan) -> bool {
 /// What takes the place of a node that [`is_pin`], once pushdown has come to it.
 pub fn unpinned(node: &LogicalPlan) -> Result<Option<LogicalPlan>> {
     let Some((_, others, rows)) = split_pin(node) else { return Ok(None) };
-    let rows = others.into_iter().try_fold(rows.clone(), filtered)?;
+    let rows = filtered(rows.clone(), others)?;
     Ok(Some(LogicalPlan::Projection(Projection::try_new(columns(&rows), rows.into())?)))
 }
 
@@ -140,7 +217,11 @@ fn compares_doubles(plan: &LogicalPlan) -> Result<bool> {
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Pin(Signature);
+struct Pin {
+    signature: Signature,
+    /// Set for a fence. So many keys come before the totals among its arguments.
+    fenced_keys: Option<usize>,
+}
 
 impl ScalarUDFImpl for Pin {
     fn name(&self) -> &str {
@@ -148,7 +229,7 @@ impl ScalarUDFImpl for Pin {
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

@@ -23,7 +23,10 @@ pub mod ties;
 
 pub use order::shows_order;
 
-use crate::functions::{self, NAMED};
+use crate::{
+    functions::{self, NAMED},
+    plan::Attempt,
+};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{
@@ -32,8 +35,8 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Aggregate, Case, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, lit,
-        utils::{merge_schema, split_binary_owned},
+        Aggregate, Case, Distinct, Expr, ExprSchemable, Filter, LogicalPlan, Operator, Projection, lit,
+        utils::{conjunction, merge_schema, split_binary_owned, split_conjunction},
     },
     optimizer::{
         ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule, eliminate_cross_join::EliminateCrossJoin,
@@ -50,17 +53,25 @@ use std::{mem, sync::Arc};
 const MAY_FAIL: &str = "may fail";
 
 /// Rewrites logical plans.
-pub struct LogicalOptimizer(Optimizer);
+pub struct LogicalOptimizer {
+    /// For [`Attempt::Shortcuts`].
+    first: Optimizer,
+    later: Optimizer,
+}
 
 impl LogicalOptimizer {
+    pub fn new() -> Self {
+        Self { first: Self::rules(push_down_filter), later: Self::rules(push_down_guarded_filter) }
+    }
+
     /// DataFusion's other rules can be wrong, gain nothing here or, like the one that splits `COUNT(DISTINCT)` in two,
     /// hide what could be pushed down.
     // The rules that are left out, and the functional dependencies that we hide, could save work above the scans. That
     // gain was not measured. Add a rule only once it has been checked to give right answers and to hide nothing from
     // pushdown. See journal/pushdown.md and journal/bugs/plan_grouped_cte_joined_and_grouped.md.
-    pub fn new() -> Self {
+    fn rules(push_down_filter: Rewrite) -> Optimizer {
         let rule = |name, order, rewrite| Arc::new(Rule { name, order, rewrite });
-        Self(Optimizer::with_rules(vec![
+        Optimizer::with_rules(vec![
             Arc::new(OptimizeUnions::new()),
             rule("fold_cases", Some(ApplyOrder::BottomUp), fold_cases as Rewrite),
             Arc::new(SimplifyExpressions::new()),
@@ -73,24 +84,19 @@ impl LogicalOptimizer {
             Arc::new(PushDownLimit::new()),
             rule("push_down_filter", Some(ApplyOrder::TopDown), push_down_filter),
             rule("drop_unused_columns", None, drop_unused_columns),
-        ]))
+        ])
     }
 
-    /// For `per_outer_row`, see [`crate::plan::Attempt::PerOuterRow`].
-    pub fn optimize(
-        &self,
-        plan: LogicalPlan,
-        per_outer_row: bool,
-        config: &dyn OptimizerConfig,
-    ) -> Result<LogicalPlan> {
-        inexact::while_pinned(plan, |plan| self.apply_rules(plan, per_outer_row, config))
+    pub fn optimize(&self, plan: LogicalPlan, attempt: Attempt, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+        inexact::while_pinned(plan, attempt == Attempt::Shortcuts, |plan| self.apply_rules(plan, attempt, config))
     }
 
-    fn apply_rules(&self, plan: LogicalPlan, per_outer_row: bool, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
+    fn apply_rules(&self, plan: LogicalPlan, attempt: Attempt, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
         // DataFusion's optimizer begins by refusing the subqueries that its own rules could not turn into joins.
         let plan = order::drop_unseen_sorts(plan, true)?.data.transform_up_with_subqueries(distinct_as_groups)?.data;
-        let plan =
-            self.0.optimize(decorrelate::subqueries_as_joins(plan, per_outer_row, config)?, config, |_, _| {})?;
+        let plan = decorrelate::subqueries_as_joins(plan, attempt == Attempt::PerOuterRow, config)?;
+        let rules = if attempt == Attempt::Shortcuts { &self.first } else { &self.later };
+        let plan = rules.optimize(plan, config, |_, _| {})?;
         // No condition moves any more, so `IS NOT DISTINCT FROM` can become the key of a join that has no other.
         let null_safe_keys = |node| match &node {
             LogicalPlan::Join(join) if join.on.is_empty() => ExtractEquijoinPredicate::new().rewrite(node, config),
@@ -213,6 +219,9 @@ fn extract_join_keys(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<
 /// has its row even over no input, so a condition that names no column, such as one on a constant label, would make it
 /// a total of nothing where it should remove the row.
 fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if let Some(stopped) = inexact::stop_at_fence(&plan)? {
+        return Ok(stopped);
+    }
     let mut below = &plan;
     while let LogicalPlan::Filter(filter) = below {
         below = &filter.input;
@@ -228,6 +237,25 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
         }
         _ => PushDownFilter::new().rewrite(plan, config),
     }
+}
+
+fn push_down_guarded_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    guards::stop_above_subquery(&plan)?.map_or_else(|| push_down_filter(plan, config), Ok)
+}
+
+/// The conditions of a chain of filters, from the innermost on, and the rows below it.
+fn chained_conditions(mut plan: &LogicalPlan) -> (Vec<&Expr>, &LogicalPlan) {
+    let mut conditions = Vec::new();
+    while let LogicalPlan::Filter(filter) = plan {
+        conditions.splice(..0, split_conjunction(&filter.predicate));
+        plan = &filter.input;
+    }
+    (conditions, plan)
+}
+
+fn filtered(rows: LogicalPlan, conditions: impl IntoIterator<Item = Expr>) -> Result<LogicalPlan> {
+    let Some(condition) = conjunction(conditions) else { return Ok(rows) };
+    Filter::try_new(condition, rows.into()).map(LogicalPlan::Filter)
 }
 
 /// DataFusion moves the conditions that call no function to the front, where a cast could fail on the rows that

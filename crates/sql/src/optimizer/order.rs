@@ -48,8 +48,13 @@ pub fn remember(rows: LogicalPlan, name: &str) -> Result<(LogicalPlan, Option<So
     if !is_ordered(&rows) {
         return Ok((rows, None));
     }
+    number(rows, name).map(|(rows, key)| (rows, Some(key)))
+}
+
+/// [`remember`], for any rows.
+pub fn number(rows: LogicalPlan, name: &str) -> Result<(LogicalPlan, SortExpr)> {
     let key = cast(Expr::Column(Column::from_name(name)), DataType::Int64).sort(true, true);
-    Ok((LogicalPlanBuilder::from(rows).window([row_number().alias(name)])?.build()?, Some(key)))
+    Ok((LogicalPlanBuilder::from(rows).window([row_number().alias(name)])?.build()?, key))
 }
 
 /// The call that one of a window operator's expressions makes.

@@ -4,21 +4,26 @@
 //! So each reads its inputs through an [`Opaque`], of which it can know nothing, and is given a sort wherever it needs
 //! an order.
 
-use crate::error::too_large;
+use crate::{error::too_large, functions::TIE_KEYS};
 use datafusion::{
     arrow::array::RecordBatch,
     common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     config::ConfigOptions,
     error::Result,
     execution::{SendableRecordBatchStream, TaskContext},
-    physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr},
+    physical_expr::{
+        EquivalenceProperties, LexOrdering, PhysicalExpr, PhysicalSortExpr, ScalarFunctionExpr, window::WindowExpr,
+    },
     physical_optimizer::{
         PhysicalOptimizerRule, combine_partial_final_agg::CombinePartialFinalAggregate, join_selection::JoinSelection,
         utils::is_window,
     },
     physical_plan::{
         DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, Partitioning, PlanProperties,
-        execution_plan::replace_children_if_necessary, sorts::sort::SortExec, stream::RecordBatchStreamAdapter,
+        execution_plan::replace_children_if_necessary,
+        sorts::sort::SortExec,
+        stream::RecordBatchStreamAdapter,
+        windows::{BoundedWindowAggExec, WindowAggExec},
     },
 };
 use futures::{StreamExt, stream};
@@ -67,12 +72,33 @@ fn required_orders(node: &Node) -> impl Iterator<Item = Option<LexOrdering>> {
     node.required_input_ordering().into_iter().map(|required| required.map(|it| it.into_single().into()))
 }
 
+/// The functions of `node`, if it is one of DataFusion's window operators.
+pub fn window_functions(node: &Node) -> &[Arc<dyn WindowExpr>] {
+    let streaming = node.downcast_ref::<BoundedWindowAggExec>().map(|it| it.window_expr());
+    streaming.or(node.downcast_ref::<WindowAggExec>().map(|it| it.window_expr())).unwrap_or_default()
+}
+
+/// The [`TIE_KEYS`] of a window operator.
+fn tie_keys(node: &Node) -> Result<Vec<PhysicalSortExpr>> {
+    let mut keys = Vec::new();
+    for argument in window_functions(node).iter().flat_map(|it| it.expressions()) {
+        argument.apply(|term| {
+            let call = term.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == TIE_KEYS);
+            keys.extend(call.iter().flat_map(|it| &it.args()[1..]).cloned().map(PhysicalSortExpr::new_default));
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(keys)
+}
+
 fn with_sorted_inputs(node: Node) -> Result<Node> {
+    let further = tie_keys(&node)?;
+    let orders = required_orders(&node).map(|own| LexOrdering::new(own.into_iter().flatten().chain(further.clone())));
     let sorted = |(input, order): (&Node, Option<LexOrdering>)| match order {
         Some(order) if input.output_ordering() != Some(&order) => Arc::new(SortExec::new(order, input.clone())),
         _ => input.clone(),
     };
-    let inputs = node.children().into_iter().zip(required_orders(&node)).map(sorted).collect();
+    let inputs = node.children().into_iter().zip(orders).map(sorted).collect();
     replace_children_if_necessary(node, inputs)
 }
 

@@ -8,9 +8,11 @@ use super::{
     columns,
     needed::{self, Places, column_at, needed_of},
     order::{
-        BY_POSITION, ORDERED_AGGREGATES, depends_on_ties, has_own_order, is_ordered, is_whole, shows_order, window_call,
+        BY_POSITION, ORDERED_AGGREGATES, depends_on_ties, has_own_order, is_ordered, is_whole, number, shows_order,
+        window_call,
     },
 };
+use crate::functions::with_tie_keys;
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,
@@ -21,7 +23,7 @@ use datafusion::{
         expr_rewriter::NamePreserver,
     },
 };
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 /// The plan's types must be resolved, and it must not be optimized yet, so that its copies are still equal.
 pub fn settle_in_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -38,7 +40,7 @@ fn chooses(node: &LogicalPlan) -> bool {
         // That of a correlated subquery has no effect, or is refused.
         LogicalPlan::Limit(it) => !is_ordered(&it.input) && node.all_out_ref_exprs().is_empty(),
         LogicalPlan::Window(it) => {
-            it.window_expr.iter().filter_map(window_call).any(|call| takes_keys(call, &it.input))
+            it.window_expr.iter().filter_map(window_call).any(|call| goes_by_arrival(call, is_ordered(&it.input)))
         }
         LogicalPlan::Aggregate(it) => it.aggr_expr.iter().any(shows_order),
         _ => false,
@@ -46,26 +48,42 @@ fn chooses(node: &LogicalPlan) -> bool {
     goes_by_order && node.exists(|it| Ok(matches!(it, LogicalPlan::TableScan(_)))).unwrap_or(true)
 }
 
-/// Whether the query gives these rows an order, by `ORDER BY` or as the elements of a list. A call without its own follows that.
-/// Lists order only their own elements, so they count only for a call that `may_see_one_list`.
-fn has_given_order(rows: &LogicalPlan, may_see_one_list: bool) -> bool {
+/// Whether these rows come in lists, as the elements of an `UNNEST` do. A call without an order of its own follows each list's.
+fn has_lists(rows: &LogicalPlan) -> bool {
     match rows {
-        LogicalPlan::Sort(_) => true,
-        LogicalPlan::Unnest(_) | LogicalPlan::Values(_) if may_see_one_list => true,
-        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) => false,
-        _ => rows.inputs().into_iter().any(|it| has_given_order(it, may_see_one_list)),
+        LogicalPlan::Unnest(_) | LogicalPlan::Values(_) => true,
+        LogicalPlan::Aggregate(_) | LogicalPlan::Join(_) | LogicalPlan::Distinct(_) | LogicalPlan::Sort(_) => false,
+        _ => rows.inputs().into_iter().any(has_lists),
     }
 }
 
-/// Whether the call's result depends on the order of rows that tie, and further keys change nothing else about it.
-fn takes_keys(call: &WindowFunction, rows: &LogicalPlan) -> bool {
+/// Puts whole lists in the order of the columns that they and the `needed` ones come from.
+fn with_sorted_lists(rows: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
+    if has_lists(&rows) {
+        let reader = rows.clone();
+        let sort = |input| needed_of(&input, &reader, needed).and_then(|it| with_sorted_lists(input, &it));
+        return rows.map_children(|input| sort(input).map(Transformed::yes)).data();
+    }
+    let (shown, (keyed, keys)) = (columns(&rows), with_sort_keys(&rows, needed)?);
+    if keys.is_empty() {
+        return Ok(rows);
+    }
+    project(shown, LogicalPlan::Sort(Sort { expr: keys, input: keyed.into(), fetch: None }))
+}
+
+/// Whether the call's result depends on the order of rows that tie, and that is open. An `ORDER BY` of a subquery settles it.
+fn goes_by_arrival(call: &WindowFunction, is_settled: bool) -> bool {
+    depends_on_ties(call) && (has_own_order(call) || !is_settled)
+}
+
+/// Whether the call [`goes_by_arrival`], and further keys in its `ORDER BY` change nothing else about it.
+fn takes_keys(call: &WindowFunction, is_settled: bool) -> bool {
     let (name, frame) = (call.fun.name(), &call.params.window_frame);
     let is_first_of_all = name == "first_value"
         && call.params.null_treatment != Some(NullTreatment::IgnoreNulls)
         && frame.start_bound.is_unbounded()
         && frame.end_bound == WindowFrameBound::CurrentRow;
-    depends_on_ties(call)
-        && (has_own_order(call) || !has_given_order(rows, !call.params.partition_by.is_empty()))
+    goes_by_arrival(call, is_settled)
         && (BY_POSITION.contains(&name) || frame.units == WindowFrameUnits::Rows || is_whole(frame) || is_first_of_all)
 }
 
@@ -100,18 +118,70 @@ fn with_keys(rows: &LogicalPlan, needed: &Places) -> Result<(LogicalPlan, Places
     }
 }
 
-/// Makes an operator that [`chooses`] go by the `needed` columns of its input.
-fn settle(node: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
-    let (rows, mut keys) = with_keys(node.inputs()[0], needed)?;
+fn with_sort_keys(rows: &LogicalPlan, needed: &Places) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    let (rows, mut keys) = with_keys(rows, needed)?;
     keys.retain(|place| !rows.schema().field(*place).data_type().is_null());
     let keys: Vec<_> = keys.into_iter().map(|place| column_at(&rows, place).sort(true, true)).collect();
-    if keys.is_empty() {
-        return Ok(node);
-    }
+    Ok((rows, keys))
+}
+
+/// Whether an operator has a call that shows the order of its input, and has no order of its own.
+fn follows_input(node: &LogicalPlan) -> bool {
+    let follows = |term: &Expr| {
+        Ok(match term {
+            Expr::WindowFunction(call) => depends_on_ties(call) && !has_own_order(call),
+            Expr::AggregateFunction(call) => {
+                shows_order(term) && !call.params.distinct && call.params.order_by.is_empty()
+            }
+            _ => false,
+        })
+    };
+    matches!(node, LogicalPlan::Limit(_)) || node.expressions().iter().any(|it| it.exists(follows).unwrap_or(true))
+}
+
+/// Makes an operator that [`chooses`] go by the `needed` columns of its input.
+fn settle(node: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
+    let (rows, keys) = match node.inputs()[0] {
+        lists if has_lists(lists) && !is_ordered(lists) && follows_input(&node) => {
+            let (rows, position) = number(with_sorted_lists(lists.clone(), needed)?, "(place in lists)")?;
+            (rows, vec![position])
+        }
+        rows => with_sort_keys(rows, needed)?,
+    };
+    let is_settled = is_ordered(node.inputs()[0]);
+    if keys.is_empty() { Ok(node) } else { with_further_keys(node, rows, keys, is_settled) }
+}
+
+/// Lets a window that has partitions but no order keep that of a subquery or a list. Sorting by the partitions would lose it.
+pub fn keep_order_in_partitions(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let loses_order = |call: &WindowFunction| {
+        depends_on_ties(call) && !has_own_order(call) && call.params.partition_by.iter().any(Expr::any_column_refs)
+    };
+    let keep = |node: LogicalPlan| match &node {
+        LogicalPlan::Window(it)
+            if it.window_expr.iter().filter_map(window_call).any(loses_order)
+                && (is_ordered(&it.input) || has_lists(&it.input))
+                && node.all_out_ref_exprs().is_empty() =>
+        {
+            let (rows, position) = number((*it.input).clone(), "(place in input)")?;
+            with_further_keys(node, rows, vec![position], false).map(Transformed::yes)
+        }
+        _ => Ok(Transformed::no(node)),
+    };
+    plan.transform_up_with_subqueries(keep).data()
+}
+
+/// Puts the operator above `rows`, and adds `keys` to its orders. `is_settled` leaves out the calls that have none of their own.
+fn with_further_keys(
+    node: LogicalPlan,
+    rows: LogicalPlan,
+    keys: Vec<SortExpr>,
+    is_settled: bool,
+) -> Result<LogicalPlan> {
     let (shown, names) = (columns(&node), NamePreserver::new(&node));
     let with_more_keys = |expr: Expr| {
         let name = names.save(&expr);
-        expr.transform_down(|term| Ok(extend_order(term, &keys, &rows))).data().map(|expr| name.restore(expr))
+        expr.transform_down(|term| Ok(extend_order(term, &keys, is_settled))).data().map(|expr| name.restore(expr))
     };
     let settled = match node {
         LogicalPlan::Sort(it) => LogicalPlan::Sort(Sort { expr: [it.expr, keys].concat(), input: rows.into(), ..it }),
@@ -123,7 +193,7 @@ fn settle(node: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
             let calls = it.window_expr.into_iter().map(with_more_keys).collect::<Result<Vec<_>>>()?;
             // All calls of one operator must have the same order.
             let (longer, others): (Vec<_>, Vec<_>) =
-                calls.into_iter().partition(|it| window_call(it).is_some_and(|call| takes_keys(call, &rows)));
+                calls.into_iter().partition(|it| window_call(it).is_some_and(|call| takes_keys(call, is_settled)));
             let mut operators = [others, longer].into_iter().filter(|calls| !calls.is_empty());
             operators.try_fold(rows, |rows, calls| Window::try_new(calls, rows.into()).map(LogicalPlan::Window))?
         }
@@ -137,13 +207,22 @@ fn settle(node: LogicalPlan, needed: &Places) -> Result<LogicalPlan> {
 }
 
 /// Adds `keys` to the order of a window function or an aggregate that needs them.
-fn extend_order(mut term: Expr, keys: &[SortExpr], rows: &LogicalPlan) -> Transformed<Expr> {
+fn extend_order(mut term: Expr, keys: &[SortExpr], is_settled: bool) -> Transformed<Expr> {
     let order = match &mut term {
-        Expr::WindowFunction(call) if takes_keys(call, rows) => &mut call.params.order_by,
+        Expr::WindowFunction(call) if takes_keys(call, is_settled) => &mut call.params.order_by,
+        // In its `ORDER BY`, the keys would narrow the frame.
+        Expr::WindowFunction(call) if goes_by_arrival(call, is_settled) && !call.params.distinct => {
+            for value in call.params.args.iter_mut().take(1) {
+                *value = with_tie_keys(
+                    [mem::take(value)].into_iter().chain(keys.iter().map(|it| it.expr.clone())).collect(),
+                );
+            }
+            return Transformed::yes(term);
+        }
         Expr::AggregateFunction(call)
             if ORDERED_AGGREGATES.contains(&call.func.name())
                 && !call.params.distinct
-                && !(call.params.order_by.is_empty() && has_given_order(rows, true)) =>
+                && !(call.params.order_by.is_empty() && is_settled) =>
         {
             &mut call.params.order_by
         }

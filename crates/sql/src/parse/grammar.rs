@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::{
     dialect::{Dialect, Precedence},
     keywords::Keyword,
     parser::{Parser, ParserError},
-    tokenizer::Token,
+    tokenizer::{Token, TokenWithSpan},
 };
 
 /// The call that `BETWEEN SYMMETRIC` is read as.
@@ -41,6 +41,39 @@ pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
         over: None,
         within_group: Vec::new(),
     })
+}
+
+/// Puts brackets around each key of a `ROLLUP` and its like that only starts with one, such as `(n / 10) * 10`. The parser would take
+/// that start for a list of keys.
+pub fn bracket_grouping_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is = |place: usize, keyword| matches!(&tokens[place].token, Token::Word(it) if it.keyword == keyword);
+    let opens_keys = |place: usize| {
+        place > 0 && (is(place - 1, Keyword::ROLLUP) || is(place - 1, Keyword::CUBE))
+            || place > 1 && is(place - 2, Keyword::GROUPING) && is(place - 1, Keyword::SETS)
+    };
+    // Each open bracket's place, and that of its current key if it lists keys.
+    let (mut open, mut last_closed, mut added) = (Vec::<(usize, Option<usize>)>::new(), None, Vec::new());
+    for (place, TokenWithSpan { token, .. }) in tokens.iter().enumerate() {
+        if let (Token::Comma | Token::RParen, Some((_, Some(key)))) = (token, open.last_mut()) {
+            if tokens[*key].token == Token::LParen && last_closed != Some((*key, place - 1)) {
+                added.extend([(*key, Token::LParen), (place, Token::RParen)]);
+            }
+            *key = place + 1;
+        }
+        match token {
+            Token::LParen => open.push((place, opens_keys(place).then_some(place + 1))),
+            Token::LBracket => open.push((place, None)),
+            Token::RParen | Token::RBracket => last_closed = open.pop().map(|(start, _)| (start, place)),
+            _ => {}
+        }
+    }
+    if added.is_empty() {
+        return tokens;
+    }
+    let added = added.into_iter().map(|(place, token)| (place, TokenWithSpan::wrap(token)));
+    let mut all: Vec<_> = added.chain(tokens.into_iter().enumerate()).collect();
+    all.sort_by_key(|(place, _)| *place);
+    all.into_iter().map(|(_, token)| token).collect()
 }
 
 /// Parses a prefix form of `TRIM`, `POSITION`, `CEILING` or `CASE`, or an escaped string. Returns `None`, without

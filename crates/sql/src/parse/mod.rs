@@ -133,7 +133,7 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     bounds::check_tokens(&tokens)?;
     crate::typing::nested::syntax::list_members(&mut tokens);
-    Ok(tokens)
+    Ok(grammar::bracket_grouping_keys(tokens))
 }
 
 fn is_string(token: &Token) -> bool {

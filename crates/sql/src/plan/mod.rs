@@ -15,7 +15,7 @@ use crate::{
     estimate::{Estimable, Obstacle, marks},
     functions::Library,
     optimizer::{
-        LogicalOptimizer, exact, first_rows, guards,
+        LogicalOptimizer, exact, first_rows, guards, inexact,
         joins::{self, KeyFilter, Lookups, Sizes},
         needed, physical, pitfalls, series_joins, subqueries, ties,
     },
@@ -29,10 +29,12 @@ use crate::{
     resolve::{
         catalog::{NameResolver, PlanSource},
         from_clause::{self, Relations},
+        implied_time::HiddenTimes,
         input_names,
         pg_catalog::{parameter_type, postgres_type},
         scopes::{self, Naming},
         views::{self, ViewPlans, listing},
+        with_names,
     },
     rewrite::{self, Now, aggregate_names, relations::DruidRelations},
     run::{
@@ -325,7 +327,7 @@ impl Planner {
     pub fn parsed_filter(&self, condition: ast::Expr, table: &TableSpec) -> Result<Filter> {
         let (condition, rows) = self.over_rows(condition, table)?;
         let (plan, _) = self.analyze(rows.filter(condition)?.build()?, None, Dialect::BATON)?;
-        let pushed = match self.simplify(plan)? {
+        let pushed = match self.simplify(exact::with_unchecked_decimals(plan)?)? {
             LogicalPlan::Filter(filter) => Translator(table).filter(&filter.predicate),
             _ => None,
         };
@@ -421,10 +423,14 @@ impl Planner {
         };
         if view.is_none() {
             parse::slips::check(&parsed.query)?;
+            if calendar.is_druids {
+                rewrite::timeseries::order_by_time(&mut parsed.query);
+            }
         }
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
+        with_names::keep_apart(&mut parsed.query);
         scopes::apply(&mut parsed.query, naming);
         let has_labels = from_clause::bracket(&mut parsed.query);
         let mut names = NameResolver {
@@ -443,7 +449,10 @@ impl Planner {
             let planned =
                 SqlToRel::new(&names).sql_statement_to_plan_with_context(Statement::Query(tree), &mut context);
             let Some(mut kept) = kept else { break planned? };
-            if !input_names::qualify(&mut kept, &relations)? {
+            // A stored view keeps its meaning, and Druid knows only the visible time.
+            let hidden_times =
+                if view.is_some() || calendar.is_druids { HiddenTimes::Ignored } else { HiddenTimes::Count };
+            if !input_names::qualify(&mut kept, &relations, hidden_times)? {
                 break planned?;
             }
             tree = kept;
@@ -464,10 +473,13 @@ impl Planner {
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
+        let keeps_longs = dialect.is_inserted && pushdown::corrects_unusual_values();
+        let plan = if keeps_longs { typing::stored::keep_longs_whole(plan)? } else { plan };
         let plan = typing::pass::convert(plan, dialect)?;
         let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
         let schema = result_schema(plan.schema(), kinds);
-        Ok((exact::expressions(plan, calendar)?, schema))
+        let plan = exact::expressions(plan, calendar)?;
+        Ok((if dialect.is_summary { exact::with_unchecked_decimals(plan)? } else { plan }, schema))
     }
 
     fn context(&self) -> OptimizerContext {
@@ -499,9 +511,9 @@ impl Planner {
         attempt: Attempt,
     ) -> Result<QueryPlan> {
         let (logical, schema) = self.analyze(logical, query.zone, query.dialect)?;
-        let logical = ties::settle_in_copies(with_types(logical, &schema)?)?;
+        let logical = ties::settle_in_copies(ties::keep_order_in_partitions(with_types(logical, &schema)?)?)?;
         let (logical, estimable) = if query.allows_estimate || marks::are_in(&logical)? {
-            let marked = self.optimizer.optimize(logical.clone(), false, &self.context())?;
+            let marked = self.optimizer.optimize(logical.clone(), Attempt::Shortcuts, &self.context())?;
             // Conditions that exclude each other leave no table to read, and so nothing to estimate.
             let estimable =
                 (!sources(&marked)?.is_empty()).then(|| Estimable::of(&marked, query.allows_estimate).map(Arc::new));
@@ -523,7 +535,8 @@ impl Planner {
                     false => Ok(plan),
                 };
                 let logical =
-                    self.optimizer.optimize(with_guards(logical, per_outer_row)?, per_outer_row, &self.context())?;
+                    self.optimizer.optimize(with_guards(logical, per_outer_row)?, attempt, &self.context())?;
+                let has_fence = inexact::has_fence(&logical)?;
                 if !views.is_empty() {
                     views::columns::require_present(&logical)?;
                 }
@@ -540,7 +553,7 @@ impl Planner {
                 let (logical, regroups) =
                     pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
                 let logical = exact::operators(crate::optimizer::guard_casts(needed::blank_below_unnests(logical)?)?)?;
-                (logical, regroups || may_need_guards)
+                (logical, regroups || may_need_guards || has_fence)
             }
         };
         let next_attempt = match takes_shortcuts && may_take_shortcuts {

@@ -179,8 +179,8 @@ pub struct Relations {
     naming: Naming,
     /// Set while a relation is handed back to DataFusion, which first offers it to this planner again.
     is_handing_back: AtomicBool,
-    /// The columns of each relation that has a label.
-    seen: Mutex<HashMap<String, Vec<Merged>>>,
+    /// The columns and the plan of each relation that has a label.
+    seen: Mutex<HashMap<String, (Vec<Merged>, LogicalPlan)>>,
 }
 
 impl Relations {
@@ -212,8 +212,14 @@ impl Relations {
     /// The columns of these items after a `FROM`, if they were noted.
     pub fn columns(&self, from: &[TableWithJoins]) -> Option<Vec<Merged>> {
         let seen = self.seen.lock().unwrap();
-        let items = from.iter().map(|from| seen.get(label(&from.relation)?).cloned());
+        let items = from.iter().map(|from| Some(seen.get(label(&from.relation)?)?.0.clone()));
         Some(items.collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    /// The plans that have those columns.
+    pub fn plans(&self, from: &[TableWithJoins]) -> Vec<LogicalPlan> {
+        let seen = self.seen.lock().unwrap();
+        from.iter().filter_map(|from| Some(seen.get(label(&from.relation)?)?.1.clone())).collect()
     }
 }
 
@@ -248,7 +254,7 @@ impl RelationPlanner for Relations {
                 Some(joins) => merged_columns(&joins.relation, &joins.joins, &plan)?,
                 None => unmerged_columns(&plan),
             };
-            self.seen.lock().unwrap().insert(label, columns);
+            self.seen.lock().unwrap().insert(label, (columns, plan.clone()));
         }
         let plan = if is_whole { forget_merged_columns(plan)? } else { plan };
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))

@@ -2,24 +2,47 @@
 
 use crate::{
     error::{flow, invalid},
+    optimizer::needed::Places,
     parse::walk,
     resolve::{
-        from_clause::Merged,
+        catalog::{PlanSource, SourceKind},
+        from_clause::{Merged, Relations},
         input_names::{is_of, reference},
     },
 };
-use baton_types::TIME;
+use baton_types::{TIME, shaping::Formula};
 use datafusion::{
     common::Column,
     error::{DataFusionError, Result},
-    sql::sqlparser::ast::{Expr, FunctionArgumentClause, FunctionArguments, Query, VisitMut, VisitorMut},
+    logical_expr::{Distinct, LogicalPlan},
+    sql::sqlparser::ast::{
+        Expr, FunctionArgumentClause, FunctionArguments, Query, TableWithJoins, Visit, VisitMut, VisitorMut,
+    },
 };
 use std::ops::ControlFlow;
 
+/// Whether the time of a table counts although a subquery does not select it. A call that could mean it is then refused.
+#[derive(Clone, Copy)]
+pub enum HiddenTimes {
+    Count,
+    Ignored,
+}
+
+impl HiddenTimes {
+    /// The plans in which to look for them.
+    pub fn among(self, relations: &Relations, from: &[TableWithJoins]) -> Vec<LogicalPlan> {
+        match self {
+            Self::Count => relations.plans(from),
+            Self::Ignored => Vec::new(),
+        }
+    }
+}
+
 /// Names the table in the calls of one clause of a `SELECT` with these `inputs`. Returns whether there were any.
-pub fn qualify(clause: &mut impl VisitMut, inputs: &[Merged]) -> Result<bool> {
-    let mut calls = Calls { inputs, subqueries: 0, has_changed: false };
-    if calls.named(TIME).count() < 2 {
+/// `plans` are those of [`HiddenTimes::among`].
+pub fn qualify(clause: &mut impl VisitMut, inputs: &[Merged], plans: &[LogicalPlan]) -> Result<bool> {
+    let mut calls = Calls { inputs, plans, subqueries: 0, has_changed: false };
+    if calls.named(TIME).next().is_none() {
         return Ok(false);
     }
     walk::visit_mut(clause, &mut calls).break_value().map_or(Ok(calls.has_changed), Err)
@@ -31,8 +54,40 @@ fn is_implied(time: &Expr) -> bool {
     matches!(&**once, Expr::Nested(twice) if matches!(&**twice, Expr::Identifier(name) if name.value == TIME))
 }
 
+/// Whether any of these columns is computed from single rows of a table whose rows have times of their own.
+fn has_own_time(rows: &LogicalPlan, places: &Places) -> bool {
+    let own: Vec<_> = places.iter().map(|place| Column::from(rows.schema().qualified_field(*place))).collect();
+    let read: Vec<_> = match rows {
+        _ if places.is_empty() => return false,
+        LogicalPlan::TableScan(scan) => {
+            let Some(source) = PlanSource::of(scan) else { return false };
+            let SourceKind::Table(table) = &source.origin else { return false };
+            let is_fixed = |it: &Formula| it.column.as_deref() == Some(TIME) && it.operands().is_empty();
+            return table.has_time() && !table.formulas.iter().any(is_fixed);
+        }
+        LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)) => return false,
+        LogicalPlan::Subquery(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            return rows.inputs().into_iter().any(|input| has_own_time(input, places));
+        }
+        LogicalPlan::Unnest(it) => {
+            return has_own_time(&it.input, &places.iter().map(|place| it.dependency_indices[*place]).collect());
+        }
+        LogicalPlan::Projection(it) => places.iter().flat_map(|place| it.expr[*place].column_refs()).collect(),
+        LogicalPlan::Distinct(Distinct::On(it)) => {
+            places.iter().flat_map(|place| it.select_expr[*place].column_refs()).collect()
+        }
+        _ => own.iter().collect(),
+    };
+    rows.inputs().into_iter().any(|input| has_own_time(input, &places_in(input, &read)))
+}
+
+fn places_in(rows: &LogicalPlan, columns: &[&Column]) -> Places {
+    columns.iter().filter_map(|it| rows.schema().maybe_index_of_column(it)).collect()
+}
+
 struct Calls<'a> {
     inputs: &'a [Merged],
+    plans: &'a [LogicalPlan],
     /// How many subqueries enclose the place that is being visited.
     subqueries: usize,
     has_changed: bool,
@@ -41,6 +96,32 @@ struct Calls<'a> {
 impl Calls<'_> {
     fn named(&self, name: &str) -> impl Iterator<Item = &Column> {
         self.inputs.iter().map(|merged| &merged[0]).filter(move |column| column.name == name)
+    }
+
+    /// Refuses a value that owes nothing to the relation of the only visible `time`, and has a hidden time.
+    fn refuse_hidden_time(&self, value: &impl Visit, time: &Column) -> Result<()> {
+        let mut read = Vec::new();
+        _ = walk::visit_expressions(value, |term| {
+            let columns = self.inputs.iter().flatten();
+            match term {
+                Expr::Identifier(name) => read.extend(columns.filter(|it| it.name == name.value)),
+                Expr::CompoundIdentifier(parts) if let [.., table, name] = &parts[..] => {
+                    let is_named = |it: &Column| it.name == name.value && is_of(it, &table.value);
+                    read.extend(self.inputs.iter().filter(|merged| merged.iter().any(is_named)).flatten())
+                }
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        if read.iter().all(|it| it.relation != time.relation)
+            && self.plans.iter().any(|rows| has_own_time(rows, &places_in(rows, &read)))
+        {
+            return Err(invalid(
+                "the value of EARLIEST or LATEST comes from a subquery or a view that leaves out its __time; select that \
+                 there too, or go by the other table's with EARLIEST_BY(x, __time) or LATEST_BY(x, __time)",
+            ));
+        }
+        Ok(())
     }
 }
 
@@ -63,6 +144,9 @@ impl VisitorMut for Calls<'_> {
         let [FunctionArgumentClause::OrderBy(order)] = &mut list.clauses[..] else { return ControlFlow::Continue(()) };
         let Some(order) = order.first_mut().filter(|it| is_implied(&it.expr)) else { return ControlFlow::Continue(()) };
         let mut times: Vec<_> = self.named(TIME).collect();
+        if let [only] = times[..] {
+            return flow(self.refuse_hidden_time(&list.args, only));
+        }
         _ = walk::visit_expressions(&list.args, |term| {
             match term {
                 Expr::Identifier(name) => {

@@ -11,7 +11,7 @@ use crate::{
     resolve::{
         ambiguous,
         from_clause::{self, Merged, Relations},
-        implied_time,
+        implied_time::{self, HiddenTimes},
     },
 };
 use datafusion::{
@@ -25,8 +25,8 @@ use datafusion::{
 use std::{iter, mem, ops::ControlFlow, slice};
 
 /// Qualifies names by the columns that `relations` saw when `query` was last planned. Returns whether it changed any.
-pub fn qualify(query: &mut Query, relations: &Relations) -> Result<bool> {
-    let mut qualifier = Qualifier { relations, has_changed: false };
+pub fn qualify(query: &mut Query, relations: &Relations, hidden_times: HiddenTimes) -> Result<bool> {
+    let mut qualifier = Qualifier { relations, hidden_times, has_changed: false };
     match walk::visit_mut(query, &mut qualifier) {
         ControlFlow::Break(stopped) => stopped.map(|()| true),
         ControlFlow::Continue(()) => Ok(qualifier.has_changed),
@@ -39,6 +39,7 @@ pub fn is_aggregate(expr: &Expr) -> bool {
 
 struct Qualifier<'a> {
     relations: &'a Relations,
+    hidden_times: HiddenTimes,
     has_changed: bool,
 }
 
@@ -54,9 +55,10 @@ impl Qualifier<'_> {
     }
 
     fn qualify_select(&mut self, select: &mut Select, inputs: &[Merged]) -> Result<()> {
-        self.has_changed |= implied_time::qualify(&mut select.projection, inputs)?;
-        self.has_changed |= implied_time::qualify(&mut select.having, inputs)?;
-        self.has_changed |= implied_time::qualify(&mut select.qualify, inputs)?;
+        let plans = self.hidden_times.among(self.relations, &select.from);
+        self.has_changed |= implied_time::qualify(&mut select.projection, inputs, &plans)?;
+        self.has_changed |= implied_time::qualify(&mut select.having, inputs, &plans)?;
+        self.has_changed |= implied_time::qualify(&mut select.qualify, inputs, &plans)?;
         self.replace(&mut select.projection, |name, _| shared(inputs, name))?;
         self.replace(&mut select.selection, |name, _| shared(inputs, name))?;
         self.replace(&mut select.named_window, |name, _| shared(inputs, name))?;
@@ -154,7 +156,8 @@ impl VisitorMut for Qualifier<'_> {
         let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by else {
             return ControlFlow::Continue(());
         };
-        flow(implied_time::qualify(keys, &inputs).map(|found| self.has_changed |= found)).map_break(Err)?;
+        let plans = self.hidden_times.among(self.relations, &select.from);
+        flow(implied_time::qualify(keys, &inputs, &plans).map(|found| self.has_changed |= found)).map_break(Err)?;
         let items = &select.projection;
         let qualify = |key: &mut OrderByExpr| match key.expr {
             Expr::Identifier(_) => self.replace(key, |name, _| Ok(sort_key(items, &inputs, name))),

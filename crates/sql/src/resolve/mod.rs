@@ -3,9 +3,10 @@
 pub mod ambiguous;
 pub mod catalog;
 pub mod from_clause;
-mod implied_time;
+pub mod implied_time;
 mod information;
 pub mod input_names;
 pub mod pg_catalog;
 pub mod scopes;
 pub mod views;
+pub mod with_names;

@@ -6,6 +6,7 @@ use crate::{
     error::{invalid, unsupported},
     functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP},
     parse::{grammar, walk},
+    typing::nested,
 };
 use datafusion::{
     error::Result,
@@ -176,6 +177,14 @@ impl Rewriter<'_> {
                 }
                 _ => {}
             },
+            // In Druid, a multi-value string that is null has the one value null.
+            (name @ ("mv_contains" | "mv_overlap"), [values, sought])
+                if self.calendar.is_druids && has_null(sought) =>
+            {
+                let only_null = nested::syntax::array(vec![Expr::value(ast::Value::Null)]);
+                let form = format!("{name}($1, $2) OR $1 IS NULL AND {name}($3, $2)");
+                return self.expand(&form, [take(values), take(sought), only_null]);
+            }
             ("date", [time]) => return self.cast(CastKind::Cast, take(time), DataType::Date),
             ("timestampadd" | "timestampdiff", [first, ..]) => {
                 if let Expr::Identifier(unit) = first {
@@ -221,6 +230,14 @@ impl Rewriter<'_> {
         }
         Ok(expanded)
     }
+}
+
+fn has_null(value: &Expr) -> bool {
+    let find = |term: &Expr| match term {
+        Expr::Value(literal) if literal.value == ast::Value::Null => ControlFlow::Break(()),
+        _ => ControlFlow::Continue(()),
+    };
+    walk::visit_expressions(value, find).is_break()
 }
 
 /// Whether a replacement has two digits after a `$`.

@@ -4,7 +4,9 @@ use super::{Rewriter, is_string, string, text};
 use crate::{
     Parameter,
     error::{invalid, unsupported},
+    functions::conversion::{FIT_DECIMAL, TRY_FIT_DECIMAL},
     parse::grammar,
+    pushdown::corrects_unusual_values,
 };
 use datafusion::{
     error::Result,
@@ -58,8 +60,14 @@ impl Rewriter<'_> {
             .filter(|_| !self.calendar.is_druids)
             .map(|it| it.split(',').collect::<Vec<_>>());
         let form = match (name.as_str(), nearest, sizes.as_deref()) {
-            ("DECIMAL" | "NUMERIC", _, Some([_])) => format!("round({form}, 0)"),
-            ("DECIMAL" | "NUMERIC", _, Some([_, scale])) => format!("round({form}, {scale})"),
+            ("DECIMAL" | "NUMERIC", _, Some([precision, scale @ ..])) => {
+                let scale = scale.first().unwrap_or(&"0");
+                let fit = if cast == "CAST" { FIT_DECIMAL } else { TRY_FIT_DECIMAL };
+                match corrects_unusual_values() {
+                    true => format!("{fit}(round({form}, {scale}), {precision}, {scale})"),
+                    false => format!("round({form}, {scale})"),
+                }
+            }
             (_, "VARCHAR", Some([length])) if length.parse::<u32>().is_ok() => format!("left({form}, {length})"),
             (_, "TIMESTAMP(3)", Some([places @ ("0" | "1" | "2")])) => {
                 let (half, period) = match *places {

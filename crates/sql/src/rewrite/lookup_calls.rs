@@ -81,6 +81,9 @@ impl Pairs {
         // Druid's keys are strings, and it looks a number up by its digits.
         let key = match (key.get_type(rows.schema())?, self.source.schema.field(self.key).data_type()) {
             (given, wanted) if given == *wanted => key,
+            (given, _) if crate::typing::element_of(&given).is_some() => {
+                return Err(invalid("LOOKUP takes no array; write CROSS JOIN UNNEST(...) AS u(x), and look x up"));
+            }
             (_, DataType::Utf8) => cast(key, DataType::Utf8),
             (DataType::Utf8, DataType::Int64) => try_cast(key, DataType::Int64),
             // As doubles, several large keys would be equal.

@@ -15,6 +15,7 @@ mod series;
 mod sketches;
 mod sort_keys;
 mod templates;
+pub mod timeseries;
 mod tuples;
 mod zones;
 
@@ -40,7 +41,7 @@ use datafusion::{
         FunctionArguments, Query, Select, UnaryOperator, VisitMut, VisitorMut,
     },
 };
-use operators::{balance, compared, is_operation, mark_pipes, operands, spell_out_like, tested};
+use operators::{balance, compared, is_operation, mark_pipes, operands, spell_out_like};
 use output::{column, fetch_as_limit, name_columns, order_by_places, require_known_repeats};
 use std::{mem, ops::ControlFlow};
 
@@ -120,7 +121,7 @@ impl VisitorMut for Rewriter<'_> {
         spell_out_like(expr);
         flow(self.rewrite_zone(expr))?;
         flow(self.rewrite_symmetric(expr))?;
-        tested(expr).into_iter().for_each(mark_pipes);
+        mark_pipes(expr);
         flow(self.rewrite_tuples(expr))?;
         balance(expr);
         Self::rewrite_intervals(expr);

@@ -1,6 +1,7 @@
 //! Finds the operands of operators, and gives operators the forms that the later stages expect.
 
 use super::{patterns, take};
+use crate::typing::operands::PIPES_BEFORE_TEST;
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr};
 use std::mem;
 
@@ -36,7 +37,7 @@ pub(super) fn compared(expr: &mut Expr) -> Vec<&mut Expr> {
 }
 
 /// The operands of any condition that tests values.
-pub(super) fn tested(expr: &mut Expr) -> Vec<&mut Expr> {
+fn tested(expr: &mut Expr) -> Vec<&mut Expr> {
     let is_match = matches!(expr, Expr::BinaryOp { op, .. } if patterns::Operator::of(op).is_some());
     match (expr, is_match) {
         (Expr::BinaryOp { left, right, .. }, true) => vec![left, right],
@@ -47,14 +48,15 @@ pub(super) fn tested(expr: &mut Expr) -> Vec<&mut Expr> {
     }
 }
 
-/// Marks each `||` that is not in brackets as a custom operator, which takes no boolean. Whoever writes
+/// Marks each `||` that a condition tests without brackets as a custom operator, which takes no boolean. Whoever writes
 /// `name = 'a' || is_test` means `OR`.
-pub(super) fn mark_pipes(expr: &mut Expr) {
-    let mut open = vec![expr];
+pub(super) fn mark_pipes(condition: &mut Expr) {
+    let mark = if matches!(condition, Expr::IsNull(_) | Expr::IsNotNull(_)) { PIPES_BEFORE_TEST } else { "||" };
+    let mut open = tested(condition);
     while let Some(expr) = open.pop() {
         let Expr::BinaryOp { left, op, right } = expr else { continue };
         if *op == BinaryOperator::StringConcat {
-            *op = BinaryOperator::Custom(op.to_string());
+            *op = BinaryOperator::Custom(mark.into());
         }
         open.extend([&mut **left, right]);
     }

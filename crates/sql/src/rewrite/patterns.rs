@@ -3,14 +3,20 @@
 use super::{Rewriter, string, text};
 use crate::{
     error::{invalid, unsupported},
-    functions::regexp,
+    functions::{
+        POSTGRES_CLASSES, POSTGRES_EXTRACT, POSTGRES_REPLACE,
+        postgres_match::{has_group, is_as_in_java},
+        regexp,
+    },
+    parse::grammar,
+    pushdown::{corrects_unusual_values, has_functions_of_0_4_1},
 };
 use datafusion::{
     error::Result,
     sql::sqlparser::ast::{BinaryOperator, Expr},
 };
 use regex_syntax::ast::{AssertionKind, Ast, ClassSetItem, Visitor, parse::Parser, visit};
-use std::{convert::identity, ops::Range};
+use std::ops::Range;
 
 /// A longer pattern, or one that spells out more texts, stays a regular expression.
 const MAX_PLAIN_BYTES: usize = 1 << 10;
@@ -30,22 +36,6 @@ const NAMED_CLASSES: [(&str, &str); 10] = [
     ("space", r"\s"),
     ("upper", r"\p{Uppercase}"),
     ("word", r"\w"),
-];
-
-/// Each kind of character that those classes tell apart, and one of that kind. A character is of the first kind that has it.
-/// A search whose value has only these beyond ASCII needs far smaller classes.
-const STAND_INS: [(&str, &str); 11] = [
-    (r"\p{Uppercase}", "Ä"),
-    (r"\p{Lowercase}", "ä"),
-    (r"\p{Alphabetic}", "\u{5D0}"),
-    (r"\d", "\u{660}"),
-    (r"\w", "\u{300}"),
-    (r"[\s&&\p{Cc}]", "\u{85}"),
-    (r"[\p{Zl}\p{Zp}]", "\u{2028}"),
-    (r"\s", "\u{A0}"),
-    (r"\p{Cc}", "\u{84}"),
-    (r"\p{Cn}", "\u{378}"),
-    (r"\S", "¡"),
 ];
 
 #[derive(Clone, Copy)]
@@ -83,16 +73,7 @@ impl Rewriter<'_> {
         let case = if operator.ignores_case { "i" } else { "" };
         let flags = format!("{case}{}", if text(&pattern).is_none_or(has_wildcard) { "s" } else { "" });
         let flagged = if flags.is_empty() { "$2".into() } else { format!("concat('(?{flags})', $2)") };
-        let (value, pattern) = match text(&pattern).filter(|it| needs_stand_ins(it)) {
-            Some(written) => {
-                let kept: String = [r"\x00-\x7F"].into_iter().chain(STAND_INS.map(|(_, it)| it)).collect();
-                let replace =
-                    |form, (kind, stand_in)| format!("regexp_replace({form}, '[{kind}&&[^{kept}]]', '{stand_in}')");
-                let value = self.expand(&STAND_INS.into_iter().fold("$1".to_owned(), replace), [value])?;
-                (value, string(with_classes(written, |wide| format!("[{wide}&&[{kept}]]"))))
-            }
-            None => (value, self.with_unicode_classes(pattern)?),
-        };
+        let pattern = with_unicode_classes(pattern);
         self.expand(&format!("{not}regexp_like($1, {flagged})"), [value, pattern])
     }
 
@@ -103,8 +84,9 @@ impl Rewriter<'_> {
             return Err(invalid("SUBSTRING would take this number in quotes for a pattern; leave out the quotes"));
         }
         let group = u8::from(Parser::new().parse(pattern).is_ok_and(|it| has_group(&it)));
-        let pattern = self.with_unicode_classes(string(format!("(?s){pattern}")))?;
-        self.expand(&format!("regexp_extract($1, $2, {group})"), [value, pattern])
+        let pattern = with_unicode_classes(string(format!("(?s){pattern}")));
+        let function = if needs_postgres_rules(&pattern, "s") { POSTGRES_EXTRACT } else { "regexp_extract" };
+        self.expand(&format!("{function}($1, $2, {group})"), [value, pattern])
     }
 
     /// PostgreSQL's `REGEXP_REPLACE(value, pattern, replacement, 'g')`. `literals` are its last two arguments.
@@ -128,23 +110,26 @@ impl Rewriter<'_> {
                 _ => ours.push(character),
             }
         }
-        let pattern = self.with_unicode_classes(pattern)?;
-        self.expand(&format!("regexp_replace($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
+        let pattern = with_unicode_classes(pattern);
+        let function = if needs_postgres_rules(&pattern, flags) { POSTGRES_REPLACE } else { "regexp_replace" };
+        self.expand(&format!("{function}($1, concat('(?{flags})', $2), $3)"), [value, pattern, string(ours)])
     }
+}
 
-    fn with_unicode_classes(&mut self, pattern: Expr) -> Result<Expr> {
-        if let Some(written) = text(&pattern) {
-            let wide = with_classes(written, identity);
-            if wide != written && regexp::compiles(written) && !regexp::compiles(&wide) {
-                return Err(invalid(
-                    "the regular expression repeats a named class too often; write + or * for the count",
-                ));
-            }
-            return Ok(string(wide));
-        }
-        let replace = |form, (named, wide): (String, String)| format!("replace({form}, '{named}', '{wide}')");
-        self.expand(&wide_classes().fold("$1".to_owned(), replace), [pattern])
+fn with_unicode_classes(pattern: Expr) -> Expr {
+    if let Some(written) = text(&pattern) {
+        let wide = with_classes(written);
+        // Until an upgrade is finished, a pattern keeps the classes of ASCII if 0.4.0 would refuse it with the others.
+        let is_refused = !has_functions_of_0_4_1() && wide != written && !regexp::compiles_in_0_4(&wide);
+        return if is_refused { pattern } else { string(wide) };
     }
+    if corrects_unusual_values() { grammar::call(POSTGRES_CLASSES, [pattern]) } else { pattern }
+}
+
+/// Java's functions stay wherever they give the same result, since they are faster and summaries are found by them.
+fn needs_postgres_rules(pattern: &Expr, flags: &str) -> bool {
+    let is_alike = |pattern: String| regexp::is_quick_to_read(&pattern) && is_as_in_java(&pattern);
+    corrects_unusual_values() && !text(pattern).is_some_and(|it| is_alike(format!("(?{flags}){it}")))
 }
 
 /// Each of [`NAMED_CLASSES`] and its opposite, as it is written and as it is meant.
@@ -154,15 +139,8 @@ fn wide_classes() -> impl Iterator<Item = (String, String)> {
         .flat_map(|(name, members)| ["", "^"].map(|not| (format!("[:{not}{name}:]"), format!("[{not}{members}]"))))
 }
 
-/// Whether the pattern is too large with Unicode's classes, and tells characters beyond ASCII apart only by those.
-fn needs_stand_ins(pattern: &str) -> bool {
-    let wide = with_classes(pattern, identity);
-    let names_others = !pattern.is_ascii() || [r"\p", r"\P", r"\x", r"\u", r"\U"].iter().any(|it| pattern.contains(it));
-    wide != pattern && !names_others && !regexp::compiles(&wide)
-}
-
-/// The pattern with each named class replaced by what `write` makes of Unicode's.
-fn with_classes(pattern: &str, write: impl Fn(String) -> String) -> String {
+/// The pattern with each named class replaced by Unicode's.
+pub fn with_classes(pattern: &str) -> String {
     struct Found(Vec<Range<usize>>);
     impl Visitor for Found {
         type Output = Vec<Range<usize>>;
@@ -184,21 +162,11 @@ fn with_classes(pattern: &str, write: impl Fn(String) -> String) -> String {
     let (mut written, mut rest) = (String::new(), 0);
     for place in found {
         if let Some((_, wide)) = wide_classes().find(|(named, _)| pattern[place.clone()] == *named) {
-            written.extend([&pattern[rest..place.start], &write(wide)]);
+            written.extend([&pattern[rest..place.start], &wide]);
             rest = place.end;
         }
     }
     written + &pattern[rest..]
-}
-
-fn has_group(pattern: &Ast) -> bool {
-    match pattern {
-        Ast::Group(it) => it.is_capturing() || has_group(&it.ast),
-        Ast::Repetition(it) => has_group(&it.ast),
-        Ast::Alternation(it) => it.asts.iter().any(has_group),
-        Ast::Concat(it) => it.asts.iter().any(has_group),
-        _ => false,
-    }
 }
 
 /// Whether a pattern has a dot that is not escaped.

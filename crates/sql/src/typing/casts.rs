@@ -9,9 +9,11 @@ use crate::{
         NAMED,
         conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
         time::{
-            CALENDAR_DAY, ROUND_DOWN, WALL_TIME, WITHOUT_ZONE, WRITTEN_CLOCK, WRITTEN_DAY, WRITTEN_MIDNIGHT, ZONED_TIME,
+            CALENDAR_DAY, ROUND_DOWN, TRY_MILLIS_TO_TIME, WALL_TIME, WITHOUT_ZONE, WRITTEN_CLOCK, WRITTEN_DAY,
+            WRITTEN_MIDNIGHT, ZONED_TIME,
         },
     },
+    pushdown::corrects_unusual_values,
     typing::nested::typed::Typed,
 };
 use baton_types::time_text::day_with_foreign_offset;
@@ -85,6 +87,7 @@ impl Calendar {
             (DayCount, Long) | (Time, Time) => value,
             _ if from == to => value,
             (DayCount, _) | (Double, Time) => via(Long, value)?,
+            (Long, Time) if kind == TryCast && corrects_unusual_values() => self.call(TRY_MILLIS_TO_TIME, vec![value]),
             (Long, Time) => self.call("millis_to_timestamp", vec![value]),
             (Text, Time) => self.call(by_kind(ROUND_DOWN, "time_parse"), vec![value]),
             (Time, Long) => self.call("timestamp_to_millis", vec![value]),

@@ -11,7 +11,12 @@ use super::{
 };
 use crate::{
     error::{invalid, unsupported},
-    functions::{CHECKED, NAMED, calendar::Length, time::INTERVAL_PART},
+    functions::{
+        CHECKED, NAMED,
+        calendar::Length,
+        time::{INTERVAL_PART, POSTGRES_INTERVAL_PART},
+    },
+    pushdown::corrects_unusual_values,
 };
 use baton_types::time::{DAY, HOUR, MINUTE, SECOND};
 use datafusion::{
@@ -71,7 +76,8 @@ pub fn in_words(text: &str) -> Result<IntervalMonthDayNano> {
     Ok(interval)
 }
 
-fn by_arrow(text: &str) -> Result<IntervalMonthDayNano> {
+/// Reads a text as [`INTERVAL_PART`] does. Stored expressions call that, so the results must not change.
+pub fn by_arrow(text: &str) -> Result<IntervalMonthDayNano> {
     let text = &clock_in_words(text).unwrap_or_else(|| text.into());
     let mut interval = parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second))?;
     if text.contains('.') {
@@ -99,9 +105,13 @@ pub(super) fn of_text(text: Expr) -> Expr {
     marker(OF_TEXT.into(), Interval, vec![text])
 }
 
-/// The body of [`INTERVAL_PART`]. Stored expressions call it, so its results must not change.
-pub fn part_of_text(text: &str, part: &str) -> Result<i64> {
-    let interval = by_arrow(text)?;
+fn part_of_text(text: &Expr, part: &str) -> Expr {
+    let function = if corrects_unusual_values() { POSTGRES_INTERVAL_PART } else { INTERVAL_PART };
+    Calendar::UTC.call(function, vec![text.clone(), lit(part)])
+}
+
+/// The part of an interval that has this [name](Part::name).
+pub fn named_part(interval: IntervalMonthDayNano, part: &str) -> Result<i64> {
     match Part::ALL.into_iter().find(|it| it.name() == part) {
         Some(part) => Ok(part.of(interval, 1)),
         None if interval.months == 0 => Ok(Part::Fixed.of(interval, 1)),
@@ -243,7 +253,7 @@ impl Part {
                 case
             }
             (.., Expr::ScalarFunction(call)) if call.name() == OF_TEXT => {
-                Calendar::UTC.call(INTERVAL_PART, vec![call.args[0].clone(), lit(self.name())]) * lit(sign)
+                part_of_text(&call.args[0], self.name()) * lit(sign)
             }
             (Self::Months, Days | Duration | Null, _) | (Self::Days, Duration | Null, _) => lit(0_i64),
             (Self::Fixed, ..) | (Self::Exact, Duration | Null, _) => fixed(),
@@ -318,7 +328,7 @@ pub fn lower(expr: Expr) -> Result<Expr> {
     Ok(match &expr {
         Expr::ScalarFunction(call) if call.name() == OF_TEXT => {
             let time = |millis| Calendar::UTC.call("millis_to_timestamp", vec![millis]);
-            time(Calendar::UTC.call(INTERVAL_PART, vec![call.args[0].clone(), lit("whole")])) - time(lit(0_i64))
+            time(part_of_text(&call.args[0], "whole")) - time(lit(0_i64))
         }
         _ if spelled(&expr).is_some() => lit(ScalarValue::DurationMillisecond(Some(fixed(length(&expr)?)?))),
         _ if let Some((length, count)) = as_multiple(&expr) => {

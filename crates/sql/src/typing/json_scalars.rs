@@ -31,10 +31,7 @@ pub fn compare(mut term: Expr, scope: Scope) -> Result<Expr> {
     if !has_functions_of_0_4_1() {
         return Ok(term);
     }
-    let is_json = |value: &Expr| {
-        scope.subtype(value) == Subtype::JsonScalar
-            || matches!(value, Expr::ScalarFunction(it) if it.name() == SCALAR_OF_SORT_KEY)
-    };
+    let is_json = |value: &Expr| scope.subtype(value) == Subtype::JsonScalar;
     let (op, value, others, subquery): (_, &mut Expr, Vec<&mut Expr>, _) = match &mut term {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => (*op, left, vec![right], None),
         Expr::Case(Case { expr: Some(value), when_then_expr: branches, .. }) => {

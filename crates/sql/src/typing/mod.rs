@@ -25,6 +25,7 @@ pub mod operands;
 pub mod parameters;
 pub mod pass;
 mod series;
+pub mod stored;
 pub mod strings;
 pub mod subtypes;
 mod types;

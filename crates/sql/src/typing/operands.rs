@@ -35,6 +35,9 @@ use std::{mem, sync::Arc};
 const NUMERIC_SCALARS: &str = "abs acos asin atan atan2 cbrt ceil cos cot degrees exp floor ln log log10 log2 logarithm \
     power radians round signum sin sqrt tan trunc";
 
+/// Marks a `||` before `IS NULL`. If a string comes first there, it cannot be meant as `OR`.
+pub const PIPES_BEFORE_TEST: &str = "|| ";
+
 impl ExprPlanner for Calendar {
     fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
         let op = match raw.op {
@@ -53,7 +56,9 @@ impl ExprPlanner for Calendar {
             BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
                 let kinds = [&raw.left, &raw.right].map(|it| Type::of_expr(it, schema));
                 let is_of_text = (raw.op == BinaryOperator::StringConcat || self.is_druids) && kinds.contains(&Text);
-                if kinds.contains(&Boolean) && !is_of_text {
+                let starts_with_text =
+                    matches!(&raw.op, BinaryOperator::Custom(it) if it == PIPES_BEFORE_TEST) && kinds[0] == Text;
+                if kinds.contains(&Boolean) && !is_of_text && !starts_with_text {
                     return Err(invalid(
                         "|| joins strings; write OR to join conditions, or CONCAT for a boolean's text",
                     ));

@@ -3,7 +3,7 @@
 
 use super::{Type, element_of, is_spelled_out, pass::Scope, spelled};
 use crate::{
-    functions::{NAMED, conversion::*},
+    functions::{NAMED, conversion::*, json::SCALAR_OF_SORT_KEY},
     typing::nested::{
         calls::{FLATTEN, MAKE_ARRAY, OF_LIST, SORTED_SET, TO_ARRAY, UNNESTED},
         syntax::PATH_FUNCTIONS,
@@ -123,6 +123,21 @@ pub fn choices_mut(expr: &mut Expr) -> Vec<&mut Expr> {
     }
 }
 
+/// The operands that `expr` can give as they are, or as the elements of an array.
+pub fn passed_on_mut(expr: &mut Expr) -> Vec<&mut Expr> {
+    if !choices(expr).is_empty() {
+        return choices_mut(expr);
+    }
+    let (name, arguments) = match expr {
+        Expr::ScalarFunction(call) => (call.func.name(), &mut call.args),
+        Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args),
+        Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args),
+        _ => return Vec::new(),
+    };
+    let of_first = usize::from(PICKING.contains(&name) || PASSING_ELEMENTS.contains(&name));
+    arguments.iter_mut().take(if JOINING.contains(&name) { usize::MAX } else { of_first }).collect()
+}
+
 impl Scope<'_> {
     pub fn facts(self, expr: &Expr) -> Facts {
         Facts {
@@ -216,7 +231,7 @@ impl Scope<'_> {
             // Its results have been asked for their types. To ask each of nested ones again would take very long.
             Expr::Case(_) => return chosen(),
             Expr::ScalarFunction(call) => match call.name() {
-                json::VALUE_FUNCTION => Subtype::JsonScalar,
+                json::VALUE_FUNCTION | SCALAR_OF_SORT_KEY => Subtype::JsonScalar,
                 EXACT_DIGITS => of(&call.args[0]),
                 EXACT_SUM | EXACT_DIFFERENCE | EXACT_PRODUCT | EXACT_TOTAL => Subtype::ReadDouble,
                 "coalesce" => return chosen(),

@@ -67,7 +67,7 @@ fn has_doubles(expr: &Expr, schema: &DFSchema) -> bool {
         && expr.get_type(schema).is_ok_and(|kind| element_of(&kind).is_some_and(DataType::is_floating))
 }
 
-fn guard_long(expr: &mut Expr, schema: &DFSchema) {
+pub fn guard_long(expr: &mut Expr, schema: &DFSchema) {
     match expr {
         Expr::Alias(alias) => guard_long(&mut alias.expr, schema),
         Expr::Cast(it) if element_of(it.field.data_type()).is_some_and(DataType::is_floating) => {

@@ -88,7 +88,7 @@ const GRAMMAR: &[(&str, &str)] = &[
         SUM(cost * dr * 2)\nSUM(price * (1 / dr))\nSUM(CASE WHEN {across} THEN {long} ELSE 0 END)\nSUM({long} + dn)
         SUM(CASE WHEN dn > {n} THEN cost * dn WHEN {test} THEN dn END)\nSUM({long}) FILTER (WHERE {across})
         SUM(cost * dn) FILTER (WHERE {test})\nAVG({long}) FILTER (WHERE {across})\nMAX({long} - dn)\nCOUNT(__time)
-        {statistic} FILTER (WHERE {across})\n{picked} FILTER (WHERE {across})\nCORR(cost, dn)\nMEDIAN(dn)\nMEDIAN(cost * dr)\nLATEST(dv)\nEARLIEST_BY(cost, dn)",
+        {statistic} FILTER (WHERE {across})\n{picked} FILTER (WHERE {across})\nCORR(cost, dn)\nMEDIAN(dn)\nMEDIAN(cost * dr)\nLATEST_BY(dv, __time)\nEARLIEST_BY(cost, dn)",
     ),
     (
         "among",

@@ -25,6 +25,8 @@ async fn a_definition_survives_being_written_as_sql() {
         json!({"by": ["__time - TIMESTAMP '2026-01-01' > INTERVAL '1' DAY"], "aggregates": ["COUNT(*)"]}),
         json!({"by": ["DATE_TRUNC('week', __time)"], "aggregates": ["COUNT(*)"]}),
         json!({"aggregates": ["COUNT(*)"], "where": "domain <> 'x' AND \"Country\" IN ('DE', 'FR')"}),
+        json!({"aggregates": ["SUM(CAST(price AS DECIMAL(6, 2)))"], "where": "CAST(price AS DECIMAL(6, 1)) > 1"}),
+        json!({"by": ["SUBSTRING(domain FROM '(co|com)')"], "aggregates": ["COUNT(*)"]}),
         json!({"sort_by": ["cost"], "columns": ["price"], "where": "won AND big IS NOT NULL"}),
     ];
     let nested_cases = [

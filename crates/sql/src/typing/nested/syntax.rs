@@ -13,6 +13,7 @@ use crate::{
         json::{TIME_TEXT, unsupported_path},
     },
     parse::{self, walk},
+    pushdown::corrects_unusual_values,
     typing::subtypes::READ_DOUBLE,
 };
 use baton_types::json;
@@ -142,10 +143,10 @@ fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
             rewrite_call(expr, dialect)?;
         }
         Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide | Modulo, right } => {
-            read_as_number(left);
-            read_as_number(right);
+            read_as_number(left, dialect);
+            read_as_number(right, dialect);
         }
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => read_as_number(expr, dialect),
         Expr::Function(_) => rewrite_call(expr, dialect)?,
         _ => {}
     }
@@ -255,15 +256,27 @@ fn cast(kind: CastKind, mut value: Expr, to: DataType, dialect: Dialect) -> Resu
 }
 
 /// `JSON_VALUE` without `RETURNING` gives a string, except where only a number will do.
-fn read_as_number(expr: &mut Expr) {
+fn read_as_number(expr: &mut Expr, dialect: Dialect) {
     match expr {
-        Expr::Nested(inner) => read_as_number(inner),
-        Expr::Function(function) if is_named(&function.name, json::VALUE_FUNCTION) => {
+        Expr::Nested(inner) => read_as_number(inner, dialect),
+        _ if is_json_scalar(expr, dialect) => {
             *expr = scalar_cast(CastKind::Cast, take(expr), DataType::DoublePrecision);
             *expr = call(NAMED, [take(expr), Expr::value(Value::SingleQuotedString(READ_DOUBLE.into()))]);
         }
         _ => {}
     }
+}
+
+/// Whether it is a `JSON_VALUE`, or a `GREATEST` or `LEAST` that compares one as a number.
+fn is_json_scalar(expr: &Expr, dialect: Dialect) -> bool {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return matches!(expr, Expr::Nested(inner) if is_json_scalar(inner, dialect));
+    };
+    let is_one =
+        |it: &FunctionArg| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_json_scalar(it, dialect));
+    let compares =
+        (is_named(name, "greatest") || is_named(name, "least")) && !dialect.is_druids && corrects_unusual_values();
+    is_named(name, json::VALUE_FUNCTION) || compares && list.args.iter().any(is_one)
 }
 
 fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
@@ -287,7 +300,8 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         if reads_time {
             *expr = call(TIME_TEXT, [take(expr)]);
         }
-        let may_fail = reads_time || element_type(&kind).is_some();
+        let is_decimal = matches!(kind, DataType::Decimal(_) | DataType::Numeric(_));
+        let may_fail = reads_time || is_decimal || element_type(&kind).is_some();
         *expr = cast(if may_fail { CastKind::TryCast } else { CastKind::Cast }, take(expr), kind, dialect)?;
     } else if is_concat || is_named(name, "array_agg") {
         // Druid's second argument bounds the result's size. Here the query's memory does.
@@ -305,7 +319,7 @@ fn rewrite_call(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         if is_named(name, "unnest") {
             *first = call(TO_ARRAY, [take(first)]);
         } else if NUMERIC_FUNCTIONS.iter().any(|numeric| is_named(name, numeric)) {
-            read_as_number(first);
+            read_as_number(first, dialect);
         }
     }
     Ok(())

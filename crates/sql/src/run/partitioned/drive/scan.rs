@@ -31,6 +31,7 @@ const LEAST_GROUP_ROWS: u64 = 8;
 const MANY_FACTS: u64 = 1 << 25;
 
 /// What is known of a source before any stage runs.
+#[derive(Clone)]
 pub struct Source {
     pub estimate: Estimate,
     /// About how many rows its scan selects.
@@ -57,6 +58,11 @@ fn without_costly_conditions(scan: &TableScan) -> (TableScan, f64) {
     (wider, if costly.is_empty() { 1.0 } else { KEPT_BY_FILTER })
 }
 
+fn is_same_scan(left: &Operator, right: &Operator) -> bool {
+    matches!((left, right), (Operator::Scan { scan, is_below_joins }, Operator::Scan { scan: other, is_below_joins: too })
+        if (scan, is_below_joins) == (other, too))
+}
+
 impl Driver<'_> {
     /// Has an entry for each node.
     pub(super) async fn survey(&self) -> std::result::Result<Vec<Option<Source>>, Stop> {
@@ -65,8 +71,16 @@ impl Driver<'_> {
             Operator::SystemTable(name) => Ok(Some(self.inline(&self.snapshot.system_table(name).await?, 1.0)?)),
             _ => Ok(None),
         };
-        let surveys: Vec<_> = self.outline.nodes.iter().map(|node| survey(&node.operator)).collect();
-        stream::iter(surveys).buffered(CONCURRENT_SCANS).try_collect().await
+        // Equal scans share one result, since each would round its sums of doubles in its own way.
+        let (mut different, mut places) = (Vec::<&Operator>::new(), Vec::new());
+        for node in &self.outline.nodes {
+            let known = different.iter().position(|other| is_same_scan(other, &node.operator));
+            places.push(known.unwrap_or(different.len()));
+            different.extend(known.is_none().then_some(&node.operator));
+        }
+        let surveys: Vec<_> = different.into_iter().map(&survey).collect();
+        let sources: Vec<_> = stream::iter(surveys).buffered(CONCURRENT_SCANS).try_collect().await?;
+        Ok(places.into_iter().map(|place| sources[place].clone()).collect())
     }
 
     fn fits_inline(&self, rows: &RecordBatch) -> bool {

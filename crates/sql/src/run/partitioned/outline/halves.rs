@@ -1,6 +1,9 @@
 //! Splits an aggregate, a top-N or a limit in two. The first half runs on each part of the rows, and the second on what those give.
 
-use crate::pushdown::{output, project_as};
+use crate::{
+    optimizer::exact::WIDE_INTEGER,
+    pushdown::{output, project_as},
+};
 use datafusion::{
     arrow::datatypes::DataType,
     common::{DataFusionError, internal_datafusion_err},
@@ -44,11 +47,12 @@ fn unless_null(value: &Expr) -> &Expr {
         {
             unless_null(only)
         }
+        Expr::Cast(it) if *it.field.data_type() == WIDE_INTEGER => unless_null(&it.expr),
         other => other,
     }
 }
 
-/// What its first `COUNT(DISTINCT ...)` counts.
+/// What its first call with `DISTINCT` takes.
 pub fn distinct_value(aggregate: &Aggregate) -> Option<Expr> {
     let call = calls(aggregate)?.into_iter().find(|call| call.params.distinct)?;
     call.params.args.first().map(unless_null).cloned()
@@ -58,7 +62,9 @@ pub fn can_split(aggregate: &Aggregate) -> bool {
     let distinct = distinct_value(aggregate).filter(|_| !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]));
     let is_double = |value: &Expr| value.get_type(aggregate.input.schema()).is_ok_and(|it| it == DataType::Float64);
     let can_split = |AggregateFunction { func, params }: &AggregateFunction| match (func.name(), &params.args[..]) {
-        ("count", [value]) if params.distinct => Some(unless_null(value)) == distinct.as_ref(),
+        (name @ ("count" | "sum" | "avg"), [value]) if params.distinct => {
+            Some(unless_null(value)) == distinct.as_ref() && (name != "avg" || is_double(value))
+        }
         _ if params.distinct => false,
         ("avg", [value]) => is_double(value),
         (name, _) => name == "count" || REPEATABLE.contains(&name),

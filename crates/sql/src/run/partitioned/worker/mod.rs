@@ -7,7 +7,12 @@ mod operators;
 mod window;
 
 use super::{Fragment, PlanOrigin, outline::Numbered};
-use crate::{Engine, error, optimizer::physical, parse::bounds};
+use crate::{
+    Engine, error,
+    functions::{TIE_KEYS, counted::Disk},
+    optimizer::physical,
+    parse::bounds,
+};
 use baton_scan::{partitioned::Slice, shuffle::RowBuffer};
 use baton_types::{
     QueryError, Snapshot,
@@ -34,6 +39,8 @@ const RUNS_IN_MEMORY: usize = 10;
 const MAX_RUN_BYTES: usize = 32 << 20;
 /// Operators that spill may count a task's memory divided by this. They do not count what they copy on the way.
 const POOLS_IN_MEMORY: usize = 2;
+/// One group of an exact percentile goes to disk once its values take a task's memory divided by this.
+const GROUPS_IN_MEMORY: usize = 64;
 /// A sort keeps its pool divided by this for merging what it has spilled.
 const MERGES_IN_POOL: usize = 16;
 
@@ -117,13 +124,17 @@ impl TaskRunner {
         // DataFusion does not tell whether a window function has a `FILTER`, once it has planned it.
         let mut replaces_windows = spill.is_none();
         bounds::for_each_term(&logical, |term| {
-            replaces_windows &= !matches!(term, Expr::WindowFunction(call) if call.params.filter.is_some())
+            replaces_windows &= !matches!(term, Expr::WindowFunction(call) if call.params.filter.is_some());
+            replaces_windows &= !matches!(term, Expr::ScalarFunction(call) if call.name() == TIE_KEYS);
         })?;
         let state = &self.states[usize::from(replaces_windows)];
+        let (memory, spills) = (task.memory_bytes as usize, spill.is_some());
+        let context = Self::context(state, memory, numbered.row_bytes, spill)?;
+        let disk = Disk { files: context.runtime_env().disk_manager.clone(), run_bytes: memory / GROUPS_IN_MEMORY };
+        let logical = if spills { operators::with_spilling_groups(logical, &disk)? } else { logical };
         let physical = DefaultPhysicalPlanner::default().create_physical_plan(&logical, state).await?;
-        let physical = if spill.is_some() { operators::with_spilling_sorts(physical)? } else { physical };
-        let memory = task.memory_bytes as usize;
-        let mut stream = execute_stream(physical, Self::context(state, memory, numbered.row_bytes, spill)?)?;
+        let physical = if spills { operators::with_spilling_sorts(physical)? } else { physical };
+        let mut stream = execute_stream(physical, context)?;
 
         let mut buffer = RowBuffer::default();
         let write = |buffer: &mut RowBuffer| -> Result<()> {

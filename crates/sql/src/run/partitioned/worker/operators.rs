@@ -2,6 +2,7 @@
 //! whichever side has them.
 
 use super::input::Input;
+use crate::functions::{counted::Disk, ordered_set, percentile};
 use datafusion::{
     common::{
         JoinType,
@@ -9,6 +10,7 @@ use datafusion::{
     },
     config::ConfigOptions,
     error::Result,
+    logical_expr::{Expr, LogicalPlan},
     physical_optimizer::PhysicalOptimizerRule,
     physical_plan::{
         ExecutionPlan,
@@ -71,6 +73,19 @@ pub fn with_spilling_sorts(plan: Node) -> Result<Node> {
         })
     };
     plan.transform_up(split).data()
+}
+
+/// Lets each exact percentile and `MODE` spill the values of one group. DataFusion spills only whole groups.
+pub fn with_spilling_groups(plan: LogicalPlan, disk: &Disk) -> Result<LogicalPlan> {
+    let give_disk = |mut term: Expr| {
+        if let Expr::AggregateFunction(call) = &mut term
+            && let Some(spilling) = percentile::with_disk(&call.func, disk).or(ordered_set::with_disk(&call.func, disk))
+        {
+            call.func = spilling.into();
+        }
+        Ok(Transformed::yes(term))
+    };
+    plan.transform_up_with_subqueries(|node| node.map_expressions(|expr| expr.transform_up(give_disk))).data()
 }
 
 impl PhysicalOptimizerRule for ChooseOperators {

@@ -5,7 +5,7 @@
 mod functions;
 mod order;
 
-use crate::run::execute::batch;
+use crate::{optimizer::physical::window_functions, run::execute::batch};
 use datafusion::{
     arrow::{
         array::{ArrayRef, RecordBatch},
@@ -19,7 +19,6 @@ use datafusion::{
         DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
         execution_plan::{Boundedness, EmissionType},
         stream::RecordBatchStreamAdapter,
-        windows::{BoundedWindowAggExec, WindowAggExec},
     },
 };
 use futures::{TryFutureExt, TryStreamExt, stream};
@@ -38,8 +37,7 @@ struct Windows {
 
 /// Takes the place of `node`, if that is one of DataFusion's window operators.
 pub fn replace(node: Node) -> Transformed<Node> {
-    let streaming = node.downcast_ref::<BoundedWindowAggExec>().map(|it| it.window_expr());
-    let functions = streaming.or(node.downcast_ref::<WindowAggExec>().map(|it| it.window_expr())).unwrap_or_default();
+    let functions = window_functions(&node);
     let agrees = |it: &Arc<dyn WindowExpr>| {
         it.partition_by() == functions[0].partition_by() && it.order_by() == functions[0].order_by()
     };
