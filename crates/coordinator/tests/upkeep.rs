@@ -713,6 +713,18 @@ fn summaries_are_renewed_without_the_time_that_has_expired() {
 }
 
 #[test]
+fn a_renewed_summary_begins_with_its_rows_and_not_at_the_border_of_expiry() {
+    // Every other day has no rows, and a summary's spans bridge most of those.
+    for border in (3..12).step_by(2).map(|days| START + days * DAY + HOUR) {
+        let mut world = World::with_history();
+        world.age(LATER, |spec| spec.retention = Some(Span(LATER - border)));
+        world.settle(LATER);
+        let start = world.table().timeline.iter().map(|it| it.file.spans.hull().from).min();
+        assert_eq!(start, Some(border - HOUR + DAY));
+    }
+}
+
+#[test]
 fn a_segment_is_purged_once_its_oldest_row_has_long_expired() {
     for (expired, tasks) in [(HOUR, vec![]), (2 * DAY, vec!["purge"])] {
         let mut world = World::new();

@@ -350,7 +350,11 @@ impl UpkeepTask {
                 Job::Compact { inputs, cut }
             }
             Work::Summarise { summaries, absorbs } => {
-                let start = table.start_of_rows_below(segments.iter().map(|it| &***it), absorbs).min(table.kept().from);
+                // If it began at the border of expiry, it would be due again whenever that has moved, with no row gone.
+                let start = match spans.hull().from {
+                    from if from >= table.kept().from => from,
+                    _ => table.start_of_rows_below(segments.iter().map(|it| &***it), absorbs),
+                };
                 let spans = spans.intersect(&Interval::new(start, Interval::ALL.to).into());
                 Job::Summarise {
                     sections: summarise::sources(table, summaries, &segments, absorbs, spans.hull()),
