@@ -13,6 +13,8 @@ use tokio::{
 const FIRST_PLACES: usize = 4;
 /// Places beyond the limit, so that a quick query waits neither for a few slow ones nor for another tenant's flood.
 const SPARE_PLACES: usize = 4;
+/// A query stops waiting once it has less than this many times the usual time left. A lost server can double that time.
+const TIME_MARGIN: u32 = 3;
 /// How often a waiting query looks whether it is to be refused.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -25,6 +27,8 @@ pub(crate) struct Places {
 #[derive(Default)]
 struct State {
     limit: usize,
+    /// How long queries have lately taken while all places were taken.
+    usual: Duration,
     arrivals: u64,
     /// Both are by the number of arrival, with the query's tenant and since when it has been there.
     waiting: BTreeMap<u64, (u64, Instant)>,
@@ -63,7 +67,7 @@ impl Places {
                 return Err(refusal());
             }
             if state.running.is_empty() && state.waiting.is_empty() {
-                state.limit = state.limit.max(FIRST_PLACES);
+                (state.limit, state.usual) = (state.limit.max(FIRST_PLACES), Duration::ZERO);
             }
             let number = state.arrivals;
             state.arrivals += 1;
@@ -71,7 +75,8 @@ impl Places {
             number
         };
         let place = Place { places: self.clone(), number, deadline: arrived + time };
-        while arrived.elapsed() <= time / 2 {
+        let longest_wait = || time.saturating_sub(self.state.lock().usual * TIME_MARGIN).clamp(time / 4, time / 2);
+        while arrived.elapsed() <= longest_wait() {
             let freed = self.freed.notified();
             if self.state.lock().try_start(number, tenant) {
                 self.freed.notify_waiters();
@@ -91,6 +96,7 @@ impl Drop for Place {
         let was_full = state.running.len() >= state.limit;
         if let Some((_, since)) = state.running.remove(&self.number).filter(|_| was_full) {
             let (took, had) = (since.elapsed(), self.deadline - since);
+            state.usual = (state.usual * 3 + took) / 4;
             state.limit =
                 if took > had / 2 { state.limit.div_ceil(2) } else { state.limit + usize::from(took < had / 4) };
         }
@@ -129,6 +135,22 @@ mod tests {
             let answered = flood.into_iter().filter(|it| *it).count();
             assert!(answered > 100 && other, "{answered} queries of {length:?}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_query_is_let_in_with_less_time_than_the_last_ones_took() {
+        let (places, length) = (&Arc::<Places>::default(), TIME * 3 / 5);
+        let time_left = |nth| async move {
+            sleep(Duration::from_secs(9) * nth).await;
+            let arrived = Instant::now();
+            let _place = places.enter(1, TIME).await.ok()?;
+            let left = TIME - arrived.elapsed();
+            sleep(length.min(left)).await;
+            Some(left)
+        };
+        let left = join_all((0..400).map(|nth| time_left(nth / 4))).await;
+        let shortest = left.into_iter().skip(40).flatten().min();
+        assert!(shortest >= Some(length), "{shortest:?}");
     }
 
     #[tokio::test(start_paused = true)]
