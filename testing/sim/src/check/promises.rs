@@ -76,7 +76,7 @@ pub fn check_answers<Rows: Iterator<Item = Row>>(
                 has_the_right_rows(model, rows_at(answered.version), asked, answered)?;
                 is_as_fresh_as_it_says(cluster, history, model, asked, answered)?;
             }
-            if let Some(excuse) = excuse_of_load(asked, calm) {
+            if let Some(excuse) = excuse_of_load(asked) {
                 cluster.world.count(excuse);
                 return Ok(());
             }
@@ -93,7 +93,7 @@ pub fn check_answers<Rows: Iterator<Item = Row>>(
         };
         checks().map_err(in_context)?;
     }
-    Ok(())
+    floods_are_refused(history, calm)
 }
 
 fn counts_every_record(cluster: &Cluster, model: &Model) -> Result<(), Violation> {
@@ -219,13 +219,24 @@ fn has_the_right_rows(
     Err(Violation { checker, what })
 }
 
-/// Why the query may have failed, if it asked for more than the servers can do. The faults stopped at `calm`.
-fn excuse_of_load(asked: &Asked, calm: Duration) -> Option<&'static str> {
-    let is_in_flood = matches!(asked.shape, Shape::Join(Join::InStages { .. })) && asked.joins_beside >= FLOOD;
+fn is_in_flood(asked: &Asked) -> bool {
+    matches!(asked.shape, Shape::Join(Join::InStages { .. })) && asked.joins_beside >= FLOOD
+}
+
+/// A broker cannot know how long a join will take, so a few that it lets in may be too late.
+fn floods_are_refused(history: &History, calm: Duration) -> Result<(), Violation> {
+    let outcomes = || history.queries.iter().filter(|it| is_in_flood(it) && it.at >= calm).map(|it| &it.outcome);
+    let late = outcomes().filter(|it| matches!(it, Err(QueryError::Deadline))).count();
+    let answered = outcomes().flatten().count();
+    ensure!(late <= answered, AVAILABLE, "in a flood, {late} joins were too late, and only {answered} were answered");
+    Ok(())
+}
+
+/// Why the query may have failed, if it asked for more than the servers can do.
+fn excuse_of_load(asked: &Asked) -> Option<&'static str> {
     match asked.outcome {
-        Err(QueryError::Overloaded(_)) if is_in_flood => Some("joins refused in a flood"),
-        // Without faults, a join that was let in must end in time.
-        Err(QueryError::Deadline) if is_in_flood && asked.at < calm => Some("joins too late in a flood among faults"),
+        Err(QueryError::Overloaded(_)) if is_in_flood(asked) => Some("joins refused in a flood"),
+        Err(QueryError::Deadline) if is_in_flood(asked) => Some("joins too late in a flood"),
         Err(QueryError::Deadline) if asked.were_servers_reading => Some(LATE_WHILE_READING),
         _ => None,
     }
@@ -291,10 +302,14 @@ fn is_as_fresh_as_it_says(
     let lag = asked.options.max_lag.map_or(admitted, |most| most.min(admitted));
     let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
     let fresh_to = stale.filter(|_| has_true_clocks).map(|stale| stale.fresh_to - cluster.world.origin);
-    for (partition, index, Logged { offset, at, reuses_offset, .. }) in beyond(history, model, answered.version) {
+    for (partition, index, Logged { offset, at, reuses_offset, is_compacted, .. }) in
+        beyond(history, model, answered.version)
+    {
         // A skip may go back to before records that count already.
         let is_counted = model.first_saved.get(&(partition, index)).is_some_and(|it| *it <= answered.version);
-        if is_counted || *reuses_offset {
+        // Or to before some that compaction had removed when their offsets were first read.
+        let was_never_there = *is_compacted && !model.first_saved.contains_key(&(partition, index));
+        if is_counted || was_never_there || *reuses_offset {
             continue;
         }
         ensure!(

@@ -89,7 +89,8 @@ impl Clients {
         let log = &cluster.log(&cluster.world.outside());
         let produce = async |partition| {
             for sequence in (1..).take_while(|_| !stop.is_cancelled()) {
-                sleep(dice.duration(50, 2_000)).await;
+                // Many partitions share the load of three, since a server with little memory fetches their files one by one.
+                sleep(dice.duration(50, 2_000) * cluster.scenario.partitions.div_ceil(3)).await;
                 let rows: Vec<_> = (0..dice.spread(1, 40)).map(|_| self.row()).collect();
                 if cluster.scenario.kafka {
                     rows.into_iter().for_each(|row| self.send_to_kafka(partition, row));

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, ops::Range};
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 36] = [
+const MUST_HAPPEN: [&str; 37] = [
     "answers of long queries",
     "answers that used a cache",
     "answers that used a computed key",
@@ -41,6 +41,7 @@ const MUST_HAPPEN: [&str; 36] = [
     "partial answers",
     "queries refused as stale",
     "readers overtaken by a trim",
+    "records compacted away",
     "stale answers",
     "unknown outcomes",
     "unsynced changes lost",
@@ -111,15 +112,18 @@ fn exactly_the_repeats_within_the_window_are_dropped() {
     for (first, seeds) in [(FIRST_ROLL_UP_SEED + FIRST_BUSY_SEED, 50), (FIRST_SHAPED_SEED, 50)] {
         assert_promises_hold(first + FIRST_DEDUPE_SEED..first + FIRST_DEDUPE_SEED + seeds, &must_happen, 1);
     }
-    let must_happen =
-        [&must_happen[..], &["ops: ids handed to new partitions", "windows reported as spilled"]].concat();
+    let must_happen = [
+        &must_happen[..],
+        &["ops: ids handed to new partitions", "windows reported as spilled", "files of ids damaged"],
+    ]
+    .concat();
     assert_promises_hold(FIRST_DEDUPE_SEED..FIRST_DEDUPE_SEED + 200, &must_happen, 20);
 }
 
 #[test]
 fn repeats_are_dropped_across_partitions_while_a_topic_grows() {
     assert_promises_hold(
-        REROUTING_SEEDS.start..REROUTING_SEEDS.start + 16,
+        REROUTING_SEEDS.start..REROUTING_SEEDS.start + 48,
         &["repeats of other partitions dropped"],
         50,
     );
@@ -159,7 +163,7 @@ fn the_promises_hold_when_panels_compare_periods_and_read_ahead() {
         "tenants' answers that shared nothing",
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_BUSY_SEED + 30_000].map(|it| it + COMPARISON_SEEDS.start) {
-        assert_promises_hold(first..first + 8, &must_happen, 10);
+        assert_promises_hold(first..first + 16, &must_happen, 10);
     }
 }
 
@@ -175,13 +179,18 @@ fn the_promises_hold_when_each_ingester_has_many_partitions() {
 
 #[test]
 fn joins_are_right_by_look_ups_and_in_stages() {
-    let must_happen =
-        ["answers of joins in stages", "probes after failed stages", "look-up tables sent", "joins that used a cache"];
+    let must_happen = [
+        "answers of joins in stages",
+        "probes after failed stages",
+        "look-up tables sent",
+        "joins that used a cache",
+        "joins refused in a flood",
+    ];
     for first in
         [0, FIRST_ROLL_UP_SEED + DASHBOARD_SEEDS.start, FIRST_BUSY_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED]
             .map(|range| range + JOIN_SEEDS.start)
     {
-        assert_promises_hold(first..first + 8, &must_happen, 5);
+        assert_promises_hold(first..first + 24, &must_happen, 5);
     }
 }
 
@@ -198,6 +207,19 @@ fn a_table_with_a_key_shows_exactly_its_winners() {
         "ops: rollbacks",
     ];
     assert_promises_hold(KEYED_SEEDS.start..KEYED_SEEDS.start + 50, &must_happen, 3);
+}
+
+#[test]
+fn a_table_with_a_key_meets_the_other_features() {
+    let must_happen = ["records compacted away", "logs diverged", "logs truncated", "ops: skips"];
+    assert_promises_hold(KEYED_SEEDS.start + 50..KEYED_SEEDS.start + 100, &must_happen, 1);
+    for (range, must_happen) in [
+        (FIRST_TENANT_SEED + DASHBOARD_SEEDS.start, "queries under a row filter"),
+        (COMPARISON_SEEDS.start, "answers of joins in stages"),
+        (FIRST_OUTAGE_SEED, "answers without the sequence"),
+    ] {
+        assert_promises_hold(KEYED_SEEDS.start + range..KEYED_SEEDS.start + range + 12, &[must_happen], 5);
+    }
 }
 
 fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
