@@ -44,7 +44,7 @@ kernel's boot time does not outlast the reboot that makes clocks wrong.
 - The rule runs once for each distinct stamp. Its speed was not measured.
 - A backlog is fooled if wrong stamps are the majority for a quarter of `within`, and have become the past when they are read. Nothing tells that from a pause.
 - In a backlog, a late record just after a pause looks like a right one after stamps from the future. After a single stamp, or once late ones have ended the candidate,
-  its id may be forgotten early. After a batch from the future, the ids of the next 16 stamps are kept for too long.
+  its id may be forgotten early. After a batch from the future, the ids of the next 16 stamps are kept for too long if the fetched records end there.
 - An id from the future is kept until its file expires, which is at least ten seconds beyond `within`.
 - A copy that is itself stamped more than `within` after its original counts, as the guide's rule says.
 - Kafka's records without a stamp go by when they are read, since nothing else is known of them.

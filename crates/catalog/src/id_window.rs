@@ -39,6 +39,15 @@ pub struct IdWindow {
     /// The numbers of the ids whose rows were given up. They count for nothing, though the files have them.
     #[serde(with = "Since0_4_1")]
     pub given_up: Vec<Range<u64>>,
+    /// The numbers of the ids that it has inherited, in order.
+    #[serde(with = "Since0_4_1")]
+    inherited: Vec<Range<u64>>,
+    /// In Kafka: the ids below this number may be of rows that have been deleted.
+    #[serde(with = "Since0_4_1")]
+    erased_below: u64,
+    /// A record with one of these stamps may repeat an id that has expired early for that reason, and so is rejected.
+    #[serde(with = "Since0_4_1")]
+    pub unknown_stamps: Range<Millis>,
     /// New partitions that have taken over some of this one's ids, and wait to be told of them.
     pub heirs: Vec<Partition>,
     /// Whether this partition is such an heir. No checkpoint commits meanwhile.
@@ -97,6 +106,9 @@ pub struct NewIds {
 pub struct CheckpointIds {
     pub stored: Option<NewIds>,
     pub dropped: DroppedRows,
+    /// How many of those are no repeats, but of records that were rejected for [`IdWindow::unknown_stamps`].
+    #[serde(with = "Since0_4_1")]
+    pub rejected_rows: u64,
     /// The [`LogClock`] after its last record.
     pub clock: Millis,
     #[serde(with = "Since0_4_1")]
@@ -135,6 +147,9 @@ impl IdWindow {
             end: IdMark::default(),
             files: Vec::new(),
             given_up: Vec::new(),
+            inherited: Vec::new(),
+            erased_below: 0,
+            unknown_stamps: 0..0,
             heirs: Vec::new(),
             awaits_ids: false,
             shared: None,
@@ -161,6 +176,37 @@ impl IdWindow {
     /// Whether it has ids, and no other partition can ask for them.
     pub fn may_expire_whole(&self) -> bool {
         !self.files.is_empty() && self.heirs.is_empty() && self.shared.is_none()
+    }
+
+    /// Whether it may have the ids of deleted rows, which must not stay for as long as their topic is quiet.
+    pub fn has_erased_ids(&self) -> bool {
+        self.files.first().is_some_and(|first| first.numbers.start < self.erased_below)
+    }
+
+    /// Adds the stamps that a repeat of one of its ids could have to [`Self::unknown_stamps`].
+    fn give_up_stamps(&mut self) {
+        let oldest = self.files.iter().map(|it| it.oldest).min().unwrap_or(0).max(self.kept_from);
+        let newest = self.files.iter().map(|it| it.newest).max().unwrap_or(0);
+        let StampDoubts { read_at, very_late_at, .. } = self.doubts.unwrap_or_default();
+        let start = if very_late_at >= oldest { 1 } else { oldest.saturating_sub(self.within) };
+        // An id from the future must not have all records rejected until then.
+        let end = newest.min(read_at.max(self.clock).saturating_add(KEPT_AHEAD)).saturating_add(self.within + 1);
+        self.unknown_stamps = match &self.unknown_stamps {
+            before if before.end <= self.clock => start..end,
+            before => before.start.min(start)..before.end.max(end),
+        };
+    }
+
+    /// The numbers of some of the ids that it has stored itself, which are counted from the last one backwards.
+    fn own_numbers(&self, mut from_end: Range<u64>) -> Vec<Range<u64>> {
+        let (mut numbers, mut end) = (Vec::new(), self.end.ids);
+        for inherited in self.inherited.iter().rev().chain([&(0..0)]) {
+            let own = end - inherited.end;
+            numbers.push(end - from_end.end.min(own)..end - from_end.start.min(own));
+            (from_end, end) = (from_end.start.saturating_sub(own)..from_end.end.saturating_sub(own), inherited.start);
+        }
+        numbers.retain(|it| !it.is_empty());
+        numbers
     }
 
     pub(crate) fn expire(&mut self, step: &mut Step) {
@@ -214,9 +260,9 @@ impl Tail {
         let Some(window) = &mut self.ids else { return };
         let ids_of =
             |it: &TailEntry| it.files.iter().map(SegmentMeta::rows).sum::<u64>().saturating_sub(it.rows_without_id);
-        let [start, end] = [0, entries]
-            .map(|first| self.entries[first..].iter().fold(window.end.ids, |end, it| end.saturating_sub(ids_of(it))));
-        window.given_up.push(start..end);
+        let [all, later] =
+            [0, entries].map(|first| self.entries[first..].iter().map(|it| ids_of(it)).fold(0, u64::saturating_add));
+        window.given_up.extend(window.own_numbers(later..all));
         self.have_ids_fetched_again();
     }
 
@@ -250,7 +296,7 @@ impl Table {
         ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, step))?;
         (window.clock, window.doubts) = (window.clock.max(ids.clock), ids.doubts);
         window.expire(step);
-        self.duplicates = self.duplicates.saturating_add(ids.dropped.count());
+        self.duplicates = self.duplicates.saturating_add(ids.dropped.count().saturating_sub(ids.rejected_rows));
         Ok(())
     }
 
@@ -265,6 +311,15 @@ impl Table {
         if step.format >= Format::V0_4_1 {
             // A backup must have both even if it is from before `dedupe`, since the log keeps what was routed by them.
             self.id_routing.get_or_insert(drawn);
+        }
+        if step.format >= Format::V0_4_1
+            && self.spec.source.kafka.is_some()
+            && self.changes.deletions_since(step.version).next().is_some()
+        {
+            for window in self.tails.iter_mut().filter(|it| it.ids.is_some()).flat_map(|it| &mut Arc::make_mut(it).ids)
+            {
+                (window.erased_below, window.revision) = (window.end.ids, window.revision.saturating_add(1));
+            }
         }
         if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {
             return;
@@ -319,6 +374,9 @@ impl Table {
             }
             IdChange::Expire { saved } => {
                 require!(window.may_expire_whole(), Stale, "other partitions need its ids");
+                if window.has_erased_ids() {
+                    window.give_up_stamps();
+                }
                 step.retired.extend(window.files.drain(..).map(|it| it.file));
                 let tail = self.tail_mut(partition)?;
                 require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);
@@ -332,7 +390,11 @@ impl Table {
                 window.expire(step);
                 let window = self.revised_window(heir)?;
                 window.awaits_ids = false;
+                let first = window.end.ids;
                 files.iter().try_for_each(|new| window.push(new, Offsets::default(), None, step))?;
+                window
+                    .inherited
+                    .extend(Some(first..window.end.ids).filter(|it| !it.is_empty() && step.format >= Format::V0_4_1));
                 window.clock = files.iter().fold(window.clock, |clock, new| clock.max(new.newest));
                 // They may have moved the heir's clock, and what that forgets must stay forgotten if `within` is lengthened.
                 window.expire(step);

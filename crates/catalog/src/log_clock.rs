@@ -17,6 +17,8 @@ pub(crate) const FAR_AHEAD: Millis = 10 * MINUTE;
 const LEAD_PER_WAIT: Millis = 4;
 /// A candidate is given up after at most this many earlier stamps in a row, and one more.
 const MOST_VOTES: u8 = 16;
+/// The fate of a candidate is looked for among this many of the next stamps.
+const STAMPS_LOOKED_AHEAD: usize = 256;
 /// The reader's clock agrees with a stamp that is at most this old, and no older than `within`.
 const LIVE_FOR: Millis = 10 * SECOND;
 
@@ -37,10 +39,15 @@ pub struct StampDoubts {
     within: Millis,
     /// That clock agrees with the stamps from this one on.
     live_from: Millis,
-    /// The highest stamp that it has agreed with.
+    /// The highest stamp that it has agreed with, unless the partition's time has since gone on a whole window below that.
     newest_live: Millis,
+    /// How many stamps in a row it has agreed with, and the lowest of them. With [`MOST_VOTES`] of those, that becomes `surely_live`.
+    live_run: Option<(u8, Millis)>,
+    surely_live: Millis,
     /// Consecutive records with one stamp count as one.
     last: Millis,
+    /// [`LogClock::recent`] at the last record that was more than `within` older than that.
+    pub(crate) very_late_at: Millis,
     candidate: Option<Candidate>,
     /// The record whose stamp is the partition's time.
     pub(crate) set_by: Offset,
@@ -59,12 +66,29 @@ struct Candidate {
     votes: u8,
     /// The last stamp that has voted for it and was not in the future, or 0.
     reached: Millis,
+    /// The highest of those that two in a row have reached.
+    highest: Millis,
 }
 
 impl StampDoubts {
     /// For records that are read when the wall clock shows `read_at`.
     pub fn reading(self, read_at: Millis, within: Millis) -> Self {
         Self { read_at, within, live_from: read_at.saturating_sub(within.min(LIVE_FOR)), ..self }
+    }
+
+    fn compare_with_reader(&mut self, stamp: Millis) {
+        if !(self.live_from..=self.read_at).contains(&stamp) {
+            self.live_run = None;
+            return;
+        }
+        self.newest_live = self.newest_live.max(stamp);
+        if stamp != self.last {
+            self.live_run =
+                Some(self.live_run.map_or((1, stamp), |(count, lowest)| (count.saturating_add(1), lowest.min(stamp))));
+        }
+        if let Some((_, lowest)) = self.live_run.take_if(|(count, _)| *count >= MOST_VOTES) {
+            self.surely_live = self.surely_live.max(lowest);
+        }
     }
 }
 
@@ -73,8 +97,41 @@ impl LogClock {
     /// It takes less evidence, since no id is forgotten by it.
     pub fn recent(&self) -> Millis {
         self.doubts
-            .map_or(0, |doubts| doubts.newest_live.max(doubts.candidate.map_or(0, |it| it.reached)))
+            .map_or(0, |doubts| doubts.newest_live.max(doubts.candidate.map_or(0, |it| it.reached.max(it.highest))))
             .max(self.now)
+    }
+
+    /// The time from which the last record's id is kept, unless its own is later. A record that goes on from the partition's time is not
+    /// late if one of the stamps `ahead` of it ends the candidate, or the trust in a live stamp, that says so.
+    /// That stamp's offset is then returned too.
+    pub fn keeps_from(&self, ahead: impl Iterator<Item = (Offset, Millis)> + Clone) -> (Millis, Option<Offset>) {
+        if let Some(StampDoubts { last, newest_live, surely_live, within, .. }) = self.doubts
+            && (self.now..newest_live - within).contains(&last)
+            && newest_live > surely_live
+        {
+            let mut later = *self;
+            for (offset, stamp) in ahead.clone().take(STAMPS_LOOKED_AHEAD) {
+                later.pass(offset, stamp);
+                if later.doubts.is_some_and(|it| it.newest_live < newest_live) {
+                    return (surely_live.max(self.now), Some(offset));
+                }
+            }
+        }
+        if let Some(StampDoubts { candidate: Some(doubted), last, newest_live, .. }) = self.doubts
+            && (self.now..doubted.stamp).contains(&last)
+            && self.recent() > newest_live.max(self.now)
+        {
+            let mut later = *self;
+            for (offset, stamp) in ahead.take(STAMPS_LOOKED_AHEAD) {
+                later.pass(offset, stamp);
+                if later.now >= doubted.stamp {
+                    break;
+                } else if later.doubts.and_then(|it| it.candidate).is_none_or(|it| it.offset != doubted.offset) {
+                    return (newest_live.max(self.now), Some(offset));
+                }
+            }
+        }
+        (self.recent(), None)
     }
 
     /// Takes note of the next record's stamp, which is not positive if it has none. Returns the record's time, if that is known.
@@ -89,9 +146,7 @@ impl LogClock {
         } else if stamp.saturating_sub(doubts.read_at) > doubts.within.max(FAR_AHEAD) {
             doubts.far_ahead = Some((stamp, doubts.read_at));
         }
-        if (doubts.live_from..=doubts.read_at).contains(&stamp) {
-            doubts.newest_live = doubts.newest_live.max(stamp);
-        }
+        doubts.compare_with_reader(stamp);
         let previous = std::mem::replace(&mut doubts.last, stamp);
         // A record from before the window has no vote, or a producer that is always late would stop the time.
         if previous != stamp && stamp >= self.now - doubts.within {
@@ -101,19 +156,32 @@ impl LogClock {
                     let wait = (it.stamp - self.now).min(doubts.within) / LEAD_PER_WAIT;
                     if stamp - it.stamp >= wait && it.stamp <= doubts.read_at {
                         (self.now, doubts.set_by) = (self.now.max(it.stamp), it.offset);
+                        // In a backlog, a stamp from the future can agree with the reader's clock by chance.
+                        if stamp < doubts.newest_live - doubts.within {
+                            doubts.newest_live = doubts.surely_live;
+                        }
                         None
                     } else {
                         let reached = if stamp <= doubts.read_at { stamp } else { it.reached };
-                        Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), reached, ..it })
+                        let highest = it.highest.max(it.reached.min(stamp).min(previous));
+                        Some(Candidate { votes: MOST_VOTES.min(it.votes + 1), reached, highest, ..it })
                     }
                 }
                 None => None,
             };
             if stamp > self.now {
-                doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1, reached: 0 });
+                doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1, reached: 0, highest: 0 });
             }
         }
-        Some(stamp.max(self.now))
+        // After a pause, the partition's time may be a whole window behind the records that a late one counts as logged with.
+        let time = stamp.max(self.now);
+        let is_late = stamp < self.now || self.now == 0;
+        let time = if is_late && time < doubts.surely_live - doubts.within { doubts.surely_live } else { time };
+        let recent = self.recent();
+        if let Some(doubts) = self.doubts.as_mut().filter(|it| stamp < recent - it.within) {
+            doubts.very_late_at = recent;
+        }
+        Some(time)
     }
 }
 

@@ -614,7 +614,8 @@ impl Draft {
         while let Some(fetched) = self.left.front() {
             let is_begun = self.unparsed.start > fetched.offsets.start;
             let is_full = self.rows.memory() >= most_bytes || self.gate.as_ref().is_some_and(Deduplicator::is_full);
-            if !is_begun && !self.taken.offsets.is_empty() && is_full {
+            let may_end = self.gate.as_ref().is_none_or(|gate| gate.may_end_at(self.taken.offsets.end));
+            if !is_begun && !self.taken.offsets.is_empty() && is_full && may_end {
                 break;
             }
             let gate = self.gate.as_mut().map(|gate| gate as &mut dyn RowGate);

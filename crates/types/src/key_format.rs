@@ -161,7 +161,7 @@ pub struct KeysShown {
     /// The formats that fit the last record, which is all that `Decoding::V0_4` goes by.
     pub formats: Option<KeyFormats>,
     pub findings: Option<KeyFindings>,
-    /// What all of the topic's partitions have saved. It can make a deletion wait but never changes its row, so a rebuild needs none.
+    /// What all of the topic's partitions have shown. It changes a deletion's row only by becoming the `findings`, so a rebuild needs none.
     pub of_topic: KeyFindings,
 }
 

@@ -300,11 +300,12 @@ impl TableSpec {
 
     /// Refuses a definition by which the same record would have another key or version, or be left out, and so would miss its saved row.
     pub fn check_same_ranking(&self, next: &Self) -> Result<(), SpecError> {
-        for stored in self.key.iter().chain(&self.version) {
+        let of_deleted = self.deleted_filter.iter().flat_map(|it| it.columns()).map(|it| &it.name);
+        for stored in self.key.iter().chain(&self.version).chain(of_deleted) {
             let Some((now, then)) = self.columns.owner_of(stored).zip(next.columns.owner_of(stored)) else { continue };
             require!(
                 self.computes_like(&now.name, next, &then.name),
-                "columns: {:?} is of the key or the version, so how it is computed cannot change once the table has rows; make a new table",
+                "columns: {:?} is of the key, the version or \"deleted\", so how it is computed cannot change once the table has rows; make a new table",
                 then.name
             );
         }

@@ -6,7 +6,18 @@ Cause: a Kafka key was read whole, so these records stayed objects, which no key
 Right: the row goes, and the other stays.
 """
 from _drivers_kit import ONE_OF_EACH
-from _keys_kit import Kafka, Registry, avro_bytes, avro_long, avro_record, create, framed, saved, send, status_of
+from _keys_kit import (
+    Kafka,
+    Registry,
+    avro_bytes,
+    avro_long,
+    avro_record,
+    create,
+    framed,
+    saved,
+    send,
+    status_of,
+)
 from harness import Cluster, need, promised, run, until
 
 DECIMAL = {**avro_record("VariableScaleDecimal", scale="int", value="bytes"), "namespace": "io.debezium.data", "connect.name": "io.debezium.data.VariableScaleDecimal"}

@@ -25,6 +25,9 @@ def main():
         need(not outdated(c, "control", "id < 9"), "the control has outdated rows")
         rows = outdated(c, "t", "id < 2")
         promised(not rows, f"one of these keys has been changed and the other deleted, but the table has {rows}")
+        table = c.call("/v1/tables/t")[1]
+        table["columns"][1]["as"] = "UPPER(state)"
+        promised(c.call("/v1/tables/t", table, method="PUT")[0] != 200, "a column of `deleted` took a new `as`, after which no deletion would count")
 
 
 run(main)

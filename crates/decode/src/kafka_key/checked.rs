@@ -142,7 +142,16 @@ impl Checked {
     /// The reading that makes a row of a record without a value, or else says best why it gives none.
     fn reading_of(&mut self, record: &Record, read: impl Fn(KeyReading) -> ReadKey) -> Result<KeyReading> {
         kafka_key(record).ok_or_else(|| Rejection::new("the record has neither a value nor a key"))?;
-        let KeysShown { findings, of_topic, .. } = self.evidence.last;
+        let KeysShown { mut findings, of_topic, .. } = self.evidence.last;
+        // A partition that cannot tell by itself begins with the topic's findings. Its checkpoint keeps them for a rebuild.
+        if findings.is_none()
+            && of_topic.fit_all.is_some_and(|it| !it.is_empty())
+            && self.declared.choose(None, &read).is_err()
+        {
+            findings = Some(of_topic);
+            (self.evidence.first.findings, self.evidence.last.findings) = (findings, findings);
+            self.evidence.relies_on_topic = true;
+        }
         let chosen = if self.declared.is_trusted || findings.is_some_and(|it| it.fit_all.is_some()) {
             self.declared.choose(findings, &read)
         } else {

@@ -97,6 +97,11 @@ impl Model {
                         model.repeats.declare(spec);
                     }
                     Op::Table(id, op) if table.is_some_and(|table| table.id == *id) => {
+                        if let TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } = op
+                            && let Some(window) = table.and_then(|it| it.tails[partition.0 as usize].ids.as_ref())
+                        {
+                            model.repeats.reject(*partition, window.unknown_stamps.clone());
+                        }
                         model.apply(history, kafka, commit.version, op)
                     }
                     _ => {}
@@ -127,14 +132,15 @@ impl Model {
                 let has_diverged = history.divergences.contains_key(&checkpoint.partition);
                 let read = read_by(checkpoint, log, kafka, has_diverged, in_log(new.start)..in_log(new.end));
                 self.read.entry((checkpoint.partition, new.end)).or_default().extend(&read);
-                for index in read {
+                for (number, &index) in read.iter().enumerate() {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     self.first_saved.entry((checkpoint.partition, index)).or_insert(version);
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
                     let read_at = checkpoint.ids.as_ref().and_then(|ids| ids.doubts).map(|it| it.read_at);
-                    self.repeats.pass_record(checkpoint.partition, logged, read_at);
+                    let later = read[number + 1..].iter().map(|it| log[*it].timestamp);
+                    self.repeats.pass_record(checkpoint.partition, logged, later, read_at);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;
@@ -142,6 +148,10 @@ impl Model {
                     let kept: Vec<_> =
                         rows.iter().zip(0..).filter(|(row, _)| Some(row.key) != self.left_out_key).collect();
                     self.filtered += u64::from(kept.is_empty());
+                    if self.repeats.rejects(checkpoint.partition) && kept.iter().any(|(row, _)| row.id.is_some()) {
+                        self.rejected += 1;
+                        continue;
+                    }
                     for (row, position) in kept {
                         let draw = drawer.draw_of_row(offset, position);
                         if row.time < checkpoint.accepted_from.min(self.accepted_from) {

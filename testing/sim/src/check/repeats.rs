@@ -5,7 +5,7 @@ use super::{Logged, stamps::Stamps};
 use crate::clients::events::Row;
 use baton_catalog::Checkpoint;
 use baton_types::{Millis, Partition, TableSpec, dedupe::Routing};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 pub type TenantAndId = (Option<i64>, i64);
 
@@ -20,6 +20,15 @@ struct PartitionTime {
     /// The highest stamp that its reader's clock has borne out, and the last that has voted for the candidate. Ids are kept from then on.
     live: Millis,
     reached: Millis,
+    /// The highest that two stamps in a row have reached.
+    highest: Millis,
+    /// The last stamps in a row that the clock has borne out, and the highest time that 16 of those have reached.
+    live_run: Vec<Millis>,
+    surely_live: Millis,
+    /// The time from which the last record's id is kept.
+    kept_from: Millis,
+    /// Records with these stamps are rejected. The catalog says which, and no repeat may get past them.
+    unknown_stamps: Range<Millis>,
     /// What a short window has forgotten stays forgotten when it is lengthened.
     forgotten_before: Millis,
     /// The window under which its ids have expired since its last record. They stay forgotten only if the next is beyond that.
@@ -31,6 +40,12 @@ impl PartitionTime {
     fn vote(&mut self, stamp: Millis, read_at: Millis, within: Millis) {
         if (0..=within.min(10_000)).contains(&(read_at - stamp)) {
             self.live = self.live.max(stamp);
+            self.live_run.extend((stamp != self.last_stamp).then_some(stamp));
+        } else {
+            self.live_run.clear();
+        }
+        if self.live_run.len() == 16 {
+            self.surely_live = self.surely_live.max(self.live_run.drain(..).min().unwrap_or(0));
         }
         let previous = std::mem::replace(&mut self.last_stamp, stamp);
         if previous == stamp || stamp < self.now - within {
@@ -42,15 +57,46 @@ impl PartitionTime {
                 self.voters.iter().fold(0, |votes, it| if *it < candidate { votes - 1 } else { 16.min(votes + 1) });
             if candidate <= read_at && stamp >= candidate + within.min(candidate - self.now) / 4 {
                 self.now = candidate;
+                if stamp < self.live - within {
+                    self.live = self.surely_live;
+                }
             } else if votes >= 0 {
+                if stamp >= candidate {
+                    self.highest = self.highest.max(self.reached.min(previous).min(stamp));
+                }
                 if stamp >= candidate && stamp <= read_at {
                     self.reached = stamp;
                 }
                 return;
             }
         }
-        self.reached = 0;
+        (self.reached, self.highest) = (0, 0);
         self.voters = Vec::from_iter((stamp > self.now).then_some(stamp));
+    }
+
+    /// Whether the last stamp goes on from the partition's time, far below a live one that the `later` stamps have it forget.
+    fn outvotes_live(&self, later: impl Iterator<Item = Millis>, read_at: Millis, within: Millis) -> bool {
+        if !(self.now..self.live - within).contains(&self.last_stamp) {
+            return false;
+        }
+        let mut then = self.clone();
+        later.take(256).any(|stamp| {
+            then.vote(stamp, read_at, within);
+            then.live < self.live
+        })
+    }
+
+    /// Whether the last stamp goes on from the partition's time, below a candidate that the `later` stamps vote down.
+    fn outvotes_candidate(&self, later: impl Iterator<Item = Millis>, read_at: Millis, within: Millis) -> bool {
+        let Some(&candidate) = self.voters.first().filter(|it| (self.now..**it).contains(&self.last_stamp)) else {
+            return false;
+        };
+        let mut then = self.clone();
+        let mut ends_it = |stamp| {
+            then.vote(stamp, read_at, within);
+            then.voters.first() != Some(&candidate) || then.now >= candidate
+        };
+        later.take(256).any(&mut ends_it) && then.now < candidate
     }
 }
 
@@ -114,6 +160,10 @@ impl Repeats {
                 None => time.now = time.now.max(timestamp),
             }
             time.of_record = time.now.max(timestamp);
+            if (timestamp < time.now || time.now == 0) && time.of_record < time.surely_live - within {
+                time.of_record = time.surely_live;
+            }
+            time.kept_from = time.of_record.max(time.live);
             time.forgotten_before = time.forgotten_before.max(time.now - within);
         }
     }
@@ -122,13 +172,38 @@ impl Repeats {
         self.times.entry(partition).and_modify(|time| time.expired_within = self.within);
     }
 
-    pub fn pass_record(&mut self, partition: Partition, record: &Logged, read_at: Option<Millis>) {
+    pub fn reject(&mut self, partition: Partition, stamps: Range<Millis>) {
+        self.times.entry(partition).and_modify(|time| time.unknown_stamps = stamps);
+    }
+
+    /// Whether the record that was last passed is rejected, if it has an id.
+    pub fn rejects(&self, partition: Partition) -> bool {
+        self.times
+            .get(&partition)
+            .is_some_and(|it| it.unknown_stamps.contains(&it.last_stamp) && it.of_record < it.unknown_stamps.end)
+    }
+
+    /// `later` are the stamps of the rest of its checkpoint.
+    pub fn pass_record(
+        &mut self,
+        partition: Partition,
+        record: &Logged,
+        later: impl Iterator<Item = Millis> + Clone,
+        read_at: Option<Millis>,
+    ) {
         let before = self.times.get(&partition).map_or(0, |time| time.now);
         self.pass(partition, record.timestamp, read_at);
         if let Some(time) = self.times.get_mut(&partition)
             && let Some(within) = time.expired_within.take()
         {
             time.forgotten_before = time.forgotten_before.max((time.now - within).min(before + 1));
+        }
+        if let (Some(time), Some(read_at), Some(within)) = (self.times.get_mut(&partition), read_at, self.within) {
+            if time.outvotes_live(later.clone(), read_at, within) {
+                time.kept_from = time.of_record.max(time.surely_live);
+            } else if !time.outvotes_candidate(later, read_at, within) {
+                time.kept_from = time.kept_from.max(time.reached).max(time.highest);
+            }
         }
         read_at.inspect(|read_at| self.stamps.pass(partition, record, *read_at));
     }
@@ -152,7 +227,9 @@ impl Repeats {
             let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
             let is_original = |&(other, then): &(Partition, Millis)| {
                 let kept_from = at_start.get(&other).map_or(0, |it| it.forgotten_before).max(from);
-                other != partition && then >= kept_from && (time.of_record - then).abs() <= within
+                other != partition
+                    && then >= kept_from
+                    && (time.of_record - within..=time.kept_from + within).contains(&then)
             };
             if copies.iter().any(is_original) {
                 self.dropped += 1;
@@ -160,7 +237,7 @@ impl Repeats {
                 return true;
             }
         }
-        let kept_from = time.of_record.max(time.live).max(time.reached);
+        let kept_from = time.kept_from;
         copies.push((partition, kept_from));
         self.stamps.store(partition, (id.1, id.2));
         self.kept_as_late += u64::from(self.stored_at.insert(id, kept_from).is_some());
