@@ -254,6 +254,10 @@ impl Scenario {
         Self { outages, gentle: false, zone_cut: false, busy: dice.chance(0.3), ..self }
     }
 
+    pub fn has_true_clocks(&self) -> bool {
+        !self.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump))
+    }
+
     /// Whether the log can always give a tail's files again, byte for byte.
     pub fn can_rebuild_tails(&self) -> bool {
         (self.shaped || !self.changes.contains(&Change::Layout))

@@ -5,7 +5,7 @@ use crate::{
     clients::{events::Row, joins::Join, queries::Shape, samples::keeps},
     cluster::Cluster,
     outages::Outages,
-    scenario::{Fault, LITTLE_MEMORY, MAX_STALE, REROUTING_GRACE, WIDE_PARTITIONS},
+    scenario::{LITTLE_MEMORY, MAX_STALE, REROUTING_GRACE, WIDE_PARTITIONS},
     world::ms,
 };
 use baton_catalog::{Catalog, Commit, Op, TableOp};
@@ -300,7 +300,7 @@ fn is_as_fresh_as_it_says(
     let stale = answered.stale.as_ref();
     let admitted = stale.map_or(STALE_AFTER, |stale| stale.lag.unwrap_or(Duration::MAX));
     let lag = asked.options.max_lag.map_or(admitted, |most| most.min(admitted));
-    let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
+    let has_true_clocks = cluster.scenario.has_true_clocks();
     let fresh_to = stale.filter(|_| has_true_clocks).map(|stale| stale.fresh_to - cluster.world.origin);
     for (partition, index, Logged { offset, at, reuses_offset, is_compacted, .. }) in
         beyond(history, model, answered.version)
@@ -336,7 +336,7 @@ fn beyond<'a>(
 
 /// Whatever rule moves a partition's time, it must not pass the true one, and a quiet partition must keep its ids for `within`.
 fn ids_last_long_enough(cluster: &Cluster, commits: &[Commit]) -> Result<(), Violation> {
-    let has_true_clocks = !cluster.scenario.faults.iter().any(|it| matches!(it, Fault::Skew | Fault::ClockJump));
+    let has_true_clocks = cluster.scenario.has_true_clocks();
     let (table, mut within, mut saved_at) = (cluster.table(), 0, BTreeMap::new());
     for (commit, op) in commits.iter().flat_map(|commit| commit.ops.iter().map(move |op| (commit, op))) {
         match op {

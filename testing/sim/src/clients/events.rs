@@ -108,6 +108,7 @@ impl Cluster {
     pub fn note_logged(&self, partition: Partition, record: Logged) -> usize {
         let mut history = self.history.lock();
         let log = history.log.entry(partition).or_default();
+        tracing::trace!(%partition, %record.offset, record.timestamp, ?record.rows, "logged");
         log.push(Logged {
             at: self.world.elapsed(),
             is_stamped_ahead: record.timestamp > self.world.now(),
@@ -200,7 +201,9 @@ async fn produce_into(cluster: &Arc<Cluster>, partition: Partition, stop: &Cance
 fn send_to_kafka(cluster: &Cluster, partition: Partition, is_stamped_ahead: bool) {
     let (dice, (record, rows), mut timestamp) = (&cluster.world.dice, cluster.record(is_stamped_ahead), 0);
     if cluster.scenario.dedupes {
-        let error = if is_stamped_ahead { dice.one_of(WRONG_CLOCKS) } else { -(dice.spread(1, 3_000) as Millis) };
+        // Where a reader's wrong clock agrees with a wrong stamp, later ids are kept from that stamp on, for as long as their file.
+        let ahead = if cluster.scenario.has_true_clocks() { dice.one_of(WRONG_CLOCKS) } else { WRONG_CLOCKS[3] };
+        let error = if is_stamped_ahead { ahead } else { -(dice.spread(1, 3_000) as Millis) };
         timestamp = cluster.world.now() + error;
         cluster.kafka.stamp_next(partition, timestamp);
     }
