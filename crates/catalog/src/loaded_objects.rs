@@ -8,6 +8,7 @@ use crate::{
     Cause, Load, Refusal, Table, Tombstone,
     commit::{Step, require},
 };
+pub use baton_types::RowMark;
 use baton_types::{Interval, Intervals, LoadId, Version, format::Since0_4_1, shaping::Decoding};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -33,22 +34,15 @@ pub struct ObjectTag {
     /// A marker has no rows, so several loads may have it, as long as they agree on its ETag. An Iceberg table has one
     /// that changes when its files are rewritten.
     pub is_marker: bool,
+    /// With a hash of the folder that it was loaded from.
     #[serde(with = "Since0_4_1")]
-    pub least_row: Option<RowMark>,
+    pub first_row: Option<([u8; 4], RowMark)>,
 }
 
 impl ObjectTag {
     fn is_same_version(&self, other: &Self) -> bool {
         (self.etag, self.is_marker) == (other.etag, other.is_marker)
     }
-}
-
-/// The hashes of a row, and of the folder that it was loaded from. If objects are merged, the least row of one of them is
-/// among the least of a new one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RowMark {
-    pub row: [u8; 8],
-    pub folder: [u8; 8],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -108,11 +102,15 @@ impl Table {
         loads.filter(|(_, shared, _)| *shared > 0)
     }
 
-    /// The least row of each object in the chosen loads that are in force.
-    pub fn loaded_rows(&self, is_chosen: impl Fn(Version) -> bool) -> impl Iterator<Item = RowMark> {
-        let loads =
-            self.loaded_objects.iter().filter(move |it| is_chosen(it.version) && !self.time_in_force(it).is_empty());
-        loads.flat_map(|load| load.objects.iter().filter_map(|(_, tag)| tag.least_row))
+    /// The first row of each of a folder's objects in the chosen loads that are in force, the latest first.
+    pub fn first_rows(&self, folder: [u8; 4], is_chosen: impl Fn(Version) -> bool) -> impl Iterator<Item = RowMark> {
+        let loads = self
+            .loaded_objects
+            .iter()
+            .rev()
+            .filter(move |it| is_chosen(it.version) && !self.time_in_force(it).is_empty());
+        let rows = loads.flat_map(|load| load.objects.iter().filter_map(|(_, tag)| tag.first_row));
+        rows.filter(move |it| it.0 == folder).map(|it| it.1)
     }
 
     /// Those of the objects whose names are in a load that is in force, in time that no later version of them has replaced.
@@ -191,11 +189,7 @@ impl Table {
         }
         let load = self.open_load(id)?;
         load.at = step.at;
-        for (name, tag) in objects.0 {
-            // Several workers may each have read a part of the object.
-            let known = load.objects.0.get(&name).filter(|it| it.is_same_version(&tag)).and_then(|it| it.least_row);
-            load.objects.0.insert(name, ObjectTag { least_row: known.into_iter().chain(tag.least_row).min(), ..tag });
-        }
+        load.objects.0.extend(objects.0);
         Ok(())
     }
 

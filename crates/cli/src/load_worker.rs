@@ -8,11 +8,12 @@ use baton_import::load::{
     gather::{self, Gatherer, LoadContext},
     part::PartWork,
     plan::LoadPlan,
+    repeats::GoneRows,
 };
 use baton_segment::Segment;
 use baton_storage::{ForeignBuckets, S3Access};
-use baton_types::{format, panics, sample::DrawGenerator};
-use baton_wire::{LeastRows, RunLoadPart};
+use baton_types::{Format, MarkedObject, format, panics, sample::DrawGenerator};
+use baton_wire::RunLoadPart;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
@@ -41,7 +42,7 @@ pub enum WorkerReport {
     Segment(Bytes),
     Done {
         filtered: u64,
-        least_rows: LeastRows,
+        marked: Vec<MarkedObject>,
     },
     Failed {
         why: String,
@@ -82,7 +83,7 @@ fn serve() -> anyhow::Result<()> {
 
 /// Reports the part's segments, and returns the last report.
 fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) -> anyhow::Result<WorkerReport> {
-    let RunLoadPart { load, part, spec, format, file_bytes, one_in, work, .. } = request;
+    let RunLoadPart { load, part, spec, format, file_bytes, one_in, work, gone, .. } = request;
     let work: PartWork =
         serde_json::from_str(&work).context("the servers do not understand this release's loads; add --on-client")?;
     let written = AtomicU64::new(0);
@@ -93,6 +94,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
         report(&WorkerReport::Segment(drawn.bytes().clone()))
     };
     let context = LoadContext {
+        gone: (format >= Format::V0_4_1).then(|| GoneRows::new(&spec, &gone)),
         plan: LoadPlan::of_one_worker(&spec, sorting_bytes),
         spec,
         cluster_format: format,
@@ -106,7 +108,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
     let mut gatherer = Gatherer::new(&context)?;
     gatherer.begin_run(part as usize);
     work.run(buckets, runtime.handle(), &mut gatherer, |bytes| report(&WorkerReport::Read(bytes)))?;
-    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), least_rows: gatherer.least_rows })
+    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), marked: gatherer.watch.marked })
 }
 
 /// Fails once the server has gone, which ends the worker.

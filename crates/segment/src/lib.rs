@@ -29,7 +29,7 @@ pub use pack::{Lane, Quad, add_to_quads, count_bytes, gather_entries, prefetch, 
 pub use read::{
     Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE, is_long_run,
 };
-pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows, keep_least};
+pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 
 /// Why a segment could not be read or written.

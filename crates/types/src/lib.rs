@@ -18,6 +18,7 @@ pub mod keyed;
 mod layout;
 pub mod number_text;
 pub mod panics;
+mod row_mark;
 pub mod sample;
 pub mod scan;
 mod segment_meta;
@@ -47,6 +48,7 @@ pub use ids::{
 };
 pub use key_format::{KeyFindings, KeyFormat, KeyFormats, KeyReading, KeyReadings, KeysShown, Tombstones};
 pub use layout::{Choices, Layout, TuningMode};
+pub use row_mark::{MarkedObject, RowMark};
 pub use segment_meta::{
     Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,
 };

@@ -1,13 +1,11 @@
 //! The requests of a load that runs on servers.
 
 use crate::Owners;
-use baton_types::{Format, LoadId, SegmentMeta, TableId, TableSpec, Version, format::Since0_4_1};
-use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    sync::Arc,
+use baton_types::{
+    Format, LoadId, MarkedObject, RowMark, SegmentMeta, TableId, TableSpec, Version, format::Since0_4_1,
 };
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 /// A client's credentials for a bucket, as JSON. No log shows them.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,10 +34,10 @@ pub struct RunLoadPart {
     /// What to read, as the client wrote it. Only a worker process looks inside.
     pub work: Arc<str>,
     pub access: LentSecret,
+    /// The part fails if it has one of these rows.
+    #[serde(with = "Since0_4_1")]
+    pub gone: Vec<RowMark>,
 }
-
-/// By an object's name and ETag: the least hashes of those of its rows that were read.
-pub type LeastRows = BTreeMap<(String, String), BTreeSet<u64>>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadPartDone {
@@ -47,7 +45,7 @@ pub struct LoadPartDone {
     /// The number of records that gave no row.
     pub filtered: u64,
     #[serde(with = "Since0_4_1")]
-    pub least_rows: LeastRows,
+    pub marked: Vec<MarkedObject>,
 }
 
 /// Asks a server how far it has come with the parts of a load.

@@ -5,12 +5,15 @@ use super::{
     loads,
     message::{Json, Name, Reply},
 };
-use crate::{Code, access::hash};
-use baton_catalog::{Loaded, ObjectName, ObjectTag, ObjectTags, Refusal, RowMark, Table, TableOp};
-use baton_wire::LeastRows;
+use crate::access::hash;
+use baton_catalog::{Loaded, ObjectName, ObjectTag, ObjectTags, TableOp};
+use baton_types::{MarkedObject, RowMark};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+
+/// A load looks for the rows of so many of the latest objects that have left its folder.
+const MAX_GONE_ROWS: usize = 50_000;
 
 /// The places that a load has listed. Their owner may have merged loaded objects into new ones, which only their rows show.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -39,52 +42,57 @@ struct NamedObject {
     /// See [`ObjectTag::is_marker`].
     #[serde(default)]
     marker: bool,
-    /// The least hashes of some or all of its rows, once they have been read.
-    #[serde(default)]
-    least_rows: BTreeSet<u64>,
+    /// It is known once the object has been read.
+    first_row: Option<RowMark>,
 }
 
 fn short_hash<const BYTES: usize>(text: &str) -> [u8; BYTES] {
     *hash(text).first_chunk().expect("the hash is longer")
 }
 
+impl Folder {
+    /// Each user has folders of its own, so that a writer learns nothing about the rows of others.
+    fn id(&self, by: &TableWriter) -> [u8; 4] {
+        short_hash(&json!((self.name, by.credential.name())).to_string())
+    }
+
+    /// The first rows of the objects that were loaded from it, and may have left it.
+    pub(super) fn gone_rows(&self, by: &TableWriter) -> Vec<RowMark> {
+        let rows = by.table.first_rows(self.id(by), |load| !self.allows_repeats && !self.whole_loads.contains(&load.0));
+        rows.take(MAX_GONE_ROWS).collect()
+    }
+
+    pub(super) fn tags_of(&self, marked: Vec<MarkedObject>, by: &TableWriter) -> ObjectTags {
+        let named = |MarkedObject { name, etag, first_row }| NamedObject {
+            name,
+            etag,
+            marker: false,
+            first_row: Some(first_row),
+        };
+        ObjectTags(
+            NamedObjects { objects: marked.into_iter().map(named).collect(), folder: self.clone() }
+                .hashed(by)
+                .collect(),
+        )
+    }
+}
+
 impl NamedObjects {
-    pub(super) fn of(least_rows: LeastRows, folder: Folder) -> Self {
-        let object = |((name, etag), least_rows)| NamedObject { name, etag, marker: false, least_rows };
-        Self { objects: least_rows.into_iter().map(object).collect(), folder }
-    }
-
-    fn marks<'a>(&'a self, object: &'a NamedObject) -> impl Iterator<Item = RowMark> + 'a {
-        object.least_rows.iter().map(|row| RowMark { row: row.to_be_bytes(), folder: self.folder.name.to_be_bytes() })
-    }
-
-    /// Refuses objects that have a row of one which the table has loaded, and which may have left the folder.
-    pub(super) fn checked(&self, table: &Table) -> Result<ObjectTags, Refusal> {
-        let objects = self.objects.iter().filter(|_| !self.folder.allows_repeats);
-        let names = BTreeMap::from_iter(objects.flat_map(|it| self.marks(it).map(|mark| (mark, &it.name))));
-        let mut earlier = table.loaded_rows(|load| !names.is_empty() && !self.folder.whole_loads.contains(&load.0));
-        match earlier.find_map(|mark| names.get(&mark)) {
-            None => Ok(ObjectTags(self.hashed().collect())),
-            Some(name) => Err(Refusal::Invalid(format!(
-                "{name} has rows of a loaded object that is gone, as after a compaction or a renaming, so they would count \
-                 twice; load it with --replace, or with --allow-repeats if they are other events"
-            ))),
-        }
-    }
-
-    fn hashed(&self) -> impl Iterator<Item = (ObjectName, ObjectTag)> {
-        let tag = |it: &NamedObject| ObjectTag {
+    fn hashed(&self, by: &TableWriter) -> impl Iterator<Item = (ObjectName, ObjectTag)> {
+        let folder = self.folder.id(by);
+        let tag = move |it: &NamedObject| ObjectTag {
             etag: short_hash(&it.etag),
             is_marker: it.marker,
-            least_row: self.marks(it).next(),
+            first_row: it.first_row.map(|row| (folder, row)),
         };
         self.objects.iter().map(move |it| (ObjectName(short_hash(&it.name)), tag(it)))
     }
 }
 
-/// Says of each object whether a load that is in force has it.
+/// Says of each object whether a load that is in force has it. Without objects, it gives the folder's [`Folder::gone_rows`].
 pub async fn look_up(access: TableWriter, Json(objects): Json<NamedObjects>) -> Reply {
-    let asked = ObjectTags(objects.hashed().collect());
+    let asked = ObjectTags(objects.hashed(&access).collect());
+    let gone = if asked.0.is_empty() { objects.folder.gone_rows(&access) } else { Vec::new() };
     let loaded = access.table.loaded_among(&asked);
     let loads = access.table.loads_among(&asked);
     let loads = Value::from_iter(
@@ -95,12 +103,12 @@ pub async fn look_up(access: TableWriter, Json(objects): Json<NamedObjects>) -> 
         Some(Loaded::Same) => "loaded",
         Some(Loaded::Changed) => "changed",
     };
-    Ok(json!({"objects": objects.hashed().map(state).collect::<Value>(), "loads": loads}).into())
+    Ok(json!({"objects": objects.hashed(&access).map(state).collect::<Value>(), "loads": loads, "gone": gone}).into())
 }
 
 /// Adds to the objects that a load reads.
 pub async fn name(access: TableWriter, load: Name, Json(objects): Json<NamedObjects>) -> Reply {
     let load = loads::id(&access, load)?;
-    let objects = objects.checked(&access.table).map_err(|why| Code::Conflict.because(why))?;
+    let objects = ObjectTags(objects.hashed(&access).collect());
     access.change("the objects of a load", TableOp::NameObjects { load, objects }).await
 }

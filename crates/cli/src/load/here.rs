@@ -17,12 +17,12 @@ use baton_import::{
         self,
         gather::{self, Gatherer, LoadContext},
         plan,
+        repeats::GoneRows,
     },
 };
 use baton_segment::Segment;
-use baton_types::Format;
-use baton_wire::LeastRows;
-use futures::{StreamExt, TryStreamExt, stream};
+use baton_types::{Format, MarkedObject};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::json;
@@ -69,6 +69,11 @@ pub async fn run(
     folder: &Folder,
     interrupt: &CancellationToken,
 ) -> anyhow::Result<FinishedLoad> {
+    let is_watched = cluster_format >= Format::V0_4_1 && inputs.iter().any(|it| it.source.object_version().is_some());
+    let gone = match OptionFuture::from(is_watched.then(|| objects::gone_rows(load, folder))).await.transpose() {
+        Ok(marks) => marks.map(|it| GoneRows::new(&spec, &it)),
+        Err(error) => return Err(load.give_up(error).await),
+    };
     let memory = memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let bar = terminal::progress_bar();
     bar.set_length(slices.iter().map(|slice| slice.bytes).sum());
@@ -88,13 +93,12 @@ pub async fn run(
         split: gather::by_month(),
         file_bytes,
         upload,
+        gone,
         abandoned: false.into(),
         filtered: 0.into(),
     });
     let checked = async {
-        for least_rows in build(&context, inputs, nulls, &bar).await? {
-            objects::name_rows_in(load, folder, least_rows).await?;
-        }
+        objects::name_in(load, &build(&context, inputs, nulls, &bar).await?, Some(folder)).await?;
         load.check_definition(&declared).await
     };
     if let Err(error) = interrupt.run_until_cancelled(checked).await.unwrap_or_else(|| Err(anyhow!("interrupted"))) {
@@ -122,7 +126,7 @@ async fn build(
     inputs: Vec<Input>,
     nulls: NullMarkers,
     bar: &ProgressBar,
-) -> anyhow::Result<Vec<LeastRows>> {
+) -> anyhow::Result<Vec<MarkedObject>> {
     let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
     for _ in 0..context.plan.workers {
         let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
@@ -139,12 +143,12 @@ async fn build(
                 }
                 gatherer.write()?;
             }
-            anyhow::Ok(gatherer.least_rows)
+            anyhow::Ok(gatherer.watch.marked)
         });
     }
-    let mut least_rows = Vec::new();
+    let mut marked = Vec::new();
     while let Some(ended) = workers.join_next().await {
-        least_rows.push(ended.context("a file could not be read; it may be damaged")??);
+        marked.extend(ended.context("a file could not be read; it may be damaged")??);
     }
-    Ok(least_rows)
+    Ok(marked)
 }

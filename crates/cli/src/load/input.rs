@@ -84,7 +84,7 @@ pub async fn open_all(
 ) -> anyhow::Result<Vec<Input>> {
     let open = |file: Found| {
         let markers = null.clone();
-        blocking(move || file.open(format)?.with_quoting(quoting).with_null_folders(&markers))
+        blocking(move || Ok(file.open(format)?.with_quoting(quoting).with_null_folders(&markers)))
     };
     stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
 }
@@ -124,8 +124,13 @@ pub async fn survey(
     mut nulls: NullMarkers,
 ) -> anyhow::Result<(Vec<Slice>, NullMarkers)> {
     let one = |(position, input): (usize, &Input)| {
-        let (input, spec) = (input.clone(), spec.clone());
-        blocking(move || load::survey(&input, position, &spec, holds).context(input.name))
+        let (input, spec, nulls) = (input.clone(), spec.clone(), nulls.clone());
+        blocking(move || {
+            nulls
+                .refuse_unclear_folder(&input, &spec)
+                .and_then(|()| load::survey(&input, position, &spec, holds))
+                .context(input.name)
+        })
     };
     let surveys = stream::iter(inputs.iter().enumerate()).map(one).buffered(files_at_once());
     let (slices, notes): (Vec<_>, Vec<_>) = surveys.try_collect().await?;

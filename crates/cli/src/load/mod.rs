@@ -248,7 +248,7 @@ impl Run {
             infer::note("the table will not remember these objects, since `baton upgrade finish` has not been run");
         } else if !objects.is_empty() {
             let named = async {
-                objects::name_in(&load, objects).await?;
+                objects::name_in(&load, objects, None).await?;
                 load.check_definition(&surveyed.declared).await
             };
             if let Err(error) = self.unless_interrupted(named).await {

@@ -2,14 +2,14 @@
 
 use super::open::OpenLoad;
 use crate::{
-    client::{Client, Failure},
+    client::{CHANGE_RETRY_TIMEOUT, Client, Failure},
     sql::items,
     terminal,
 };
 use anyhow::{bail, ensure};
 pub use baton_api::http::Folder;
 use baton_import::input::{Found, Listing};
-use baton_wire::LeastRows;
+use baton_types::RowMark;
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::json;
@@ -110,20 +110,17 @@ pub async fn leave_out_loaded(
     Ok(loaded.first().map(|first| format!("left out {objects} already loaded, such as {first}")))
 }
 
-/// Tells the table of the objects' rows. It refuses those that it has from an object which has left the folder.
-pub async fn name_rows_in(load: &OpenLoad, folder: &Folder, least_rows: LeastRows) -> Result<(), Failure> {
-    let objects =
-        least_rows.into_iter().map(|((name, etag), rows)| json!({"name": name, "etag": etag, "least_rows": rows}));
-    for objects in Vec::from_iter(objects).chunks(OBJECTS_PER_REQUEST / 2) {
-        let body = json!({"objects": objects, "folder": folder});
-        load.client.change(load.request(Method::POST, &["objects"]).json(&body)).await?;
-    }
-    Ok(())
+/// The first rows of the loaded objects that may have left the folder.
+pub async fn gone_rows(load: &OpenLoad, folder: &Folder) -> anyhow::Result<Vec<RowMark>> {
+    let body = json!({"objects": [], "folder": folder});
+    let request = || load.client.request(Method::POST, &["tables", &load.table, "loads", "look-up"]).json(&body);
+    Ok(serde_json::from_value(load.client.send_with_retries(CHANGE_RETRY_TIMEOUT, request).await?["gone"].take())?)
 }
 
-pub async fn name_in(load: &OpenLoad, objects: &[ListedObject]) -> Result<(), Failure> {
+pub async fn name_in(load: &OpenLoad, objects: &[impl Serialize], folder: Option<&Folder>) -> Result<(), Failure> {
     for objects in objects.chunks(OBJECTS_PER_REQUEST) {
-        load.client.change(load.request(Method::POST, &["objects"]).json(&json!({"objects": objects}))).await?;
+        let body = folder.map_or_else(|| json!({"objects": objects}), |it| json!({"objects": objects, "folder": it}));
+        load.client.change(load.request(Method::POST, &["objects"]).json(&body)).await?;
     }
     Ok(())
 }

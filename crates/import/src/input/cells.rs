@@ -142,7 +142,7 @@ pub struct Splitter<'a> {
     escape: Option<Escape>,
     /// Which cell of a record has its time, if that is known.
     pub time_place: Option<usize>,
-    /// Whether the spaces after a delimiter belong to it.
+    /// Whether the spaces around a delimiter belong to it.
     pub is_spaced: bool,
     /// Whether a delimiter has had no space after it.
     has_tight_delimiter: bool,
@@ -215,6 +215,7 @@ impl<'a> Splitter<'a> {
             let is_quoted = self.raw.get(at) == Some(&b'"') && self.quoting != Some(Quoting::Off);
             if is_quoted {
                 at = self.unquote(at + 1, &mut text)?;
+                at += self.spaces_at(at);
                 ensure!(
                     self.raw.get(at).is_none_or(ends_cell),
                     "a quoted cell goes on after its closing quote, in line {}; double the quotes within it, or, {OTHER_QUOTING}",
@@ -223,7 +224,8 @@ impl<'a> Splitter<'a> {
             } else {
                 let rest = &self.raw[at..];
                 let cell = &rest[..rest.iter().position(ends_cell).unwrap_or(rest.len())];
-                text.extend_from_slice(cell);
+                let spaces = cell.iter().rev().take_while(|it| self.is_spaced && **it == b' ').count();
+                text.extend_from_slice(&cell[..cell.len() - spaces]);
                 at += cell.len();
             }
             record.ends.push((text.len(), is_quoted));
@@ -233,8 +235,8 @@ impl<'a> Splitter<'a> {
             }
             at += 1;
             if self.is_spaced {
-                let spaces = self.raw[at..].iter().take_while(|it| **it == b' ').count();
-                self.has_tight_delimiter |= spaces == 0;
+                let spaces = self.spaces_at(at);
+                self.has_tight_delimiter |= spaces == 0 && !self.raw[at..].trim_ascii_start().is_empty();
                 at += spaces;
             }
         }
@@ -242,6 +244,11 @@ impl<'a> Splitter<'a> {
         let is_whole = |text: &String| record.ends.iter().all(|(end, _)| text.is_char_boundary(*end));
         record.text = String::from_utf8(text).ok().filter(is_whole).context("it is not UTF-8; convert the file")?;
         Ok(true)
+    }
+
+    /// How many spaces of a delimiter start at `at`.
+    fn spaces_at(&self, at: usize) -> usize {
+        self.raw[at..].iter().take_while(|it| self.is_spaced && **it == b' ').count()
     }
 
     /// Appends the content of the quoted cell that starts at `at`, and returns the position after its closing quote.

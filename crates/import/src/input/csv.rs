@@ -3,7 +3,7 @@
 use super::{
     Input, Layout, OnRecord,
     cells::{Cell, Cells, Quoting, Splitter},
-    fields::{Binding, path_of, time_field},
+    fields::{Binding, field_of, path_of, time_field},
     pg_array,
 };
 use crate::infer::is_named_like_a_time;
@@ -31,7 +31,7 @@ const ESCAPED_NULL: &str = "\\N";
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Csv {
     pub delimiter: u8,
-    /// Its header has a space after each delimiter, so such spaces are no part of a cell.
+    /// Its header has a space after each delimiter, so the spaces around one are no part of a cell.
     #[serde(default)]
     is_spaced: bool,
     pub quoting: Option<Quoting>,
@@ -149,6 +149,17 @@ impl Csv {
             );
             if each(&record).with_context(|| format!("line {line}"))?.is_break() {
                 break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a column would be null since the table takes a name's space and quotes for a part of it.
+    pub fn refuse_names_with_quotes(&self, spec: &TableSpec) -> anyhow::Result<()> {
+        for field in spec.columns.declared().iter().filter(|_| self.is_spaced).filter_map(|it| field_of(spec, it)) {
+            let name = field.trim().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
+            if let Some(name) = self.names.iter().find(|it| Some(it.as_str()) == name) {
+                bail!("the table reads the field {field:?}, which is {name:?} in this file; change that column's from");
             }
         }
         Ok(())
@@ -332,6 +343,18 @@ impl NullMarkers {
     pub fn new(given: &[String]) -> Self {
         let typed = if given.is_empty() { USUAL_MARKERS.map(String::from).into() } else { given.to_vec() };
         Self { typed, text: given.to_vec(), are_given: !given.is_empty() }
+    }
+
+    /// Fails if the table reads a folder's `NULL`, and nothing says whether that is null or text.
+    pub fn refuse_unclear_folder(&self, input: &Input, spec: &TableSpec) -> anyhow::Result<()> {
+        let fields = Binding::new(spec, input.folder_fields.keys().cloned());
+        for (field, _) in input.folder_fields.iter().filter(|it| it.1.as_deref() == Some("NULL") && !self.are_given) {
+            ensure!(
+                !fields.reads(field) || input.writer()?.starts_with("parquet-mr"),
+                "its folder {field}=NULL may mean null or that text; add --null NULL for null, or --null '' for the text"
+            );
+        }
+        Ok(())
     }
 
     pub fn is_null(&self, cell: &str) -> bool {

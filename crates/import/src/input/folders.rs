@@ -83,27 +83,18 @@ fn spells_otherwise(event: &[u8], name: &str) -> bool {
 }
 
 impl Input {
-    /// Makes the fields of its folders null where they are among these markers. Without markers, `NULL` needs its writer to
-    /// be known, since DuckDB means null by it, and Hive and Spark mean the text.
-    pub fn with_null_folders(mut self, markers: &[String]) -> anyhow::Result<Self> {
-        let doubtful = self.folder_fields.iter().find(|it| it.1.as_deref() == Some("NULL") && markers.is_empty());
-        if let Some((field, _)) = doubtful {
-            let footer = (self.format() == super::Format::Parquet).then(|| self.parquet_footer());
-            let footer = footer.transpose().with_context(|| self.name.clone())?;
-            let writer = footer.as_ref().and_then(|it| it.metadata().file_metadata().created_by()).unwrap_or_default();
-            if writer.starts_with("DuckDB") {
-                return self.with_null_folders(&["NULL".into()]);
-            }
-            ensure!(
-                writer.starts_with("parquet-mr"),
-                "{}: its folder {field}=NULL may mean null or that text; add --null NULL for null, or --null '' for the text",
-                self.name
-            );
-        }
+    /// The program that wrote it, as far as the file says.
+    pub(super) fn writer(&self) -> anyhow::Result<String> {
+        let footer = (self.format() == super::Format::Parquet).then(|| self.parquet_footer()).transpose()?;
+        Ok(footer.as_ref().and_then(|it| it.metadata().file_metadata().created_by()).unwrap_or_default().into())
+    }
+
+    /// Makes the fields of its folders null where they are among these markers.
+    pub fn with_null_folders(mut self, markers: &[String]) -> Self {
         for value in self.folder_fields.values_mut() {
             value.take_if(|it| markers.contains(it));
         }
-        Ok(self)
+        self
     }
 
     /// Adds a column of strings for each field of the file's folders.

@@ -1,18 +1,18 @@
 //! Buffers one load worker's rows, writes them as segments, and uploads those.
 
-use super::plan::LoadPlan;
+use super::{
+    plan::LoadPlan,
+    repeats::{GoneRows, Watch},
+};
 use crate::input::Input;
 use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
-use baton_segment::{Rows, Segment, Split, keep_least};
+use baton_segment::{Rows, Segment, Split};
 use baton_types::{FileLimits, Format, Interval, Level, TableSpec};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 /// Segments up to this size are uploaded concurrently, since most of their upload time is spent waiting for commits.
@@ -31,6 +31,8 @@ pub struct LoadContext {
     /// The most decoded bytes that the cluster takes in one file.
     pub file_bytes: u64,
     pub upload: Upload,
+    /// `None` if the table cannot remember rows yet.
+    pub gone: Option<GoneRows>,
     /// Set when the load has failed, so that the other workers stop.
     pub abandoned: AtomicBool,
     /// The number of records that gave no row.
@@ -61,12 +63,7 @@ pub struct Gatherer<'a> {
     shaper: Shaper,
     /// How many rows there were when their memory was last measured.
     measured: usize,
-    /// The name and ETag of the object that is being read, if its rows are hashed.
-    object: Option<(String, String)>,
-    /// How many of the rows need no hashing any more.
-    hashed: usize,
-    /// The least hashes of each object's rows, by which its table knows them under another name.
-    pub least_rows: BTreeMap<(String, String), BTreeSet<u64>>,
+    pub watch: Watch,
 }
 
 impl<'a> Gatherer<'a> {
@@ -77,9 +74,7 @@ impl<'a> Gatherer<'a> {
             shaper: Shaper::for_loads(&context.spec, &rows, context.cluster_format)?,
             rows,
             measured: 0,
-            object: None,
-            hashed: 0,
-            least_rows: BTreeMap::new(),
+            watch: Watch::default(),
         })
     }
 
@@ -92,22 +87,21 @@ impl<'a> Gatherer<'a> {
         self.rows.begin_part(number as u32);
     }
 
-    /// Says whose rows follow. A table with a key counts none twice, and an Iceberg table says itself which files it has rewritten.
-    pub(super) fn begin_input(&mut self, input: &Input) {
-        self.hash_rows();
-        let is_hashed = self.context.cluster_format >= Format::V0_4_1
-            && input.source.object_version().is_some()
-            && !(self.spec().has_key() || input.is_of_iceberg());
-        self.object = is_hashed.then(|| (input.name.clone(), input.source.tag()));
+    /// Has `read` push rows of an input, and watches them.
+    pub(super) fn read_from(
+        &mut self,
+        input: &Input,
+        read: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        self.watch.begin(input, &self.context.spec);
+        read(self)?;
+        self.flush()
     }
 
-    fn hash_rows(&mut self) {
+    fn flush(&mut self) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
-        if let Some(object) = self.object.clone().filter(|_| self.hashed < self.rows.len()) {
-            let hashes = self.rows.row_hashes(self.context.spec.columns.len(), self.hashed);
-            keep_least(self.least_rows.entry(object).or_default(), hashes);
-        }
-        self.hashed = self.rows.len();
+        let LoadContext { spec, gone, .. } = self.context;
+        gone.as_ref().map_or(Ok(()), |gone| self.watch.look_at(&self.rows, spec, gone))
     }
 
     pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
@@ -150,10 +144,10 @@ impl<'a> Gatherer<'a> {
                  too, which may have \"stored\": false"
             );
         }
-        self.hash_rows();
+        self.flush()?;
         let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();
-        (self.measured, self.hashed) = (0, 0);
+        (self.measured, self.watch.seen) = (0, 0);
         let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.context.file_bytes);
         (self.context.upload)(files.extract_if(.., is_small).collect())?;
         files.reverse();

@@ -8,6 +8,7 @@ mod columnar;
 pub mod gather;
 pub mod part;
 pub mod plan;
+pub mod repeats;
 
 use crate::input::{Binding, Format, Input, Layout, NullMarkers, time_field};
 use baton_types::TableSpec;
@@ -48,6 +49,7 @@ pub fn survey(
         if csv.names.iter().all(|it| it.trim().is_empty()) && input.is_compressed() && input.is_blank()? {
             return Ok(Default::default());
         }
+        csv.refuse_names_with_quotes(spec)?;
         if holds.is_none() {
             csv.refuse_unclear_nan(input, spec)?;
         }
@@ -77,13 +79,14 @@ fn text_slices(input: &Input, position: usize, spec: &TableSpec) -> Vec<Slice> {
 }
 
 pub fn read(input: &Input, slice: &Slice, nulls: &NullMarkers, into: &mut Gatherer) -> anyhow::Result<()> {
-    into.begin_input(input);
-    if input.format() == Format::Parquet {
-        return columnar::read(input, slice, into);
-    }
-    input.read_events(slice.range.clone(), &into.spec().clone(), nulls, &mut |event| {
-        into.push_json(event)?;
-        into.write_if_full()?;
-        Ok(ControlFlow::Continue(()))
+    into.read_from(input, |into| {
+        if input.format() == Format::Parquet {
+            return columnar::read(input, slice, into);
+        }
+        input.read_events(slice.range.clone(), &into.spec().clone(), nulls, &mut |event| {
+            into.push_json(event)?;
+            into.write_if_full()?;
+            Ok(ControlFlow::Continue(()))
+        })
     })
 }

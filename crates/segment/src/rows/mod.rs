@@ -4,13 +4,12 @@
 mod arrow;
 mod changes;
 mod digest;
-mod least;
+mod hashes;
 mod load;
 mod runs;
 mod values;
 mod words;
 
-pub use least::keep_least;
 pub(crate) use load::{Keys, Loaded, Renumbering, renumbering};
 pub use values::{RowBuffer, RowValue};
 pub use words::Head;

@@ -29,7 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Default)]
 pub struct Inferred {
     pub kind: Option<PostgresType>,
-    /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`.
+    /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`, or is a result of a `CASE`.
     pub is_beside_sum: bool,
 }
 
@@ -110,6 +110,12 @@ pub fn quantities(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
     Ok(ids)
 }
 
+/// The expression itself, or what it chooses among.
+fn possible_values(expr: &Expr) -> Vec<&Expr> {
+    let choices = subtypes::choices(expr);
+    if choices.is_empty() { vec![expr] } else { choices.into_iter().flat_map(possible_values).collect() }
+}
+
 struct Inference<'a> {
     scope: Scope<'a>,
     found: &'a mut BTreeMap<String, Option<PostgresType>>,
@@ -121,7 +127,15 @@ impl Inference<'_> {
     fn visit(&mut self, term: &Expr) {
         self.unify(&subtypes::choices(term), true);
         self.take_type_among(&subtypes::choices(term));
+        if let Expr::Case(_) = term {
+            // As its literal, a parameter with a fraction makes doubles of the other results.
+            let choices = subtypes::choices(term).into_iter();
+            self.beside_sums.extend(
+                choices.filter_map(|it| if let Expr::Placeholder(it) = it { Some(it.id.clone()) } else { None }),
+            );
+        }
         self.take_type_among(&match term {
+            Expr::BinaryExpr(it) if it.op.negate().is_some() => vec![&*it.left, &it.right],
             Expr::Between(it) => vec![&*it.expr, &it.low, &it.high],
             Expr::InList(it) => it.list.iter().chain([&*it.expr]).collect(),
             Expr::Case(it) => it.expr.iter().chain(it.when_then_expr.iter().map(|it| &it.0)).map(|it| &**it).collect(),
@@ -195,6 +209,7 @@ impl Inference<'_> {
 
     /// Has the placeholders among values of one type take that of the others. A long beside a double is a double.
     fn take_type_among(&mut self, values: &[&Expr]) {
+        let values = Vec::from_iter(values.iter().copied().flat_map(possible_values));
         let types = values.iter().filter_map(|it| it.get_type(self.scope.schema).ok()).filter(|it| !it.is_null());
         let Some(widest) = types.min_by_key(|it| (!it.is_string(), !it.is_floating())) else { return };
         let kind = shown_kind(&widest);

@@ -6,10 +6,7 @@
 use super::{PartOfLoad, Watched, servers};
 use crate::{
     ApiError, Code,
-    http::{
-        guard::TableWriter,
-        loaded_objects::{Folder, NamedObjects},
-    },
+    http::{guard::TableWriter, loaded_objects::Folder},
 };
 use baton_broker::Broker;
 use baton_catalog::{Load, Op, RequestKey, TableOp};
@@ -226,11 +223,12 @@ impl Attempt<'_> {
             one_in: driver.one_in,
             work: driver.parts[part as usize].work.clone(),
             access,
+            gone: driver.folder.gone_rows(&driver.by),
         };
-        let LoadPartDone { mut files, filtered, least_rows } =
+        let LoadPartDone { mut files, filtered, marked } =
             broker.transport().call(address, request, PART_TIMEOUT).await?;
-        if !least_rows.is_empty() {
-            let objects = NamedObjects::of(least_rows, driver.folder.clone()).checked(&driver.by.table)?;
+        if !marked.is_empty() {
+            let objects = driver.folder.tags_of(marked, &driver.by);
             driver.propose(TableOp::NameObjects { load: driver.id, objects }).await?;
         }
         pool_ranges(&mut files);

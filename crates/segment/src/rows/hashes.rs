@@ -1,43 +1,33 @@
-//! The least hashes of whole rows. They move with their rows, so they recognise a file's rows in any file that they are merged into.
+//! A hash of each whole row, which does not depend on the file that it came from.
 
 use super::{Cells, Rows};
-use std::collections::BTreeSet;
+use std::ops::Range;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A merged file is recognised if one of so many rows is an old one.
-const KEPT: usize = 32;
-
 impl Rows {
-    /// A hash of each row from `from` on, among those that were pushed as events or batches. It covers the values of the first
-    /// `fields` that are not null, so it survives new and renamed columns. It is stored, so it must never change.
-    pub fn row_hashes(&self, fields: usize, from: usize) -> Vec<u64> {
-        let mut hashes = vec![0; self.own_rows - from];
-        for (cells, gaps) in self.cells.iter().zip(&self.gaps).take(fields) {
+    /// A hash of the values in some `fields`, for each of these `rows` among those that were pushed as events or batches. It is
+    /// stored, so it must never change.
+    pub fn row_hashes(&self, fields: Range<usize>, rows: Range<usize>) -> Vec<u64> {
+        let mut hashes = vec![0u64; rows.len()];
+        for (number, field) in (0..).zip(fields) {
+            let (cells, gaps) = (&self.cells[field], &self.gaps[field]);
             let (mut row, mut runs) = (cells.len() + gaps.rows, gaps.runs.iter().rev().peekable());
             for cell in (0..cells.len()).rev() {
                 while let Some((_, skipped)) = runs.next_if(|(before, _)| *before as usize > cell) {
                     row -= *skipped as usize;
                 }
                 row -= 1;
-                let Some(hash) = row.checked_sub(from).map(|it| &mut hashes[it]) else { break };
+                let Some(place) = row.checked_sub(rows.start) else { break };
+                let Some(hash) = hashes.get_mut(place) else { continue };
                 let value = match cells {
                     Cells::Numbers { keys, valid } if valid[cell] => keys[cell] as u64,
                     Cells::Coded { codes, words } if codes[cell] != 0 => xxh3_64(words.get(codes[cell])),
                     _ => continue,
                 };
-                *hash = xxh3_64_with_seed(&value.to_le_bytes(), *hash);
+                *hash = xxh3_64_with_seed(&value.to_le_bytes(), *hash ^ number);
             }
         }
         hashes
-    }
-}
-
-/// Adds hashes of rows to the least ones so far.
-pub fn keep_least(least: &mut BTreeSet<u64>, hashes: impl IntoIterator<Item = u64>) {
-    for hash in hashes {
-        if (least.len() < KEPT || Some(&hash) < least.last()) && least.insert(hash) && least.len() > KEPT {
-            least.pop_last();
-        }
     }
 }
 
@@ -57,10 +47,10 @@ mod tests {
             let columns = [("__time", times.clone())].into_iter().chain(more);
             rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
         }
-        let all = rows.row_hashes(3, 0);
+        let all = rows.row_hashes(0..3, 0..8);
         let (null, de, empty) = (all[0], all[1], all[5]);
         assert!(null != de && null != empty && de != empty);
         assert_eq!(all, [null, de, null, null, de, empty, null, null]);
-        (0..=all.len()).for_each(|from| assert_eq!(rows.row_hashes(2, from), all[from..]));
+        (0..7).for_each(|from| assert_eq!(rows.row_hashes(0..2, from..7), all[from..7]));
     }
 }
