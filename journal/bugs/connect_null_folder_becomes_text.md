@@ -6,8 +6,8 @@
 
 **Cause.** Only Hive's name for null was known, and Hive and Spark do mean the text.
 
-**Fix.** At first only a note said so. Now a Parquet file's writer decides, and any other file is refused until `--null` does.
+**Fix.** At first only a note said so. Now the load is refused until `--null` says what is meant, unless Spark's or Hive's library wrote the Parquet file.
 
 **Test.** The script of this name.
 
-**Cost.** Such a load of CSV or JSON needs a flag.
+**Cost.** Such a load needs a flag.
