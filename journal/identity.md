@@ -103,6 +103,5 @@ coordinator announces each batch of deletions in `cluster/deleting/` before it r
 announced files to `cluster/spare/`. If a file is gone, nodes read its spare copy, which is later deleted along with the file. If
 you replace deep storage in step 2, and are not sure that every former coordinator has ended, carry `cluster/deleting/` over.
 
-Two kinds of deletion escape this protection, which is why you stop all nodes first. One is made while deep storage refuses all
-writes, when deleting is the only way to make room. The other is a request that the store carries out after it has already answered
-a repeat of it.
+One kind of deletion [escapes this protection](bugs/late_deletion_takes_restored_file.md), which is why you stop all nodes first. It is made while deep storage
+refuses all writes, when deleting is the only way to make room.

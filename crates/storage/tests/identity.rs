@@ -188,6 +188,23 @@ async fn a_deletion_that_arrives_after_takeovers_takes_no_file_from_the_new_owne
 }
 
 #[tokio::test]
+async fn a_deletion_that_is_carried_out_after_its_repeat_takes_no_restored_file() {
+    let (s3, home) = (S3::start(ConditionalPuts::Atomic), CatalogHome::Files);
+    let store = open(&s3, "").await;
+    let former = GuardedStore::new(store.clone(), join(&*store, &home, "a").await.unwrap());
+    former.create("segments/1", "rows".into()).await.unwrap();
+    s3.set_fault(Some(S3Fault::TimesOutNextDeletion));
+    former.delete("segments/1").await.unwrap();
+    assert!(store.list("segments").await.unwrap().is_empty());
+
+    store.restore("segments/1", "rows".into()).await.unwrap();
+    Takeover::plan(&*store, &home).await.unwrap().commit(&*store, &home).await.unwrap();
+    store.delete("segments/1").await.unwrap();
+    let owner = GuardedStore::new(store.clone(), join(&*store, &home, "b").await.unwrap());
+    assert_eq!(owner.get("segments/1").await.unwrap(), "rows");
+}
+
+#[tokio::test]
 async fn a_full_store_is_relieved_and_one_that_forbids_deletions_gathers_no_announcements() {
     let s3 = S3::start(ConditionalPuts::Atomic);
     let store = open(&s3, "").await;

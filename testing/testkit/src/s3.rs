@@ -57,6 +57,8 @@ pub enum S3Fault {
     LacksConditionalPuts,
     /// The next PUT is carried out, and gets 500.
     FailsAfterNextPut,
+    /// The next deletion gets 504, as from a gateway that has passed it on.
+    TimesOutNextDeletion,
     ForbidsDeletions,
     ForbidsListings,
     /// Every PUT gets 507.
@@ -206,6 +208,10 @@ impl Server {
             }
             // A deletion of several objects is a POST.
             (Some(S3Fault::ForbidsDeletions), Method::DELETE | Method::POST) => (StatusCode::FORBIDDEN, "AccessDenied"),
+            (Some(S3Fault::TimesOutNextDeletion), Method::DELETE | Method::POST) => {
+                *self.fault.lock().unwrap() = None;
+                (StatusCode::GATEWAY_TIMEOUT, "GatewayTimeout")
+            }
             (Some(S3Fault::ForbidsListings), Method::GET) if !query.is_empty() => {
                 (StatusCode::FORBIDDEN, "AccessDenied")
             }

@@ -33,6 +33,9 @@ const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(20);
 /// A pulse that hangs is given up after this long, so that the next one can be tried.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pauses before a deletion that has failed is sent again. The store's client does not repeat those of segments.
+const DELETION_RETRY_PAUSES: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(200), Duration::from_millis(400)];
 /// Deleting this tests whether segments may be deleted.
 const NO_SUCH_FILE: &str = "segments/none";
 /// How long a failed write is reported, unless one succeeds. A node may have had nothing to write since.
@@ -256,10 +259,18 @@ impl Store for GuardedStore {
         if self.failed_deletion.lock().is_some() {
             self.inner.delete(NO_SUCH_FILE).await?;
         }
-        let announcement = deletions::announce(&*self.inner, paths).await;
+        let mut announcement = deletions::announce(&*self.inner, paths).await;
         let permitted = self.permit_deletion(paths).await;
         if let Ok(with_spares) = &permitted {
-            let deleted = self.inner.delete_many(with_spares).await;
+            let mut deleted = self.inner.delete_many(with_spares).await;
+            for pause in DELETION_RETRY_PAUSES {
+                if deleted.is_err() {
+                    // The request that has failed may yet be carried out, so its announcement stays.
+                    announcement = None;
+                    sleep(pause).await;
+                    deleted = self.inner.delete_many(with_spares).await;
+                }
+            }
             *self.failed_deletion.lock() = deleted.clone().err();
             deleted?;
         }

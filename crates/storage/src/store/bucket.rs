@@ -51,12 +51,20 @@ impl Provider {
     }
 
     pub(super) fn connect(self, bucket: &str, variables: &[(String, String)]) -> Result<Arc<dyn Bucket>, Error> {
+        // Callers retry by themselves, so only hiccups are retried here.
+        self.connect_retrying(bucket, variables, 3)
+    }
+
+    fn connect_retrying(
+        self,
+        bucket: &str,
+        variables: &[(String, String)],
+        max_retries: usize,
+    ) -> Result<Arc<dyn Bucket>, Error> {
         // The three builders have the same methods, and no trait in common.
         macro_rules! build {
             ($builder:expr, $prefix:literal, $with_bucket:ident) => {{
-                // Callers retry by themselves, so only hiccups are retried here.
-                let retry =
-                    RetryConfig { max_retries: 3, retry_timeout: Duration::from_secs(10), ..Default::default() };
+                let retry = RetryConfig { max_retries, retry_timeout: Duration::from_secs(10), ..Default::default() };
                 // Plain HTTP is used only if the endpoint asks for it.
                 let client = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
                 let mut builder = $builder.with_retry(retry).with_client_options(client);
@@ -88,6 +96,9 @@ impl<T: ObjectStore + PaginatedListStore> Bucket for T {}
 /// A [`Store`] under one prefix of a bucket.
 pub struct BucketStore {
     objects: PrefixStore<Arc<dyn ObjectStore>>,
+    /// The same objects, through a client that sends no request twice. The first copy of a deletion could be carried out after
+    /// the second was answered, when its announcement is gone (`identity/deletions.rs`).
+    deleting: PrefixStore<Arc<dyn ObjectStore>>,
     /// The same bucket without the prefix, for listings that `objects` cannot make.
     bucket: Arc<dyn Bucket>,
     prefix: Path,
@@ -108,9 +119,11 @@ impl BucketStore {
         let unusable = |error| {
             StoreError::Failed(format!("cannot use {name}: {error}; check that the bucket exists, and {usual}"))
         };
+        let deleting = provider.connect_retrying(bucket, &variables, 0).map_err(unusable)?;
         let bucket = provider.connect(bucket, &variables).map_err(unusable)?;
         let under = |prefix: Path| Self {
             objects: PrefixStore::new(bucket.clone() as Arc<dyn ObjectStore>, prefix.clone()),
+            deleting: PrefixStore::new(deleting.clone() as Arc<dyn ObjectStore>, prefix.clone()),
             bucket: bucket.clone(),
             prefix,
             name: name.clone(),
@@ -219,7 +232,9 @@ impl Store for BucketStore {
 
     async fn delete_many(&self, paths: &[String]) -> Result<(), StoreError> {
         let objects: Vec<_> = paths.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
-        let outcomes: Vec<_> = self.objects.delete_stream(stream::iter(objects).boxed()).collect().await;
+        let has_segments = paths.iter().any(|path| path.starts_with(FileId::FOLDER));
+        let client = if has_segments { &self.deleting } else { &self.objects };
+        let outcomes: Vec<_> = client.delete_stream(stream::iter(objects).boxed()).collect().await;
         match outcomes.into_iter().filter_map(Result::err).find(|error| !matches!(error, Error::NotFound { .. })) {
             Some(error) => Err(self.failed("delete", "files", error)),
             None => Ok(()),
