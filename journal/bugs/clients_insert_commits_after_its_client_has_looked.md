@@ -5,11 +5,15 @@ stores it twice.
 
 **Found by** a later independent test of the clients and connectors.
 
-**Cause.** By reading: `Statement::commit` in crates/api/src/statements/mod.rs has sent `FinishLoad`, which has no deadline, and which the coordinator
+**Cause.** `Statement::commit` in crates/api/src/statements/mod.rs has sent `FinishLoad`, which has no deadline, and which the coordinator
 carries out although its caller has gone. The abort from `OpenLoad` in write.rs only queues behind it. No query shows the open load.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** If the leader has not aborted the load within half a second of the client's leaving, the broker commits the abortion itself (`Broker::fence_load`).
+That takes the sequence's next position, so whatever the leader had in hand is fenced, at whichever instruction it was paused. A deadline in the request, or a question back to
+the broker, would have left the moment between that check and the append.
 
-**Test.** The script of this name, which is expected to fail.
+Until the outcome is settled, `sys.queries` lists the statement. What remains: the broker dies as well while the leader is paused with the request, and no standby takes over.
 
-**Cost.** None so far.
+**Test.** The script of this name, and `clients_abandoned_insert_is_listed_until_settled`.
+
+**Cost.** The leader begins a new term, which ends its running jobs.

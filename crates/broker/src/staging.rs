@@ -1,10 +1,10 @@
-//! Writes a query's rows as the files of a load.
+//! Writes a query's rows as the files of a load, and takes that load back if the query's client leaves.
 
 use crate::{Broker, replay::write_within};
 use arrow_array::RecordBatch;
-use baton_catalog::{Refusal, Table};
+use baton_catalog::{Draft, Op, Refusal, Table, TableOp};
 use baton_segment::Rows;
-use baton_types::{EnvExt, LoadId};
+use baton_types::{EnvExt, LoadId, TableId};
 use baton_wire::CallError;
 use futures::future::try_join_all;
 
@@ -16,6 +16,18 @@ const WRITING_COPIES: u64 = 4;
 const SHARE_OF_UPLOADS: u64 = 8;
 
 impl Broker {
+    /// Aborts a load without the leader, which does not answer and may yet commit the request that finishes it.
+    ///
+    /// This takes the next position of the sequence, so it fences that commit just as a standby's claim would. It names the
+    /// same leader for the next epoch, which therefore begins a new term as soon as it runs again.
+    pub async fn fence_load(&self, table: TableId, load: LoadId) -> Result<(), CallError> {
+        let head = self.head().await?;
+        let mut draft = Draft::new(&head, self.env.now(), self.env.random());
+        let next_epoch = head.leader.clone().map(|address| Op::Lead { address });
+        draft.add(next_epoch.into_iter().chain([Op::Table(table, TableOp::AbortLoad(load))]))?;
+        self.replica.commit(draft).await.map(drop).map_err(|error| CallError::Failed(error.to_string()))
+    }
+
     /// How many bytes of rows to give [`Self::stage_rows`] at a time.
     pub fn staged_row_bytes(&self) -> u64 {
         FILE_BYTES.min(self.max_upload_bytes() / 2).min(self.uploads.total() / SHARE_OF_UPLOADS / WRITING_COPIES)

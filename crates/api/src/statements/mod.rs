@@ -77,6 +77,7 @@ impl Statement<'_> {
         let outcome = async {
             let Prepared { op, changed, load } = self.cancellation.limit(deadline, self.prepare(caller)).await??;
             self.cancellation.check()?;
+            load.iter().for_each(OpenLoad::note_finishing);
             let mut commit = pin!(self.commit(caller, op, changed));
             let why = match self.cancellation.limit(deadline, &mut commit).await {
                 Ok(outcome) => return outcome.inspect(|_| load.into_iter().for_each(OpenLoad::note_finished)),

@@ -12,7 +12,13 @@ use baton_catalog::{Op, RelationOp, Table, TableOp};
 use baton_sql::{Dialect, Parameter, Rows};
 use baton_types::{Column, Env, Format, LoadId, SystemEnv, dedupe::Dedupe};
 use baton_wire::CallError;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::oneshot,
     task::JoinSet,
@@ -27,12 +33,16 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// For how long, and how often, a load's abortion is tried. After that, the coordinator aborts it by itself.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(3_600);
 const ABORT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the leader may take to abort a load whose last commit may be on its way, before it is fenced.
+const FENCE_AFTER: Duration = Duration::from_millis(500);
 
 /// A load that is aborted when this is dropped, unless it has ended by then.
 pub(super) struct OpenLoad {
     id: LoadId,
     table: Arc<Table>,
     finished: oneshot::Sender<()>,
+    /// Whether the request that finishes it may have been sent.
+    is_finishing: Arc<AtomicBool>,
 }
 
 /// The error of a step before the last commit. Whatever became of that step, no row has been added.
@@ -57,6 +67,8 @@ impl OpenLoad {
             format!("{} {}: {}", change.action.tag(), change.name, QueryRecord::shorten(query.text)),
         );
         let record = QueryRecord::of(&Query { label: query.label, ..Query::new(query.by, &text) });
+        let is_finishing = Arc::new(AtomicBool::new(false));
+        let may_finish = is_finishing.clone();
         // A task of its own cleans up, at whichever point the statement is cancelled.
         tokio::spawn(async move {
             let find = async || Ok(broker.head().await?.tables.values().find(|it| it.loads.contains_key(&id)).cloned());
@@ -72,6 +84,11 @@ impl OpenLoad {
             let abort = async {
                 loop {
                     match find().await {
+                        Ok(Some(table)) if may_finish.load(Relaxed) => {
+                            if timeout(FENCE_AFTER, broker.abandon_load(&table, id)).await.is_err() {
+                                _ = broker.fence_load(table.id, id).await;
+                            }
+                        }
                         Ok(Some(table)) => broker.abandon_load(&table, id).await,
                         Ok(None) => return,
                         Err(_) => {}
@@ -83,7 +100,11 @@ impl OpenLoad {
         });
         let table: Result<_, ApiError> = begun.await.unwrap_or(Ok(None));
         let table = table?.ok_or_else(|| Code::Conflict.because("the table was dropped or changed meanwhile"))?;
-        Ok(Self { id, table, finished })
+        Ok(Self { id, table, finished, is_finishing })
+    }
+
+    pub(super) fn note_finishing(&self) {
+        self.is_finishing.store(true, Relaxed);
     }
 
     pub(super) fn note_finished(self) {
