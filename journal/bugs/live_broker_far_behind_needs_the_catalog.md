@@ -5,11 +5,11 @@ coordinator.
 
 **Found by** the independent search for bugs at 92073b48.
 
-**Cause.** By reading: `RecentCommits` in crates/catalog/src/recent.rs keeps 1,024 commits, which a busy cluster makes in a minute. A broker that
+**Cause.** `RecentCommits` in crates/catalog/src/recent.rs keeps 1,024 commits, which a busy cluster makes in a minute. A broker that
 lacks more gets none from a poll (`PollError::Behind` in crates/broker/src/pin/poll.rs), and does not ask another node for its whole catalog.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** While the sequence fails, a broker that a poll finds too far behind takes that node's newest version whole (`GetNewestWhole`), and polls again.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** That node encodes its catalog. The request needs format 10.

@@ -737,6 +737,7 @@ impl Handler for Broker {
             }
             Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
             Request::GetNewest(request) => request.answer(&self.name, &self.replica),
+            Request::GetNewestWhole(request) => request.answer(&self.env, &self.replica).await,
             Request::LendWindow(request) => answer::<baton_wire::LendWindow>(self.windows.lend(self, request).await),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
-/// At 20 commits a second, this covers a broker that has been paused for 50 s. One that is further behind needs the sequence.
+/// At 20 commits a second, this covers a broker that has been paused for 50 s. One that is further behind needs a snapshot.
 const MAX_COMMITS: usize = 1_024;
 const MAX_BYTES: usize = 4 << 20;
 

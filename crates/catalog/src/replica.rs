@@ -206,7 +206,8 @@ impl Replica {
         Ok(catalog)
     }
 
-    fn publish(&self, catalog: &Arc<Catalog>) {
+    /// Makes a committed version the newest, unless there is a newer one.
+    pub fn publish(&self, catalog: &Arc<Catalog>) {
         self.newest.send_if_modified(|newest| {
             let newer = catalog.version > newest.version;
             if newer {

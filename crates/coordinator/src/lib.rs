@@ -181,6 +181,7 @@ impl Handler for Coordinator {
                 answer::<IsInUse>(!head.files_among(&[file].into()).is_empty())
             }
             Request::GetNewest(request) => request.answer(&self.context.config.node.name, &self.context.replica),
+            Request::GetNewestWhole(request) => request.answer(&self.context.env, &self.context.replica).await,
             Request::GetCatalog(_) => {
                 let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
                 answer::<GetCatalog>(self.context.env.compute(move || baton_catalog::encode(&*head)).await)

@@ -6,9 +6,9 @@ use crate::{
 };
 use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
-    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetUsage, IdentifyLog, KeepLookup, KeepRuns,
-    LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin, Produced, Reduce,
-    ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
+    CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetNewestWhole, GetUsage, IdentifyLog,
+    KeepLookup, KeepRuns, LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin,
+    Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
@@ -134,6 +134,8 @@ requests! {
     IsServing -> bool;
     // To servers
     PauseTasks -> ();
+    // To brokers and coordinators
+    GetNewestWhole -> bytes::Bytes;
 }
 
 impl Request {

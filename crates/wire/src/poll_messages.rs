@@ -2,9 +2,10 @@
 
 use crate::{CallError, answer};
 use baton_catalog::Replica;
-use baton_types::Version;
+use baton_types::{Env, EnvExt, Version};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 /// Asks a coordinator for a snapshot of the head, while deep storage does not answer. It needs format 9.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +18,17 @@ pub struct GetNewest {
     pub name: String,
     /// The caller's own newest version.
     pub known: Version,
+}
+
+/// Asks for a snapshot of that version, if the commits that lead there are no longer kept. It needs format 10.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNewestWhole;
+
+impl GetNewestWhole {
+    pub async fn answer(self, env: &Arc<dyn Env>, replica: &Replica) -> Result<Bytes, CallError> {
+        let newest = replica.newest();
+        answer::<Self>(env.compute(move || baton_catalog::encode(&*newest)).await)
+    }
 }
 
 impl GetNewest {

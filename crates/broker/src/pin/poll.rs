@@ -3,12 +3,15 @@
 
 use crate::Broker;
 use baton_catalog::{Catalog, CatalogError, Node};
-use baton_wire::{CallError, GetNewest, TransportExt};
+use baton_types::{EnvExt, Format};
+use baton_wire::{CallError, GetNewest, GetNewestWhole, TransportExt};
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
 
 /// A request that may have been lost is given up after this long, so that the next poll can begin.
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
+/// A large catalog has hundreds of megabytes.
+const WHOLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Why a poll gave no version. Each message continues one that says why the sequence gave none.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -42,17 +45,30 @@ pub async fn poll(broker: &Broker) -> Result<(), PollError> {
         if unasked.is_empty() {
             return Ok(());
         }
-        try_join_all(unasked.iter().map(|node| catch_up_with(broker, node))).await?;
-        answered.extend(unasked);
+        let caught_up = try_join_all(unasked.iter().map(|node| catch_up_with(broker, node))).await?;
+        match caught_up.iter().position(|has_caught_up| !has_caught_up) {
+            Some(far_ahead) => copy_newest(broker, &unasked[far_ahead]).await?,
+            None => answered.extend(unasked),
+        }
     }
 }
 
-async fn catch_up_with(broker: &Broker, Node { name, address, .. }: &Node) -> Result<(), PollError> {
+/// Returns false if the node no longer has all the commits that this broker lacks.
+async fn catch_up_with(broker: &Broker, Node { name, address, .. }: &Node) -> Result<bool, PollError> {
     let known = broker.newest();
     let reply = broker.transport.call(address, GetNewest { name: name.clone(), known: known.version }, ASK_TIMEOUT);
     let theirs = reply.await.map_err(|error| PollError::Silent(name.clone(), error))?;
-    if theirs.version > known.version && broker.replica.extend(known, theirs.commits)?.version < theirs.version {
+    Ok(theirs.version <= known.version || broker.replica.extend(known, theirs.commits)?.version >= theirs.version)
+}
+
+/// Takes a node's newest version whole. That costs both of them much, so it is done only while the sequence fails.
+async fn copy_newest(broker: &Broker, Node { name, address, .. }: &Node) -> Result<(), PollError> {
+    if broker.replica.problem().is_none() || broker.newest().format < Format::V0_4_1 {
         return Err(PollError::Behind(name.clone()));
     }
+    let reply = broker.transport.call(address, GetNewestWhole, WHOLE_TIMEOUT);
+    let bytes = reply.await.map_err(|error| PollError::Silent(name.clone(), error))?;
+    let decoded = broker.env.compute(move || baton_catalog::decode::<Catalog>(&bytes)).await;
+    broker.replica.publish(&Arc::new(decoded.map_err(|error| CatalogError::Damaged(error.to_string()))?));
     Ok(())
 }
