@@ -101,6 +101,8 @@ repeats a row. For the last two, set `broker.session.timeout.ms` to 9000 and the
 
 ## Why each unseen loss cannot be seen
 
+This is about reading alone. [An offset that is committed to Kafka](bugs/known_kafka_rewritten_between_landmarks.md) shows these divergences if it goes back too.
+
 - **Events that the log loses before any of them is saved.** In the built-in log, that takes a copy of its disk that was made
   since its last start.
 - **A divergence that Kafka's retention has erased.** For this, the log must have been filled again, and then trimmed to exactly the

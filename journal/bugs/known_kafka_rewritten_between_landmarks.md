@@ -1,4 +1,4 @@
-# A short change in a range that the retention has cut goes unnoticed (a limit)
+# A short change in a range that the retention has cut went unnoticed
 
 **How it showed.** Kafka's disk was restored and filled with the same records but one, with the same timestamps and leader epoch, and
 the first record was deleted. The new event was never counted. It is what is left of
@@ -8,31 +8,28 @@ the first record was deleted. The new event was never counted. It is what is lef
 
 **Cause.** The range's digest cannot be compared, and the change lies between two landmarks.
 
-**Fix.** None: no summary of bounded size can close it. Suppose that a check told, from a summary and the records
-from any offset on, whether those are the records that were read. Then the summary would give all records back: try each value for the
-last record alone, then each for the one before it, and so on. So it has at least a bit for each record that Kafka retains, which is an
-index of the topic, and no state of a catalog. Digests of finer ranges, or ones that allow for some missing records, only move the edge.
+**Fix.** Baton leaves a witness in Kafka that producers do not bring back. Each checkpoint commits its end to a consumer group, and the catalog records that
+(`log/src/kafka/group.rs`, `ingest/src/group_offset.rs`). If that offset is later lower or gone, the digests must account for every record from there on, or the partition stops.
 
-Nor can the partition stop whenever it cannot tell. Offsets, leader epochs and timestamps are all as before, so a reader sees only a new
-connection and a log whose front has moved. Each topic with a retention shows just that at each restart of an ingester.
+Reading alone cannot close it. Suppose that a check told, from a summary and the records from any offset on, whether those are the records that were read. Then the
+summary would give all records back: try each value for the last record alone, then each for the one before it, and so on. So it has at least a bit for each record that Kafka
+retains. At 2 bytes each and 600,000 events a second, that is 100 GB for each day of retention.
 
-**A second, independent check** found the argument true of a client that only reads, as Baton is, but not of every client.
+The witness had been turned down before, for these reasons.
 
-The bound on size also holds for a check that may err now and then: this is the problem of augmented indexing, which needs a number of bits that grows
-with the records. For the rest, both histories of the script were made on one real broker, and compared with Kafka's Python client. The cluster's and the topic's id,
-the watermarks, and the leader epoch, timestamp, key and headers of all 1,000 records were equal. Only the one payload differed.
-
-| Witness | Why it was not built |
+| Objection | Answer |
 |---|---|
-| An offset that Baton commits to a consumer group | **It does differ:** 1,000 before the restore, and none after it. But a group that an operator had deleted gave the same reply, and Kafka itself expires offsets after a week. So each cleaning of idle groups would stop every partition, with all retained events in doubt. It needs the right to write to Kafka, without which the case remains. A rehearsal of a restore would write to the live Kafka |
-| The end of KRaft's metadata log | It goes back too, but grows past its old value by itself. Reading it needs a right on the whole cluster, and librdkafka has no call for it. Not tried |
-| The table's own rows | They lose their offsets in compaction, and are shaped, filtered, erased and rolled up |
-| A hash of each record in deep storage | Exact. At 2 bytes each and 600,000 events a second, it is 100 GB for each day of Kafka's retention |
+| A group that an operator deletes, or that expires, looks like a restore | An offset that goes under an open connection is committed again within 5 s. Otherwise the digests decide where they can. Only a topic that is also cut or compacted stops, and `--at-most-once` then loses nothing |
+| A rehearsal, a second table or a former leader would overwrite the offset | Each process has a group of its own, with a random name, and gives it up if it finds that it went back |
+| It needs the right to write | Without `Read` on the groups `baton-*`, Baton reads on as before, and the case remains |
 
-The case needs producers that write all landmarks' records again, byte for byte and at the same offsets and timestamps, with others in between. A deleted
-group is far likelier than that. So this is stated as a limit, in the README. If Baton ever commits offsets for another reason, one that is *lower*
-than what it committed should stop the partition. That would cover backups which are younger than the table, though not the script's.
+librdkafka's calls for administering any group's offsets would have allowed a group for each table, but then several processes would write to it.
 
-**Test.** The script, which is expected to fail.
+This also covers a divergence that looks like compaction (K3), and one that retention has erased (K4), whenever Kafka's offsets go back with the partition. If only the
+partition's own broker goes back, all that a client can ask Kafka is the same in both histories, so the bound above holds. Events that compaction removes before they are read
+leave no trace in either case, and no reader of Kafka could have had them.
 
-**Cost.** None.
+**Test.** The script of this name, and `known_kafka_restore_is_told_by_its_offsets`.
+
+**Cost.** Each ingester has one more client of Kafka, which makes three small requests for each round of checkpoints. A checkpoint waits up to 0.5 s for them, and a
+partition's first up to 10 s; after one such wait in vain, none does. Each start of an ingester leaves a group behind until Kafka expires it. A false alarm takes a skip.

@@ -312,6 +312,13 @@ pub enum TableOp {
         epoch: Epoch,
         conventions: baton_types::shaping::Conventions,
     },
+    /// Replaces a partition's [`crate::Tail::group_offset`], once the one in the group `checked` has been accounted for.
+    ChangeGroup {
+        partition: Partition,
+        epoch: Epoch,
+        checked: Option<u64>,
+        offset: crate::GroupOffset,
+    },
 }
 
 /// Why an op changed nothing.

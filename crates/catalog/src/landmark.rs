@@ -3,7 +3,7 @@
 //! A digest proves nothing once retention or compaction has taken one of its records, and none covers the records before a
 //! table's start. A landmark can be compared for as long as its own record is there.
 
-use baton_types::{Offset, Offsets};
+use baton_types::{Offset, Offsets, format::Since0_4_1};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -30,11 +30,21 @@ impl Landmark {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Landmarks(Arc<[Landmark]>);
 
-/// How a checkpoint changes its partition's landmarks. Most change none.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A landmark that is left in Kafka itself: this consumer group has had at least this offset for the partition.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GroupOffset {
+    pub group: u64,
+    /// In the log's own offsets.
+    pub offset: Offset,
+}
+
+/// How a checkpoint changes its partition's landmarks.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LandmarkChange {
     dropped: Vec<Offset>,
     added: Vec<Landmark>,
+    #[serde(with = "Since0_4_1")]
+    pub group_offset: Option<GroupOffset>,
 }
 
 impl FromIterator<Landmark> for Landmarks {
@@ -60,7 +70,9 @@ impl Landmarks {
     pub fn change_to(&self, next: &Self) -> Option<Box<LandmarkChange>> {
         let dropped = self.0.iter().map(|it| it.offset).filter(|offset| next.at(*offset).is_none());
         let added = next.0.iter().copied().filter(|it| self.at(it.offset).is_none());
-        (self != next).then(|| Box::new(LandmarkChange { dropped: dropped.collect(), added: added.collect() }))
+        (self != next).then(|| {
+            Box::new(LandmarkChange { dropped: dropped.collect(), added: added.collect(), group_offset: None })
+        })
     }
 
     pub(crate) fn apply(&mut self, change: Option<Box<LandmarkChange>>) {

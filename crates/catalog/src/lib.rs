@@ -70,7 +70,7 @@ pub use expiry::{Expiry, Tick, first_retained};
 pub use forget::{Forget, ForgetOutcome, Forgetting};
 pub use id_window::{CheckpointIds, IdChange, IdFile, IdMark, IdWindow, NewIds};
 pub use keyed::{Fold, Keyed, SparedChanges};
-pub use landmark::{Landmark, LandmarkChange, Landmarks};
+pub use landmark::{GroupOffset, Landmark, LandmarkChange, Landmarks};
 pub use leaves::has_buckets_made_of;
 pub use loaded_objects::{Loaded, ObjectName, ObjectTag, ObjectTags, RowMark};
 pub use log_clock::{LogClock, StampDoubts};

@@ -337,6 +337,9 @@ impl Table {
                 self.settle_conventions(partition, epoch, conventions, step)
             }
             TableOp::RecordRun(run) => self.record_run(run),
+            TableOp::ChangeGroup { partition, epoch, checked, offset } => {
+                self.change_group(partition, epoch, checked, offset)
+            }
             TableOp::ChangeIds { partition, epoch, change } => self.change_ids(partition, epoch, change, step),
             TableOp::AdvanceRerouting { since, lasted, from } => self.advance_rerouting(since, lasted, from, step),
             TableOp::Identify { partitions, log } => self.identify(&partitions, log),

@@ -5,8 +5,8 @@
 //! ```
 
 use crate::{
-    Bookmarks, CheckpointIds, DroppedRows, IdWindow, KeptRejects, LandmarkChange, Landmarks, LogPartition, Origin,
-    Refusal, RejectFile, SegmentEntry, Table,
+    Bookmarks, CheckpointIds, DroppedRows, GroupOffset, IdWindow, KeptRejects, LandmarkChange, Landmarks, LogPartition,
+    Origin, Refusal, RejectFile, SegmentEntry, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -33,7 +33,7 @@ pub struct Tail {
     /// The events below this offset are in deep storage, and every query counts them.
     pub saved: Offset,
     pub entries: Vec<Arc<TailEntry>>,
-    /// How many times checkpoints have been merged, or a tail entry rewritten.
+    /// How many times checkpoints have been merged, a tail entry rewritten, or the group of `group_offset` changed.
     pub merges: u64,
     /// `None` as long as it follows from the table's source: see [`Self::log_partition`].
     #[serde(with = "Since0_3")]
@@ -70,6 +70,9 @@ pub struct Tail {
     /// No checkpoint commits beyond this offset. It is set in all of a table's partitions or in none.
     #[serde(with = "Since0_4_1")]
     pub held_at: Option<Offset>,
+    /// The last offset that is known to have been committed to Kafka.
+    #[serde(with = "Since0_4_1")]
+    pub group_offset: Option<GroupOffset>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -614,6 +617,10 @@ impl Table {
         for bookmark in bookmarks.as_slice() {
             tail.bookmarks.push(*bookmark);
         }
+        // The offset in another group stays until it has been looked for.
+        let is_same_group = |new: &GroupOffset| tail.group_offset.is_none_or(|old| old.group == new.group);
+        tail.group_offset =
+            landmarks.as_ref().and_then(|it| it.group_offset).filter(is_same_group).or(tail.group_offset);
         tail.landmarks.apply(landmarks);
         ids.map_or(Ok(()), |ids| self.save_ids(partition, &ids, &offsets, step))?;
         if let Some(spans) = spans {
@@ -745,6 +752,20 @@ impl Table {
         Ok(())
     }
 
+    pub(crate) fn change_group(
+        &mut self,
+        partition: Partition,
+        epoch: Epoch,
+        checked: Option<u64>,
+        offset: GroupOffset,
+    ) -> Result<(), Refusal> {
+        let tail = self.owned_tail(partition, epoch)?;
+        require!(tail.group_offset.map(|it| it.group) == checked, Stale, "the partition has another group by now");
+        tail.group_offset = Some(offset);
+        tail.merges = tail.merges.saturating_add(1);
+        Ok(())
+    }
+
     pub(crate) fn stop(
         &mut self,
         partition: Partition,
@@ -781,6 +802,7 @@ impl Table {
             tail.landmarks = tail.landmarks.before(stop.resume);
         }
         tail.landmarks = tail.landmarks.before(if tail.log == Some(log) { resume } else { Offset(0) });
+        tail.group_offset = None;
         let from = tail.log_offset(saved);
         // The built-in log's identity changes at each of its starts, so there only the bookmarks tell.
         let is_another_topic =

@@ -33,6 +33,13 @@ static LIVE: AtomicIsize = AtomicIsize::new(0);
 /// Keeps no more than this in freed mappings.
 pub fn limit_spares(bytes: usize) {
     SPARE_LIMIT.store(bytes.min(SPARE_BYTES), Relaxed);
+    // Kafka's client allocates from glibc, which by itself comes to keep up to 64 MiB of freed blocks for each thread.
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these only set thresholds.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, LARGE as libc::c_int);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * LARGE as libc::c_int);
+    }
 }
 
 /// From now on, the process exits rather than hold more than this.

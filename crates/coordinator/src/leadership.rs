@@ -186,6 +186,7 @@ impl Leadership {
             TableOp::Rewrite(rewrite) if rewrite.partition == partition => {}
             TableOp::Seal { partition: its, .. }
             | TableOp::ChangeIds { partition: its, .. }
+            | TableOp::ChangeGroup { partition: its, .. }
             | TableOp::Stop { partition: its, .. }
             | TableOp::Settle { partition: its, .. }
             | TableOp::Skip { partition: its, .. }

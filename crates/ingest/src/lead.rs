@@ -7,6 +7,7 @@ use crate::{
     config::RETRY_PAUSE,
     context::Context,
     dedupe::{reader::IdError, upkeep::IdKeeper},
+    group_offset,
     held::{HeldTail, WriteKind},
     pace::Spacing,
     pack::UnwrittenFile,
@@ -25,6 +26,7 @@ use baton_log::{LogError, Stream};
 use baton_types::{Epoch, FileId, Millis, Offset};
 use baton_wire::{Ingestion, ReleaseLogLater};
 use bytes::Bytes;
+use futures::FutureExt;
 use metrics::counter;
 use serde::Serialize;
 use std::{sync::Arc, time::Duration};
@@ -63,7 +65,7 @@ impl PartitionLeader {
             let stopper = Stopper { source: &self.source, saver: &self.saver, state, epoch };
             let work = async {
                 let sealing = self.sealer.run(state, epoch);
-                let keeping_ids = self.id_keeper.run(state, epoch);
+                let keeping_ids = self.id_keeper.run(state, epoch).boxed();
                 tokio::join!(
                     self.ingest(state, epoch, &stopper),
                     sealing,
@@ -75,7 +77,8 @@ impl PartitionLeader {
             tokio::select! {
                 biased;
                 () = state.until(|held| (held.epoch_led() != Some(epoch)).then_some(())) => {}
-                _ = work => {}
+                // Large futures are boxed, so that a partition takes their memory only while it needs them.
+                _ = work.boxed() => {}
             }
             state.status.lock().end_leading();
             // Most new epochs have the same leader, which then need not fetch its ids again.
@@ -101,7 +104,7 @@ impl PartitionLeader {
                 continue;
             }
             if let Some(stop) = &tail.stop {
-                stopper.review(&tail, stop).await;
+                Box::pin(stopper.review(&tail, stop)).await;
                 continue;
             }
             if tail.has_reached_hold() {
@@ -127,7 +130,7 @@ impl PartitionLeader {
                 let mut spacing = Spacing::new(self.context.config.checkpoint_interval);
                 while let Some(unsaved) = to_save.recv().await {
                     let (began, events) = (Instant::now(), unsaved.offsets.end.0 - unsaved.offsets.start.0);
-                    self.save_checkpoint(state, epoch, unsaved).await?;
+                    Box::pin(self.save_checkpoint(state, epoch, unsaved)).await?;
                     if let Some(pause) = spacing.pause_after(events, began.elapsed()) {
                         sleep(pause).await;
                     }
@@ -143,7 +146,7 @@ impl PartitionLeader {
                         let skip = TableOp::Skip { partition: state.partition, saved: tail.saved, resume, log };
                         self.saver.commit(state, skip, |now| now.epoch != epoch).await;
                     } else {
-                        stopper.stop(&tail, Stop { reason, resume, log, bookmarks }).await;
+                        Box::pin(stopper.stop(&tail, Stop { reason, resume, log, bookmarks })).await;
                     }
                 }
                 Ok(((), ReadError::Ids(error @ IdError::Lost(..)))) => {
@@ -187,7 +190,7 @@ impl PartitionLeader {
             accepted_from,
             file,
             digest,
-            landmarks,
+            mut landmarks,
             ids,
             key_formats,
             unstored,
@@ -196,7 +199,11 @@ impl PartitionLeader {
         let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
         let UnstoredRecords { rejected, samples, records, filtered, too_old } = unstored;
         let segments = self.saver.store_segments(state, WriteKind::Checkpoint, Packing::ThisTick, Vec::from_iter(file));
-        let (files, ids, rejects, records) = tokio::join!(biased; segments, self.store_ids(state, ids), self.store_rejects(state, samples), self.store_rejects(state, records));
+        let committed = group_offset::commit(&*self.source.log, state, offsets.end);
+        let (committed, files, ids, rejects, records) = tokio::join!(biased; committed, segments, self.store_ids(state, ids), self.store_rejects(state, samples), self.store_rejects(state, records));
+        if committed.is_some() {
+            landmarks.get_or_insert_default().group_offset = committed;
+        }
         let checkpoint = |mut files: Vec<_>| {
             TableOp::Checkpoint(Checkpoint {
                 partition: state.partition,

@@ -23,6 +23,7 @@ mod config;
 mod context;
 mod dedupe;
 mod follow;
+mod group_offset;
 mod held;
 mod landmarks;
 mod lead;
@@ -75,6 +76,10 @@ use tokio::{sync::Semaphore, time::sleep};
 
 /// The timeout of one long poll for this node's assignments.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// About what a partition takes while it has no events. All together may take as much as the tails and the work on them.
+const PARTITION_BYTES: usize = 32 << 10;
+/// So many partitions run however small those budgets are set.
+const MIN_RUNNING_PARTITIONS: usize = 4_096;
 
 /// The ingester role: it runs the duties of each assigned partition, and handles other nodes' requests.
 pub struct Ingester {
@@ -86,6 +91,8 @@ pub struct Ingester {
     partition_leader: PartitionLeader,
     follower: Follower,
     repairer: Arc<Repairer>,
+    /// Bounds the partitions whose duties run. The others wait.
+    running_partitions: Semaphore,
 }
 
 impl Ingester {
@@ -114,7 +121,9 @@ impl Ingester {
         let repairer = Arc::new(Repairer::new(context.clone(), source.clone(), saver.clone()));
         let comparer = IdComparer::new(coordinator.clone(), transport);
         let id_reader = Arc::new(IdReader { context: context.clone(), repairer: repairer.clone(), comparer });
+        let partition_bytes = context.config.memory_bytes.saturating_add(context.config.work_bytes as usize);
         let ingester = Arc::new(Self {
+            running_partitions: Semaphore::new(MIN_RUNNING_PARTITIONS.max(partition_bytes / PARTITION_BYTES)),
             responder: Responder { context: context.clone(), pool, exchange: exchange.clone() },
             partition_leader: PartitionLeader {
                 checkpointer: Checkpointer::new(context.clone(), source.clone(), packer.clone(), id_reader.clone()),
@@ -203,13 +212,23 @@ impl Ingester {
 
     /// Does all the work for one partition, for as long as this node leads or follows it.
     async fn run_partition(self: Arc<Self>, state: Arc<PartitionState>) {
-        let work = async {
+        let duties = async || {
             tokio::join!(
                 self.partition_leader.run(&state),
                 self.follower.run(&state),
                 seal::drop_handed_off(&self.context, &state),
                 scrub::check_files(&self.context, &self.repairer, &state),
             )
+        };
+        let work = async {
+            if self.running_partitions.available_permits() == 0 {
+                let why = "it waits, since this node has too many partitions; add ingesters, or raise their --memory";
+                state.status.lock().fetching = Some(why.into());
+                state.status.lock().reading = Some(baton_wire::Ingestion::Full(why.into()));
+            }
+            let _running = self.running_partitions.acquire().await;
+            state.status.lock().reading = None;
+            Box::pin(duties()).await
         };
         tokio::select! {
             biased;

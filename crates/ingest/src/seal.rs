@@ -64,7 +64,7 @@ impl Sealer {
                 (due, held.reach(sealed) < held.tail.saved)
             };
             if due.is_none() {
-                match merge::run_if_due(&self.context, &self.saver, state, epoch).await {
+                match Box::pin(merge::run_if_due(&self.context, &self.saver, state, epoch)).await {
                     Ok(true) => continue,
                     Ok(false) => {}
                     Err(error) => {
@@ -86,7 +86,7 @@ impl Sealer {
             if sealed_in_term == 0 {
                 announce(state, from, failures).await;
             }
-            match self.seal_batches(state, epoch, spec, batches, from).await {
+            match Box::pin(self.seal_batches(state, epoch, spec, batches, from)).await {
                 Ok(()) => {
                     sealed_in_term += 1;
                     if sealed_in_term.is_multiple_of(SEALS_PER_DOUBLING) {

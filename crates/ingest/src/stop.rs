@@ -119,14 +119,21 @@ impl Stopper<'_> {
     }
 
     /// Compares the landmarks, and the digests that are too far back for the reader, after each break in reading, and stops
-    /// the partition if one has changed. Reading goes on meanwhile, since this can take hours.
+    /// the partition if one has changed, or if Kafka has gone back. Reading goes on meanwhile, since this can take hours.
     pub async fn watch_history(&self) {
         let current = || self.state.held.borrow().tail.clone();
-        let changed = loop {
-            self.state.log_unwatched.notified().await;
-            if let Some(changed) = self.changed_far_back(&current()).await {
-                break changed;
+        let compare = async {
+            loop {
+                self.state.log_unwatched.notified().await;
+                if let Some(changed) = self.changed_far_back(&current()).await {
+                    break changed;
+                }
             }
+        };
+        let (changed, is_certain) = tokio::select! {
+            biased;
+            changed = compare => (changed, true),
+            in_doubt = self.until_kafka_went_back() => (in_doubt, false),
         };
         let mut may_be_visible = true;
         // A checkpoint may come first. Any stop begins a new epoch, which ends this task.
@@ -135,10 +142,11 @@ impl Stopper<'_> {
         {
             // A divergence that a reader can see is left to its account, which says better where the new events begin.
             if may_be_visible && let Some(Found::Loss(loss)) = self.look(&tail, self.saved(&tail)).await {
-                self.stop(&tail, loss).await;
+                Box::pin(self.stop(&tail, loss)).await;
             } else {
                 may_be_visible = false;
-                self.commit(&tail, divergence::changed_far_back(self.saved(&tail), &changed)).await;
+                let stop = if is_certain { divergence::changed_far_back } else { divergence::gone_back };
+                self.commit(&tail, stop(self.saved(&tail), &changed)).await;
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -245,11 +253,11 @@ impl Stopper<'_> {
         timeout(REVIEW_TIMEOUT, look).await.ok()
     }
 
-    fn stream(&self, tail: &Tail) -> (Stream, Partition) {
+    pub fn stream(&self, tail: &Tail) -> (Stream, Partition) {
         Stream::of_partition(self.state.table, &self.state.held.borrow().spec, self.state.partition, tail)
     }
 
-    fn saved(&self, tail: &Tail) -> Place {
+    pub fn saved(&self, tail: &Tail) -> Place {
         Place::saved(&self.state.held.borrow().spec, self.state.partition, tail)
     }
 }

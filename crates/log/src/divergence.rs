@@ -159,16 +159,29 @@ pub struct Change {
 
 /// The stop of a partition that has been read up to `place`, once a `change` has been found that its reader cannot see.
 pub fn changed_far_back(place: Place, change: &Change) -> Stop {
+    let Offsets { start, end } = change.offsets;
+    stop_for(
+        place,
+        change,
+        &format!("{DIVERGED}: some of its events from offset {start} to {end} are not those that it had"),
+    )
+}
+
+/// As [`changed_far_back`], for records that may have changed, and cannot be compared.
+pub fn gone_back(place: Place, change: &Change) -> Stop {
+    let cause = "Kafka has lost an offset that Baton had committed, so its log may have diverged. If Kafka was not restored \
+                 and lost no writes, a group named baton-* was deleted or has expired, and --at-most-once misses nothing. Some \
+                 of its events can no longer be compared";
+    stop_for(place, change, cause)
+}
+
+fn stop_for(place: Place, change: &Change, cause: &str) -> Stop {
     let (Place { next, start, log, mut bookmarks }, changed) = (place, &change.offsets);
     bookmarks.void(changed);
     // Reading must go on right after a bookmark, and the one before `changed` may have been dropped during the recheck.
     let after_bookmark = bookmarks.before(changed.start).as_slice().last().map(|last| last.offset.next());
     let resume = after_bookmark.filter(|after| *after >= change.log_start).unwrap_or(changed.start);
-    let mut reason = format!(
-        "{DIVERGED}: some of its events from offset {} to {} are not those that it had, so all from {resume} to {next} \
-         are in doubt",
-        changed.start, changed.end
-    );
+    let mut reason = format!("{cause}, so all from {resume} to {next} are in doubt");
     if resume < start {
         reason += &format!(". {}", beyond_start(start));
     }

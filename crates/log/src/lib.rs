@@ -12,13 +12,14 @@ pub use builtin::{is_same_disk, node::LogNode};
 pub use logs::Logs;
 
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, Digest, Landmarks, LogIdentity, LogPartition, NewRun, Tail};
+use baton_catalog::{Bookmark, Bookmarks, Digest, GroupOffset, Landmarks, LogIdentity, LogPartition, NewRun, Tail};
 use baton_types::{
     Credentials, Millis, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope,
 };
 use baton_wire::{AppendSender, LogContents, ReleaseLogLater, RoutedReply};
 use bytes::Bytes;
 use divergence::Evidence;
+use std::time::Duration;
 
 /// A fetch has at most about this many bytes of records, or a single larger record.
 pub const FETCH_BYTES: usize = 2 << 20;
@@ -256,6 +257,40 @@ pub trait Log: Send + Sync + 'static {
         _offsets: Offsets,
         _read: Digest,
     ) -> Result<Option<Offsets>, LogError> {
+        Ok(None)
+    }
+
+    /// Like [`Self::recheck`], but says whether Kafka has all the records that were `read`, and no others.
+    async fn is_intact(
+        &self,
+        _stream: &Stream,
+        _partition: Partition,
+        _offsets: Offsets,
+        _read: Digest,
+    ) -> Result<bool, LogError> {
+        Ok(true)
+    }
+
+    /// Commits a table's `offset` to a consumer group that only this process writes. `None` if Kafka has not taken it within
+    /// `patience`, and at once if it did not the last time. The group changes when Kafka may have lost one of its offsets.
+    async fn commit_offset(
+        &self,
+        _stream: &Stream,
+        _partition: Partition,
+        _table: TableId,
+        _offset: Offset,
+        _patience: Duration,
+    ) -> Option<GroupOffset> {
+        None
+    }
+
+    /// The offset that such a group has now, if it has one.
+    async fn committed_offset(
+        &self,
+        _stream: &Stream,
+        _partition: Partition,
+        _group: u64,
+    ) -> Result<Option<Offset>, LogError> {
         Ok(None)
     }
 

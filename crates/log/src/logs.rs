@@ -5,11 +5,11 @@ use crate::{
     kafka::Topics,
 };
 use async_trait::async_trait;
-use baton_catalog::{Digest, LogIdentity};
-use baton_types::{Budget, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
+use baton_catalog::{Digest, GroupOffset, LogIdentity};
+use baton_types::{Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
 use baton_wire::{LogContents, ReleaseLogLater, RoutedReply, Transport};
 use bytes::Bytes;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 /// A node's connections to the built-in log and to Kafka clusters.
 pub struct Logs {
@@ -31,7 +31,7 @@ impl Logs {
 
     /// Bounds the bytes that all Kafka readers together fetch ahead.
     pub fn with_kafka_memory(mut self, bytes: u64) -> Self {
-        self.kafka.buffers = Budget::new(bytes);
+        self.kafka.limit_memory(bytes);
         self
     }
 }
@@ -98,6 +98,39 @@ impl Log for Logs {
             Stream::Builtin(_) => Ok(None),
             Stream::Kafka(topic) => self.kafka.recheck(topic, partition, known(log), offsets, read).await,
         }
+    }
+
+    async fn is_intact(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        offsets: Offsets,
+        read: Digest,
+    ) -> Result<bool, LogError> {
+        let Stream::Kafka(topic) = stream else { return Ok(true) };
+        Ok(self.kafka.digest(topic, partition, offsets, read).await?.is_some_and(|(_, found)| found == read))
+    }
+
+    async fn commit_offset(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        table: TableId,
+        offset: Offset,
+        patience: Duration,
+    ) -> Option<GroupOffset> {
+        let Stream::Kafka(topic) = stream else { return None };
+        self.kafka.commit_offset(topic, partition, table, offset, patience).await
+    }
+
+    async fn committed_offset(
+        &self,
+        stream: &Stream,
+        partition: Partition,
+        group: u64,
+    ) -> Result<Option<Offset>, LogError> {
+        let Stream::Kafka(topic) = stream else { return Ok(None) };
+        self.kafka.committed_offset(topic, partition, group).await
     }
 
     async fn landmarks(

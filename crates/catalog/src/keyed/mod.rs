@@ -140,7 +140,7 @@ impl Table {
             Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
             Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
             Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } | Settle { .. } => op,
-            Stop { .. } | Skip { .. } | Hold(_) | ChangeIds { .. } | AdvanceRerouting { .. } => op,
+            Stop { .. } | Skip { .. } | Hold(_) | ChangeIds { .. } | ChangeGroup { .. } | AdvanceRerouting { .. } => op,
         };
         let measured = |table: &Self| table.expiry.clock.map_or(0, crate::PacedClock::measured);
         let before_tick = matches!(op, Tick(_)).then(|| measured(self));

@@ -1,6 +1,7 @@
 //! A librdkafka client that reports what the library would otherwise hide: that it has connected anew, or was refused.
 
 use super::{
+    large_batches::LargeBatches,
     native::text,
     oauth::{Login, SharedToken},
     quota::Quota,
@@ -44,6 +45,7 @@ pub type Client = rdkafka::client::Client<Connections>;
 pub struct Connections {
     established: AtomicU64,
     fetched_bytes: AtomicU64,
+    pub large_batches: Arc<LargeBatches>,
     quota: Arc<Quota>,
     login: Option<Login>,
     /// Why the last attempt failed, unless one has succeeded since.
@@ -188,11 +190,12 @@ unsafe extern "C" fn on_reply(
     _: *mut c_void,
 ) -> RDKafkaRespErr {
     let has_records = api == FETCH_API && bytes > EMPTY_FETCH_BYTES;
+    // SAFETY: the client is one of ours.
+    let connections = unsafe { connections(client) };
     #[cfg(target_os = "linux")]
-    super::inflation::begin_reply(if has_records { bytes } else { 0 });
+    super::inflation::begin_reply(if has_records { bytes } else { 0 }, connections.large_batches.clone());
     if has_records {
-        // SAFETY: the client is one of ours.
-        unsafe { connections(client) }.fetched_bytes.fetch_add(bytes as u64, SeqCst);
+        connections.fetched_bytes.fetch_add(bytes as u64, SeqCst);
     }
     NO_ERROR
 }

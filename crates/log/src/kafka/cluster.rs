@@ -7,6 +7,7 @@
 use super::{
     client::{self, Client, Connector},
     describer::Describer,
+    group::Groups,
     native::PartitionConsumer,
     watermarks::{self, WatermarkQuestions},
 };
@@ -63,6 +64,7 @@ const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.
 pub struct Cluster {
     pub connector: Connector,
     pub describer: Describer,
+    pub groups: Groups,
     /// The clients that ask for committed offsets, and for where partitions end beyond their open transactions.
     offsets_client: KeptClient,
     ends_client: KeptClient,
@@ -151,6 +153,7 @@ impl Cluster {
     pub fn new(connector: Connector) -> Self {
         Self {
             describer: Describer::start(connector.clone()),
+            groups: Groups::new(connector.clone()),
             connector,
             offsets_client: Mutex::default(),
             ends_client: Mutex::default(),

@@ -6,26 +6,40 @@
 //!
 //! The library also limits a partition's queue by its records' values alone, though they keep their keys and headers in memory
 //! too. So its call that makes a queue's entry comes here as well, and the entry is made to count for those.
+//! Its call that wraps an inflated batch comes here so that a large one keeps its [`Slot`] until it is freed.
 
-use super::oversized::{self, MAX_BATCH_BYTES};
+use super::{
+    large_batches::{LargeBatches, Slot},
+    oversized::{self, MAX_BATCH_BYTES},
+};
+use parking_lot::Mutex;
 use rdkafka::{
     bindings::{rd_kafka_mem_calloc, rd_kafka_mem_free, rd_kafka_mem_malloc, rd_kafka_message_t},
     types::RDKafkaRespErr,
 };
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
     ffi::{c_int, c_void},
     io::{self, Read},
     ptr, slice,
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 /// What a reply may inflate to before its last batch, which is half of a turn's memory (see `prefetch.rs`).
 const REPLY_BYTES: usize = 8 << 20;
+/// A batch that inflates beyond this is too large for an ordinary turn.
+const LARGE_BYTES: usize = 12 << 20;
 /// How many times their size gzip and lz4 can expand to.
 const GZIP_EXPANSION: u64 = 1_032;
 const LZ4_EXPANSION: u64 = 255;
 
+/// The slots of the batches above [`LARGE_BYTES`], by the addresses of their inflated bytes.
+static LARGE: Mutex<BTreeMap<usize, Slot>> = Mutex::new(BTreeMap::new());
+
 thread_local! {
+    /// The large batches of this thread's client, if that is one of ours.
+    static CLIENT: RefCell<Option<Arc<LargeBatches>>> = const { RefCell::new(None) };
     /// What the reply that this thread is parsing may still inflate to. Threads of other clients than ours have no bound.
     static ALLOWANCE: Cell<usize> = const { Cell::new(usize::MAX) };
     /// The bytes of that reply and of its inflated batches that no entry of a queue has counted yet.
@@ -35,7 +49,8 @@ thread_local! {
 }
 
 /// Says that this thread is about to parse a reply, which has so many bytes of `records`.
-pub fn begin_reply(records: usize) {
+pub fn begin_reply(records: usize, client: Arc<LargeBatches>) {
+    CLIENT.set(Some(client));
     ALLOWANCE.set(REPLY_BYTES);
     // More than fills any queue would make no difference.
     CARRIED.set((CARRIED.get() + UNCOUNTED.replace(records)).min(REPLY_BYTES));
@@ -98,12 +113,46 @@ fn inflate<R: Read>(
     if ALLOWANCE.get() == 0 {
         return None;
     }
-    let is_too_large = most_bytes > MAX_BATCH_BYTES && stream().is_ok_and(oversized::is_too_large);
+    let (client, mut slot) = (CLIENT.with_borrow(Option::clone), None);
+    if let Some(client) = client.as_ref().filter(|_| most_bytes > LARGE_BYTES as u64) {
+        // Measuring a batch costs as much as inflating it, so that is done only if no slot is free.
+        slot = Slot::if_free();
+        if slot.is_none() && stream().is_ok_and(|stream| oversized::is_larger(stream, LARGE_BYTES as u64)) {
+            slot = Slot::after_wait();
+            if slot.is_none() {
+                client.were_met.store(true, SeqCst);
+                client.postponed.fetch_add(1, SeqCst);
+                ALLOWANCE.set(0);
+                return None;
+            }
+        }
+    }
+    let is_too_large =
+        most_bytes > MAX_BATCH_BYTES && stream().is_ok_and(|it| oversized::is_larger(it, MAX_BATCH_BYTES));
     let whole = if is_too_large { None } else { whole() };
     let inflated = whole.or_else(|| Some(Inflated::copy_of(&stream().and_then(oversized::shortened).ok()?)))?;
     ALLOWANCE.set(ALLOWANCE.get().saturating_sub(inflated.len));
     UNCOUNTED.set(UNCOUNTED.get().saturating_add(inflated.len));
+    if let Some((slot, client)) = slot.zip(client).filter(|_| inflated.len > LARGE_BYTES) {
+        client.were_met.store(true, SeqCst);
+        LARGE.lock().insert(inflated.bytes.addr(), slot);
+    }
     Some(inflated)
+}
+
+type Free = Option<unsafe extern "C" fn(*mut c_void)>;
+
+unsafe extern "C" fn free_large(bytes: *mut c_void) {
+    let _slot = LARGE.lock().remove(&bytes.addr());
+    // SAFETY: the bytes are from librdkafka's allocator, and it is done with them.
+    unsafe { rd_kafka_mem_free(ptr::null_mut(), bytes) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __wrap_rd_kafka_buf_new_shadow(bytes: *const c_void, len: usize, free: Free) -> *mut c_void {
+    let has_slot = len > LARGE_BYTES && free.is_some() && LARGE.lock().contains_key(&bytes.addr());
+    // SAFETY: the arguments are those that librdkafka has for its own function, and `free_large` frees as `free` would.
+    unsafe { __real_rd_kafka_buf_new_shadow(bytes, len, if has_slot { Some(free_large) } else { free }) }
 }
 
 /// librdkafka's `rd_kafka_fetch_pos_t`.
@@ -115,6 +164,7 @@ struct FetchPosition {
 }
 
 unsafe extern "C" {
+    fn __real_rd_kafka_buf_new_shadow(bytes: *const c_void, len: usize, free: Free) -> *mut c_void;
     fn __real_rd_kafka_op_new_fetch_msg(
         message: *mut *mut rd_kafka_message_t,
         partition: *mut c_void,

@@ -1,17 +1,20 @@
-//! Kafka, through librdkafka. The catalog holds our offsets, so there are no consumer groups.
+//! Kafka, through librdkafka. The catalog holds our offsets, so no consumer group is joined.
 //!
 //! `reader` decides which records can be handed on, `session` verifies the log for it, and `probe` reads for those checks.
-//! `recheck` compares what lies too far back for them, and `landmarks` what no digest covers.
-//! `cluster`, `describer`, `watermarks` and `quota` have what readers share, and `prefetch`, `inflation` and `oversized` bound their memory.
+//! `recheck` compares what lies too far back for them, and `landmarks` what no digest covers. `group` tells a restored Kafka.
+//! `cluster`, `describer`, `watermarks` and `quota` have what readers share, and `prefetch`, `inflation`, `large_batches` and `oversized`
+//! bound their memory.
 //! `client`, `native` and `inflation` hold the unsafe calls.
 
 mod cleanup;
 mod client;
 mod cluster;
 mod describer;
+mod group;
 #[cfg(target_os = "linux")]
 mod inflation;
 mod landmarks;
+mod large_batches;
 mod native;
 #[cfg(target_os = "linux")]
 mod oauth;
@@ -27,8 +30,8 @@ mod topic;
 mod watermarks;
 
 use crate::{FoundLandmarks, KafkaTopic, LogError, Place, Reader};
-use baton_catalog::{Digest, LogIdentity};
-use baton_types::{Budget, Credentials, Offset, Offsets, Partition, Start};
+use baton_catalog::{Digest, GroupOffset, LogIdentity};
+use baton_types::{Budget, Credentials, Offset, Offsets, Partition, Start, TableId};
 use client::Connector;
 use cluster::Cluster;
 use parking_lot::Mutex;
@@ -60,7 +63,7 @@ pub struct Topics {
     /// The operator's properties for librdkafka.
     pub properties: Vec<(String, String)>,
     /// The memory for what all the readers have fetched ahead.
-    pub buffers: Budget,
+    buffers: Budget,
     /// Lets one recheck run at a time, which bounds their memory and their load on Kafka.
     rechecks: Arc<Semaphore>,
 }
@@ -77,6 +80,11 @@ impl Default for Topics {
 }
 
 impl Topics {
+    pub fn limit_memory(&mut self, bytes: u64) {
+        self.buffers = Budget::new(bytes);
+        large_batches::fit_to(bytes);
+    }
+
     fn get(&self, KafkaTopic { servers, name, credentials, .. }: &KafkaTopic) -> Arc<Topic> {
         let mut topics = self.known.lock();
         let now = Instant::now();
@@ -142,6 +150,39 @@ impl Topics {
         landmarks::read(self.get(topic), partition, places).await
     }
 
+    pub async fn commit_offset(
+        &self,
+        topic: &KafkaTopic,
+        partition: Partition,
+        table: TableId,
+        offset: Offset,
+        patience: Duration,
+    ) -> Option<GroupOffset> {
+        self.get(topic).cluster.groups.commit(table, (topic.name.clone(), partition), offset, patience).await
+    }
+
+    pub async fn committed_offset(
+        &self,
+        topic: &KafkaTopic,
+        partition: Partition,
+        group: u64,
+    ) -> Result<Option<Offset>, LogError> {
+        let topic = self.get(topic);
+        topic.cluster.groups.read(group, (topic.name.clone(), partition)).await.map_err(|why| topic.unavailable(why))
+    }
+
+    /// See [`recheck::run`].
+    pub async fn digest(
+        &self,
+        topic: &KafkaTopic,
+        partition: Partition,
+        offsets: Offsets,
+        read: Digest,
+    ) -> Result<Option<(Offsets, Digest)>, LogError> {
+        let turn = self.rechecks.clone().acquire_owned().await.expect("it is never closed");
+        recheck::run(self.get(topic), partition, offsets, read, turn).await
+    }
+
     pub async fn recheck(
         &self,
         topic: &KafkaTopic,
@@ -150,8 +191,8 @@ impl Topics {
         offsets: Offsets,
         read: Digest,
     ) -> Result<Option<Offsets>, LogError> {
-        let turn = self.rechecks.clone().acquire_owned().await.expect("it is never closed");
-        let changed = recheck::run(self.get(topic), partition, offsets, read, turn).await?;
+        let compared = self.digest(topic, partition, offsets, read).await?;
+        let changed = compared.and_then(|(offsets, found)| read.is_contradicted_by(&found).then_some(offsets));
         // The reader reports another topic, which says nothing about this one.
         let (found, _) = self.describe(topic).await?;
         Ok(changed.filter(|_| log.is_none_or(|log| log == found)))

@@ -10,7 +10,7 @@ use std::{
     collections::{BTreeMap, VecDeque},
     ffi::{CStr, CString, c_char, c_void},
     ptr, slice,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -128,8 +128,12 @@ impl PartitionConsumer {
 
     /// Whether a batch that was not inflated may only have come too late in its reply (see `inflation.rs`). librdkafka fetches
     /// it again, and then it comes first, unless the client is shared. There, damage shows as a partition that is stuck.
+    /// Or it has found no slot (see `large_batches.rs`).
     fn may_inflate_later(&mut self, offset: i64) -> bool {
-        self.not_inflated.replace(offset) != Some(offset) || self.is_shared
+        let postponed = &self.client.context().large_batches.postponed;
+        postponed.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1)).is_ok()
+            || self.not_inflated.replace(offset) != Some(offset)
+            || self.is_shared
     }
 
     /// Drops all that has arrived or is on its way, and fetches no more.

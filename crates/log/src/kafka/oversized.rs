@@ -8,9 +8,9 @@ pub const MAX_BATCH_BYTES: u64 = 100_000_000;
 /// What is kept of a longer value. It is more than a table takes, so the record is rejected rather than decoded.
 pub const KEPT_VALUE_BYTES: u64 = (1 << 20) + 1;
 
-/// Whether the `inflated` bytes of a batch are more than [`MAX_BATCH_BYTES`]. It keeps none of them.
-pub fn is_too_large(inflated: impl Read) -> bool {
-    io::copy(&mut inflated.take(MAX_BATCH_BYTES + 1), &mut io::sink()).is_ok_and(|bytes| bytes > MAX_BATCH_BYTES)
+/// Whether the `inflated` bytes of a batch are more than `limit`. It keeps none of them.
+pub fn is_larger(inflated: impl Read, limit: u64) -> bool {
+    io::copy(&mut inflated.take(limit + 1), &mut io::sink()).is_ok_and(|bytes| bytes > limit)
 }
 
 /// The `inflated` records of a batch in Kafka's format 2, with their values cut to [`KEPT_VALUE_BYTES`]. Fails if they are

@@ -25,7 +25,7 @@ use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::{Budget, Millis, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -46,6 +46,8 @@ const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
 const IDLE_DESCRIPTION_AGE: Duration = Duration::from_secs(1);
 /// A consumer that nobody has emptied for this long may be filling up.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
+/// A topic's readers expect large batches for this long after one of them has met one.
+const LARGE_BATCH_LINGER: Duration = Duration::from_secs(30);
 /// A fetch of this size says that its consumer has a backlog, or so many events that it soon could.
 const BUSY_BYTES: usize = 512 << 10;
 /// A reader that has waited this long for memory fails the fetch, so that the operator sees why it is not reading.
@@ -234,6 +236,9 @@ impl ReaderTask {
         if let Some(loss) = &self.loss {
             return Err(loss.clone());
         }
+        if self.prefetch.resize_turns(self.expects_large_batches()) {
+            self.close().await;
+        }
         let fetched = self.fetch().await;
         match &fetched {
             Ok(fetched) => self.keep_or_close(fetched).await,
@@ -287,7 +292,18 @@ impl ReaderTask {
         let last = self.at.bookmarks.as_slice().last();
         let is_dear_to_verify =
             last.is_some_and(|last| self.at.next.0.saturating_sub(last.offset.0) > MAX_SHARED_BACKLOG);
-        Instant::now() < self.own_client_until || is_dear_to_verify
+        Instant::now() < self.own_client_until || is_dear_to_verify || self.expects_large_batches()
+    }
+
+    fn expects_large_batches(&self) -> bool {
+        let mut last = self.at.topic.had_large_batch.lock();
+        // What a shared client has met may be another topic's.
+        if let Some(Session { consumer, .. }) = self.session.as_ref().filter(|it| !it.consumer.is_shared())
+            && consumer.client.context().large_batches.were_met.swap(false, Relaxed)
+        {
+            *last = Some(Instant::now());
+        }
+        last.is_some_and(|at| at.elapsed() < LARGE_BATCH_LINGER)
     }
 
     /// Closes the consumer unless it has a turn. A shared one is always closed: a record that waits in a shared client keeps

@@ -21,14 +21,15 @@ const BYTES_PER_RECORD: u64 = 32;
 /// Shorter pauses are put off, since a sleep for each record would cost more than reading it.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 
-/// See [`crate::Log::recheck`]. The `turn` is kept until the reading has ended, which it does soon after the call is dropped.
+/// Those of `offsets` that Kafka still has, with their digest, unless they are fewer than were `read`.
+/// The `turn` is kept until the reading has ended, which it does soon after the call is dropped.
 pub async fn run(
     topic: Arc<Topic>,
     partition: Partition,
     offsets: Offsets,
     read: Digest,
     turn: OwnedSemaphorePermit,
-) -> Result<Option<Offsets>, LogError> {
+) -> Result<Option<(Offsets, Digest)>, LogError> {
     let (wanted, _until_dropped) = oneshot::channel::<()>();
     run_blocking(move || {
         let _turn = turn;
@@ -51,7 +52,7 @@ pub async fn run(
             }
             if wanted.is_closed() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        Ok(found.is_some_and(|found| read.is_contradicted_by(&found.digest)).then_some(offsets))
+        Ok(found.map(|found| (offsets, found.digest)))
     })
     .await
 }

@@ -1,0 +1,84 @@
+//! Tells that Kafka has gone back to an earlier state, by an offset that was committed to it and is gone.
+//!
+//! Each checkpoint commits its end to this process's consumer group, and records that in the catalog. An offset in another
+//! group is replaced only after it has been looked for. If it is gone, the digests must account for every record since
+//! the offset that is left, or the partition stops. Reading goes on meanwhile, and without a group if Kafka allows none.
+
+use crate::{config::RETRY_PAUSE, partition::PartitionState, stop::Stopper};
+use baton_catalog::{GroupOffset, TableOp, Tail};
+use baton_log::{Log, LogError, Stream, divergence::Change};
+use baton_types::{Offset, shaping::Decoding};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// How long a checkpoint waits for its offset to be committed. After one has waited in vain, the next ones do not.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// The same for a partition's first checkpoint, for which Kafka may have to create its topic of offsets.
+const FIRST_PATIENCE: Duration = Duration::from_secs(10);
+/// How often the offset of an idle partition is committed again, since offsets expire and operators delete groups.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Commits the table's offset `end` to this process's group. `None` if that fails, or the partition has no use for it.
+pub async fn commit(log: &dyn Log, state: &PartitionState, end: Offset) -> Option<GroupOffset> {
+    let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
+    if spec.decoding < Decoding::V0_4_1 || !tail.log_partition(&spec, state.partition).is_read_by(&spec) {
+        return None;
+    }
+    let (stream, partition) = Stream::of_partition(state.table, &spec, state.partition, &tail);
+    let patience = if tail.saved == Offset(0) { FIRST_PATIENCE } else { PATIENCE };
+    log.commit_offset(&stream, partition, state.table, tail.log_offset(end), patience).await
+}
+
+impl Stopper<'_> {
+    /// Keeps the tail's offset in this process's group. Returns only with the records that Kafka may have replaced.
+    pub async fn until_kafka_went_back(&self) -> Change {
+        let Self { source, saver, state, epoch } = *self;
+        let (inherited, mut pause) = (state.held.borrow().tail.clone(), RETRY_PAUSE);
+        // This first look does not wait for a commit, which takes a connection of its own.
+        if inherited.stop.is_none()
+            && let Ok(Some(change)) = Box::pin(self.in_doubt(&inherited)).await
+        {
+            return change;
+        }
+        loop {
+            let tail = state.held.borrow().tail.clone();
+            if tail.stop.is_none()
+                && !tail.bookmarks.as_slice().is_empty()
+                && let Some(offset) = commit(&*source.log, state, tail.saved).await
+                && tail.group_offset.is_none_or(|it| it.group != offset.group)
+            {
+                match Box::pin(self.in_doubt(&tail)).await {
+                    Ok(Some(change)) => return change,
+                    Ok(None) => {
+                        let checked = tail.group_offset.map(|it| it.group);
+                        let op = TableOp::ChangeGroup { partition: state.partition, epoch, checked, offset };
+                        Box::pin(saver.commit(state, op, |now| now.group_offset.map(|it| it.group) != checked)).await;
+                    }
+                    Err(error) => tracing::debug!(%error, "cannot look for a committed offset"),
+                }
+            }
+            pause = (pause * 3 / 2).min(REFRESH_INTERVAL);
+            sleep(pause).await;
+        }
+    }
+
+    /// The records for which neither the tail's committed offset nor their digests vouch.
+    async fn in_doubt(&self, tail: &Tail) -> Result<Option<Change>, LogError> {
+        let Some(GroupOffset { group, offset }) = tail.group_offset else { return Ok(None) };
+        let (log, (stream, partition), place) = (&self.source.log, self.stream(tail), self.saved(tail));
+        let left = log.committed_offset(&stream, partition, group).await?.unwrap_or_default();
+        if left >= offset {
+            return Ok(None);
+        }
+        let log_start = log.landmarks(&stream, partition, Vec::new()).await?.log_start;
+        let mut start = place.start;
+        for bookmark in place.bookmarks.as_slice() {
+            let offsets = std::mem::replace(&mut start, bookmark.offset.next())..bookmark.offset.next();
+            if left < offsets.end && !log.is_intact(&stream, partition, offsets.clone(), bookmark.digest).await? {
+                let offsets = offsets.start.max(log_start).min(place.next)..place.next;
+                return Ok(Some(Change { offsets, log_start }));
+            }
+        }
+        Ok(None)
+    }
+}
