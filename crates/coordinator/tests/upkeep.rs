@@ -714,14 +714,14 @@ fn summaries_are_renewed_without_the_time_that_has_expired() {
 
 #[test]
 fn a_renewed_summary_begins_with_its_rows_and_not_at_the_border_of_expiry() {
-    // Every other day has no rows, and a summary's spans bridge most of those.
-    for border in (3..12).step_by(2).map(|days| START + days * DAY + HOUR) {
-        let mut world = World::with_history();
-        world.age(LATER, |spec| spec.retention = Some(Span(LATER - border)));
-        world.settle(LATER);
-        let start = world.table().timeline.iter().map(|it| it.file.spans.hull().from).min();
-        assert_eq!(start, Some(border - HOUR + DAY));
-    }
+    // A summary of so many separate hours has spans that bridge the shortest gaps, which are the first.
+    let mut world = World::new();
+    let starts: Vec<_> = (0..20).map(|nth| START + 24 * nth * HOUR + nth * nth * HOUR / 4).collect();
+    starts.iter().for_each(|from| world.hand_off(Partition(0), Interval::new(*from, from + HOUR), 5_000_000));
+    world.settle(LATER);
+    world.age(LATER, |spec| spec.retention = Some(Span(LATER - starts[2] - 2 * HOUR)));
+    world.settle(LATER);
+    assert_eq!(world.table().timeline.iter().map(|it| it.file.spans.hull().from).min(), Some(starts[3]));
 }
 
 #[test]

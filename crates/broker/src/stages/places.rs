@@ -139,18 +139,19 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn no_query_is_let_in_with_less_time_than_the_last_ones_took() {
-        let (places, length) = (&Arc::<Places>::default(), TIME * 3 / 5);
-        let time_left = |nth| async move {
-            sleep(Duration::from_secs(9) * nth).await;
-            let arrived = Instant::now();
-            let _place = places.enter(1, TIME).await.ok()?;
-            let left = TIME - arrived.elapsed();
-            sleep(length.min(left)).await;
-            Some(left)
+        let (places, length) = (&Arc::<Places>::default(), TIME * 2 / 3);
+        let _never_idle = places.enter(1, TIME).await;
+        let run = |_| async move {
+            let _place = places.enter(1, TIME).await.unwrap();
+            sleep(length).await;
         };
-        let left = join_all((0..400).map(|nth| time_left(nth / 4))).await;
-        let shortest = left.into_iter().skip(40).flatten().min();
-        assert!(shortest >= Some(length), "{shortest:?}");
+        join_all((0..SPARE_PLACES).map(run)).await;
+        // It could have a place just before half of its time is over.
+        let latecomer = async {
+            sleep(length - TIME / 2 + Duration::from_secs(1)).await;
+            places.enter(1, TIME).await
+        };
+        assert!(tokio::join!(join_all((0..SPARE_PLACES).map(run)), latecomer).1.is_err());
     }
 
     #[tokio::test(start_paused = true)]
