@@ -92,7 +92,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |
 | [the-target](the-target.md) | 30 minutes of the target on 120 servers, with tenants, joins, repeats and 21 faults |
 | [the-harder-target](the-harder-target.md) | A tenth of the harder target, and what gave way |
-| [fresh-seeds](fresh-seeds.md) | What 27,475 fresh seeds of the simulation found |
+| [fresh-seeds](fresh-seeds.md) | What fresh seeds of the simulation found |
 | [sampled-history](sampled-history.md) | The samples of 28 trillion rows on 120 servers, with faults at peak |
 | [wire](wire.md) | Our own frames against gRPC |
 | **Outside** | |

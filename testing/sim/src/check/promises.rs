@@ -33,8 +33,8 @@ const STALE_AFTER: Duration = ms(15_000);
 const VISIBLE_WHEN_HEALTHY: Duration = ms(2_500);
 /// Ingestion resumes within 5 s of a kill or a pause. An event may have just missed a checkpoint before that.
 const VISIBLE_ACROSS_A_FAULT: Duration = ms(6_000);
-/// A join in stages is part of a flood if so many others are under way.
-const FLOOD: usize = 4;
+/// A join in stages is part of a flood if so many others are under way. Two analysts that wait never reach that.
+const FLOOD: usize = 2;
 /// Ingesters with a few kilobytes for each partition still work off a backlog this many times as fast as it was logged.
 const CATCH_UP_SPEED: u32 = 5;
 
@@ -285,6 +285,10 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
         ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
     }
     let alarm = answered.stale.as_ref().filter(|stale| can_wait || stale.lag.is_some() || !has_new_broker);
+    // Nor can any broker know that of a topic's first records, which may be older than the table.
+    let has_unread_start =
+        beyond(history, model, answered.version).any(|(_, index, it)| index == 0 && it.fingerprint != 0);
+    let alarm = alarm.filter(|stale| stale.lag.is_some() || !has_unread_start);
     ensure!(alarm.is_none() || seems_within > STALE_AFTER, STALE, "a false alarm: {alarm:?}");
     Ok(())
 }
