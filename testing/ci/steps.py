@@ -62,6 +62,8 @@ STEPS = [
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
     Step("queries-names", 2, BUILT, f"{QUERIES} --families names --queries 600"),
     Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),
+    Step("queries-aggregates", 2, BUILT, f"{QUERIES} --families aggregates,nested --queries 600"),
+    Step("audit-retention", 2, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --retention 4"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
     Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka && scripts/soak target/release/baton 10 small-portal"),

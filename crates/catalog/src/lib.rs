@@ -72,7 +72,7 @@ pub use id_window::{CheckpointIds, IdChange, IdFile, IdMark, IdWindow, NewIds};
 pub use keyed::{Fold, Keyed, SparedChanges};
 pub use landmark::{GroupOffset, Landmark, LandmarkChange, Landmarks};
 pub use leaves::has_buckets_made_of;
-pub use loaded_objects::{Loaded, ObjectName, ObjectTag, ObjectTags, RowMark};
+pub use loaded_objects::{Loaded, ObjectName, ObjectTag, ObjectTags};
 pub use log_clock::{LogClock, StampDoubts};
 pub use long_query::{LongQuery, QueryOp, QueryOwner, QueryState, StoredObject};
 pub use physical::{Coverage, KeptSummary, Physical};

@@ -8,8 +8,7 @@ use crate::{
     Cause, Load, Refusal, Table, Tombstone,
     commit::{Step, require},
 };
-pub use baton_types::RowMark;
-use baton_types::{Interval, Intervals, LoadId, Version, format::Since0_4_1, shaping::Decoding};
+use baton_types::{Interval, Intervals, LoadId, RowMark, Version, format::Since0_4_1, shaping::Decoding};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};

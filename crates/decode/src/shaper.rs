@@ -326,7 +326,7 @@ impl Table {
         let locate_twin = |name: &String| Some(formulas.locate(all.twin_of(name)?));
         let exact_times = spec.conventions.exact_times.iter().filter_map(|it| Some((locate_twin(it)?, it.clone())));
         let (exact_times, version_nanos) = (exact_times.collect(), version.and_then(locate_twin));
-        let rank_fields = Vec::from_iter(RANK_COLUMNS.iter().filter_map(|it| Some(*positions.get(it)? as usize)));
+        let rank_fields = Vec::from_iter(RANK_COLUMNS.iter().filter_map(|it| positions.get(it).copied()));
         let mut identifying = spec.needed_for(&spec.key.iter().cloned().collect());
         identifying.extend(spec.id_columns().into_iter().map(|it| &*it.name));
         let (mut inputs, mut selection, mut from_envelope) = (Vec::new(), Selection::new(decoding), Vec::new());
