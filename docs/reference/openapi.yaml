@@ -104,6 +104,8 @@ paths:
         default: *error
     post:
       summary: Creates a table
+      parameters:
+        - &start_offsets {name: start_offsets, in: query, description: "After a restore: where new topics began, as `eu:120,98/us:0`", schema: {type: string}}
       requestBody: &table_body {content: &table_file {application/json: {schema: {$ref: "#/components/schemas/Table"}}}}
       responses: *committed
   /v1/tables/{table}:
@@ -119,6 +121,7 @@ paths:
       parameters:
         - {name: dry_run, in: query, schema: {type: boolean, default: false}}
         - {name: confirm, in: query, schema: {type: boolean, default: false}}
+        - *start_offsets
         - {name: leave_unread, in: query, schema: {type: boolean, default: false}}
         - {name: If-Match, in: header, description: "The ETag from reading the table; 409 if it has changed since", schema: {type: string}}
       requestBody: *table_body

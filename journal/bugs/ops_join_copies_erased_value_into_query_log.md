@@ -7,8 +7,12 @@
 **Cause.** By reading: `Reading` (crates/sql/src/optimizer/joins/reading.rs) writes the small side's values into the large side's scan, as a list or a
 constant. `record` in crates/broker/src/tuning/recording.rs logs that scan with its literals.
 
-**Fix.** Open. No fix has been tried yet.
+**Fix.** A scan gets stored values only through `TableScan::for_stored_values`, which keeps the scan as it was planned, and the broker logs that. A
+summary that answers it answers the narrowed scan too. The narrowing of large joins on the servers goes the same way.
 
-**Test.** The script of this name, which is expected to fail.
+Tuning could also list an erased value again, from older queries or from its measurements of the busiest values. A table now records its last erasure,
+and a new summary lists only values that were named or measured since.
 
-**Cost.** None so far.
+**Test.** The script of this name.
+
+**Cost.** Tuning no longer sees a join's key filter, so it chooses no sort key or index for that alone.

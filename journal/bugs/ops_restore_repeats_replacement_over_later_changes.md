@@ -16,11 +16,13 @@ has kept the later events apart, so its repeat takes over its fence.
 Giving a load its fence was considered first. Compaction forgets offsets, so the fence would have to lie ahead of what is read, and with a key
 deletions and loads go by versions, which a fence does not order. A time in the place of offsets is not exact, since saving lags.
 
+The first version cut Kafka's fetch at the hold, and dropped its bookmark. A reader then took the unmarked records for a diverged log. Kafka's
+reader now keeps to the limit itself.
+
 Left: a deletion that ran during a replacement is repeated after it, and so also applies to its rows. With `dedupe`, a partition that was added since
 the backup waits for its parent to catch up, which a hold can prevent; the command then times out and nothing is lost.
 
 **Test.** The script of this name follows the guide for five tables: plain, with a key, with a key on Kafka, with `dedupe`, and with a replacement
 across the backup.
 
-**Cost.** One operation and one field of a tail in format 10, and a line in the log for each load. Operators must keep the coordinators' logs. The
-Kafka records of the fetch that a hold cuts get no bookmark of their own.
+**Cost.** One operation and one field of a tail in format 10, and a line in the log for each load. Operators must keep the coordinators' logs.

@@ -83,6 +83,10 @@ impl Credential {
     pub fn name(&self) -> Option<&Arc<str>> {
         self.0.as_ref().map(|(name, _)| name)
     }
+
+    pub fn is_signed(&self) -> bool {
+        self.1.is_some()
+    }
 }
 
 pub fn hash(bytes: impl AsRef<[u8]>) -> [u8; 32] {

@@ -200,8 +200,25 @@ impl Service {
         };
         match read(self.last_known_users().await?) {
             Err(refusal) if refusal.depends_on_catalog() => Box::pin(read_again()).await,
+            Ok(ref credential)
+                if self.renewals.is_starting()
+                    && let Some(user) = self.renewable_user(credential) =>
+            {
+                Box::pin(self.renewals.renew(&self.broker, user)).await;
+                if self.renewals.has_uncommitted_keys(user) {
+                    return Err(Code::Unavailable
+                        .because("the issuer's keys have changed, which the catalog cannot record now; try again"));
+                }
+                Box::pin(read_again()).await
+            }
             other => Ok(other?),
         }
+    }
+
+    /// The user of a signed token whose issuer publishes its keys.
+    fn renewable_user<'a>(&self, credential: &'a Credential) -> Option<&'a Arc<str>> {
+        let has_url = |user: &&Arc<str>| self.broker.newest().trusts.get(&***user).is_some_and(|it| it.url.is_some());
+        credential.name().filter(|_| credential.is_signed()).filter(has_url)
     }
 
     /// The newest version that the broker has read. The empty one that it starts with says nothing about the users, and

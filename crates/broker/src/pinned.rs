@@ -186,6 +186,8 @@ impl Pinned {
         reader.options.trace = span.context();
         let observed = self.broker.shapes.observe(reader.table.id, &scan.scan);
         reader.shape = observed.kind;
+        // Its periods would be logged as they are read.
+        reader.options.is_logged &= scan.planned.is_none();
         if self.expects_few_rows.swap(false, std::sync::atomic::Ordering::Relaxed) {
             reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
         }
@@ -202,8 +204,10 @@ impl Pinned {
             }
             other => other,
         };
-        let logging = QueryOptions { is_logged: self.options.is_logged && by_period.is_none(), ..self.options };
-        let recording = Recording::new(&self.broker, logging, self.now, reader.table.id, &scan.scan, &intervals);
+        let has_logged_periods = by_period.is_some() && reader.options.is_logged;
+        let logging = QueryOptions { is_logged: self.options.is_logged && !has_logged_periods, ..self.options };
+        let logged = &scan.without_stored_values();
+        let recording = Recording::new(&self.broker, logging, self.now, reader.table.id, logged, &intervals);
         let rows = match (by_period, intervals.as_slice()) {
             (Some(rows), _) => rows,
             (None, [window]) if uses_cache => self.broker.windows.answer(&reader, *window, self.now).await,

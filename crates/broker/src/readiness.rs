@@ -126,6 +126,11 @@ pub(crate) trait Subject {
 }
 
 impl Broker {
+    /// Whether the catalog has ever been restored.
+    pub fn has_taken_over(&self) -> bool {
+        self.replica.has_taken_over()
+    }
+
     /// Notes that `/ready` fails from now on, because the node is about to stop.
     pub fn note_leaving(&self) {
         self.readiness.0.lock().is_leaving = true;

@@ -22,6 +22,7 @@ impl Table {
     pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>) -> Result<(), Refusal> {
         let (given, partitions) = (offsets.as_ref().map_or(0, Vec::len), self.tails.len());
         require!(given <= partitions, Invalid, "there are {given} offsets, but the table has {partitions} partitions");
+        require!(offsets.is_none() || partitions > 0, Stale, "the table has no partition yet; see `baton status`");
         for (index, tail) in self.tails.iter_mut().map(Arc::make_mut).enumerate() {
             tail.held_at = offsets.as_ref().map(|all| all.get(index).map_or(Offset(0), |it| tail.our_offset(*it)));
         }

@@ -112,6 +112,7 @@ pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
     }
     takeover.announce(&*deep).await?;
     Snapshots::new(Arc::new(SystemEnv), deep.clone(), &takeover.next.snapshots).store(catalog.clone()).await?;
+    baton_storage::note_restore(&*deep, baton_types::Env::now(&SystemEnv)).await?;
     takeover.commit(&*deep, &home).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start its nodes.\n"));
     if !catalog.users.is_empty() {

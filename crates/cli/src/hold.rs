@@ -7,6 +7,10 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use std::time::{Duration, Instant};
 
+/// The coordinator may not have found the partitions of a topic that has just been added.
+const PARTITIONS_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 #[derive(clap::Args)]
 pub struct Hold {
     table: String,
@@ -24,6 +28,10 @@ pub struct Hold {
 impl Hold {
     /// Returns what has been done, and the reply.
     pub async fn run(self, client: &Client) -> anyhow::Result<(String, Value)> {
+        let (started, partitions) = (Instant::now(), self.at.as_ref().map_or(1, Vec::len));
+        while !self.end && self.saved(client).await?.len() < partitions && started.elapsed() < PARTITIONS_TIMEOUT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
         let offsets = match &self.at {
             None if !self.end => Some(self.saved(client).await?),
             at => at.clone(),
@@ -31,13 +39,12 @@ impl Hold {
         let request = client.request(Method::POST, &["tables", &self.table, "hold"]);
         let reply = client.change(request.json(&json!({"offsets": offsets}))).await?;
         let Some(offsets) = offsets else { return Ok(("ended the hold".into(), reply)) };
-        let started = Instant::now();
         while let Some(partition) = self.saved(client).await?.iter().zip(&offsets).position(|(saved, at)| saved < at) {
             ensure!(
                 started.elapsed() < self.wait.duration(),
                 "the table is held, but partition {partition} has not been read that far yet; see `baton status`"
             );
-            tokio::time::sleep(Duration::from_millis(250)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         terminal::note(&format!("note: no later event is read until `baton table hold {} --end`", self.table));
         Ok(("held".into(), reply))

@@ -28,10 +28,21 @@ pub struct Args {
     connection: Connection,
 }
 
+#[derive(clap::Args, serde::Serialize)]
+struct Start {
+    /// After a restore: where the file's new topics began, as in the coordinator's log
+    #[arg(long, value_name = "TOPIC:OFFSETS")]
+    start_offsets: Option<String>,
+}
+
 #[derive(clap::Subcommand)]
 enum Command {
     /// Creates the table that a table file describes (`-` is standard input)
-    Create { file: PathBuf },
+    Create {
+        file: PathBuf,
+        #[command(flatten)]
+        start: Start,
+    },
     /// Changes a table to what a table file describes
     Update {
         file: PathBuf,
@@ -39,6 +50,8 @@ enum Command {
         /// Only if the table is still at this revision, which `baton table show --revision` prints
         #[arg(long, value_name = "N")]
         if_revision: Option<u64>,
+        #[command(flatten)]
+        start: Start,
     },
     /// Prints the tables' names
     List,
@@ -125,16 +138,16 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             }
             return Ok(());
         }
-        Command::Create { file } => {
+        Command::Create { file, start } => {
             let TableFile { spec, body } = TableFile::read(&file)?;
-            let reply = client.post_change(&["tables"], &body).await?;
+            let reply = client.change(client.request(Method::POST, &["tables"]).query(&start).json(&body)).await?;
             if let Some(trouble) = try_topic(client, &spec, &body["source"]).await {
                 terminal::note(&format!("note: {trouble}"));
             }
             (format!("created {}", spec.name), reply)
         }
-        Command::Update { file, if_revision } => {
-            (format!("updated from {}", file.display()), update(client, &file, if_revision, yes).await?)
+        Command::Update { file, if_revision, start } => {
+            (format!("updated from {}", file.display()), update(client, &file, if_revision, &start, yes).await?)
         }
         Command::Drop { table } => {
             // With the revision, a table that takes this name while the user is asked is not dropped.
@@ -307,7 +320,13 @@ pub async fn read_table(client: &Client, table: &str) -> anyhow::Result<(Value, 
 
 /// Updates a table from a file. The update is refused if the table changes between our checks, or the user's
 /// confirmation, and the commit.
-async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: bool) -> anyhow::Result<Value> {
+async fn update(
+    client: &Client,
+    file: &Path,
+    if_revision: Option<u64>,
+    start: &Start,
+    yes: bool,
+) -> anyhow::Result<Value> {
     let TableFile { spec: next, body } = TableFile::read(file)?;
     let path = ["tables", next.name.as_str()];
     let (current, revision) = read_table(client, &next.name).await?;
@@ -315,7 +334,7 @@ async fn update(client: &Client, file: &Path, if_revision: Option<u64>, yes: boo
     let checked = next.clone().succeeding(Some(&current)).and_then(|it| current.validate_change(&it).map(|()| it));
     let lasting = LastingChanges::between(&current, &checked.with_context(|| file.display().to_string())?).describe();
     let expected = format!("\"{}\"", if_revision.unwrap_or(revision));
-    let put = || client.request(Method::PUT, &path).header(IF_MATCH, &expected).json(&body);
+    let put = || client.request(Method::PUT, &path).query(start).header(IF_MATCH, &expected).json(&body);
     let (retention, raw) = (next.retention_if_shorter_than(&current), next.keep_raw_if_shorter_than(&current));
     if retention.is_none() && raw.is_none() && lasting.is_none() {
         return Ok(client.change(put().query(&[("confirm", yes)])).await?);

@@ -1,22 +1,33 @@
-//! Logs between which events each load and deletion takes effect. A restore loses that with the catalog, and needs it to repeat them.
+//! Logs between which events each change to a table takes effect. A restore loses that with the catalog, and needs it to repeat them.
 
 use baton_catalog::{Catalog, Draft, Op, TableOp};
-use baton_types::{Offset, TableId};
+use baton_types::{Offset, TableId, TableSpec};
 use std::collections::BTreeMap;
+use tracing::field::display;
 
 /// It comes before the commit, so that no crash leaves a change without its line.
 pub(crate) fn note(base: &Catalog, draft: &Draft) {
     use TableOp::*;
-    let is_change = |op: &Op| matches!(op, Op::Table(_, FinishLoad { .. } | Delete { .. } | Forget { .. }));
+    let is_change = |op: &Op| {
+        matches!(
+            op,
+            Op::CreateTable(_)
+                | Op::Table(_, FinishLoad { .. } | Delete { .. } | Forget { .. } | UpdateIfUnchanged { .. })
+        )
+    };
     if !draft.ops().iter().any(is_change) {
         return;
     }
-    let mut fences = BTreeMap::<TableId, Vec<Offset>>::new();
+    let (version, mut fences) = (draft.catalog().version, BTreeMap::<TableId, Vec<Offset>>::new());
     for op in draft.ops() {
+        if let Op::CreateTable(spec) = op {
+            let (start_offsets, file) = (new_starts(spec, None).map(display), file_of(spec));
+            tracing::info!(table = %spec.name, change = %"creation", %version, start_offsets, %file, "changing rows");
+        }
         let Op::Table(id, op) = op else { continue };
         let Some(table) = base.tables.get(id) else { continue };
         let saved = fences.entry(*id).or_insert_with(|| table.fence());
-        let (change, fence) = match op {
+        let (change, fence, spec) = match op {
             Checkpoint(checkpoint) => {
                 if let Some(saved) = saved.get_mut(checkpoint.partition.0 as usize) {
                     *saved = checkpoint.offsets.end;
@@ -24,13 +35,28 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
                 continue;
             }
             FinishLoad { load, .. } => match table.loads.get(load).filter(|load| load.replace.is_some()) {
-                Some(load) => ("replacement", &load.fence),
-                None => ("load", &*saved),
+                Some(load) => ("replacement", &load.fence, None),
+                None => ("load", &*saved, None),
             },
-            Delete { .. } | Forget { .. } => ("deletion", &*saved),
+            Delete { .. } | Forget { .. } => ("deletion", &*saved, None),
+            UpdateIfUnchanged { spec, .. } if *spec != table.spec => ("update", &*saved, Some(spec)),
             _ => continue,
         };
-        let (version, offsets) = (draft.catalog().version, table.describe_fence(fence));
-        tracing::info!(table = %table.spec.name, %change, %version, %offsets, "changing rows");
+        let (offsets, file) = (table.describe_fence(fence), spec.map(|spec| display(file_of(spec))));
+        let start_offsets = spec.and_then(|spec| new_starts(spec, Some(&table.spec))).map(display);
+        tracing::info!(table = %table.spec.name, %change, %version, %offsets, start_offsets, file, "changing rows");
     }
+}
+
+/// As `baton table show` has it, with its credentials hidden.
+fn file_of(spec: &TableSpec) -> String {
+    serde_json::to_string(&spec.as_file()).unwrap_or_default()
+}
+
+/// Where the topics begin that `spec` adds, as `--start-offsets` takes it.
+fn new_starts(spec: &TableSpec, former: Option<&TableSpec>) -> Option<String> {
+    let new =
+        spec.start_offsets.iter().filter(|(topic, _)| former.is_none_or(|it| !it.start_offsets.contains_key(*topic)));
+    let listed = |offsets: &[Offset]| offsets.iter().map(Offset::to_string).collect::<Vec<_>>().join(",");
+    new.map(|(topic, offsets)| format!("{topic}:{}", listed(offsets))).reduce(|all, next| all + "/" + &next)
 }

@@ -157,7 +157,10 @@ pub(crate) async fn sweep(collector: Arc<Collector>) {
         let (floor, version) = (catalog.floor, catalog.version);
         let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));
         let (lost, mut strays) = term.env.background(compare).await;
-        lost.into_iter().for_each(|(table, problem)| term.report(table, "lost files", problem));
+        for (table, problem, derived) in lost {
+            term.report(table, "lost files", problem);
+            collector.scheduler.suspects.add(table, derived);
+        }
         strays.retain(|file| !collector.released_packs.lock().contains_key(file));
         // This leader's version may be behind, but no file of this history is stamped above a head that is read after it.
         if term.replica.has_taken_over()

@@ -303,7 +303,7 @@ impl Jobs {
 pub(crate) struct Scheduler {
     placer: Arc<Placer>,
     /// The inputs of jobs that fail are added to these, since one of them may be damaged.
-    suspects: Arc<Suspects>,
+    pub suspects: Arc<Suspects>,
     pub jobs: Mutex<Jobs>,
 }
 

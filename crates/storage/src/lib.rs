@@ -3,6 +3,7 @@
 mod identity;
 pub mod lake;
 mod location;
+mod restored;
 mod sequence;
 mod store;
 
@@ -14,6 +15,7 @@ pub use identity::{
     vouching::require_vouching,
 };
 pub use location::Location;
+pub use restored::{note_restore, was_just_restored};
 pub use sequence::{
     Appended, Read, Sequence,
     etcd::{EtcdSequence, etcd_runtime},

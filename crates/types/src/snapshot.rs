@@ -21,9 +21,27 @@ pub struct TableScan {
     /// Further scans, such as a `HAVING` or a second group-by. Each reads the [`Scan::result_columns`] of the one before,
     /// which is a group-by without a top.
     pub stages: Vec<Arc<Scan>>,
+    /// If `scan` has been given values from stored rows, what it was before. Only that may be logged, since they may be erased.
+    pub planned: Option<Arc<Scan>>,
 }
 
 impl TableScan {
+    /// The scan, for putting into it values that another scan has read.
+    pub fn for_stored_values(&mut self) -> &mut Scan {
+        self.planned.get_or_insert_with(|| self.scan.clone());
+        Arc::make_mut(&mut self.scan)
+    }
+
+    /// The scan as it was planned, under the row filter that it has got since.
+    pub fn without_stored_values(&self) -> Arc<Scan> {
+        let Some(mut planned) = self.planned.clone() else { return self.scan.clone() };
+        if let Some((row_filter, _)) = self.scan.filter.as_restricted() {
+            let filter = &mut Arc::make_mut(&mut planned).filter;
+            *filter = crate::scan::Filter::restricted(row_filter.clone(), filter.clone());
+        }
+        planned
+    }
+
     /// The scan whose result is that of the whole.
     pub fn last(&self) -> &Arc<Scan> {
         self.stages.last().unwrap_or(&self.scan)

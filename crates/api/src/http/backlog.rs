@@ -14,7 +14,7 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns once all the events that the log has now are saved, so that a change to how events are read spares them.
-/// Only the partitions that the change `concerns` count. `consequence` ends the error's message.
+/// Only the partitions that the change `concerns` count, and only up to a hold. `consequence` ends the error's message.
 pub async fn wait_until_saved(
     service: &Service,
     table: &Table,
@@ -39,7 +39,9 @@ pub async fn wait_until_saved(
             }
         });
         let ends = try_join_all(ends).await?;
-        let is_saved = |table: &Table| table.tails.iter().zip(&ends).all(|(tail, end)| tail.saved >= *end);
+        let is_saved = |table: &Table| {
+            table.tails.iter().zip(&ends).all(|(tail, end)| tail.saved >= *end || tail.has_reached_hold())
+        };
         until(service, table.id, is_saved).await.map(drop)
     };
     timeout(SAVE_TIMEOUT, wait).await.unwrap_or_else(|_| {

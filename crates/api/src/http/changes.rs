@@ -69,7 +69,8 @@ pub(super) async fn count(
     filter: Filter,
 ) -> Result<i64, ApiError> {
     let scan = Arc::new(Scan::count(filter));
-    let scan = &TableScan { table: table.spec.name.clone(), intervals: time.into(), scan, stages: Vec::new() };
+    let scan =
+        &TableScan { table: table.spec.name.clone(), intervals: time.into(), scan, stages: Vec::new(), planned: None };
     let mut query = Query::new(&by.credential, "the count for a dry run");
     query.options.timeout = QueryOptions::LONGEST;
     query.options.is_of_stored_rows = true;

@@ -16,6 +16,7 @@ mod loads;
 mod long_queries;
 mod message;
 mod replay;
+mod restored;
 mod sample;
 mod server_loads;
 mod sql;

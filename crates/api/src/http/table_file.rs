@@ -2,6 +2,7 @@
 
 use super::{
     guard::Known,
+    restored::{self, StartOffsets},
     worker::{Done, Task, bad_input},
 };
 use crate::{ApiError, Code};
@@ -98,7 +99,12 @@ pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
 
 /// Turns `source.start` into offsets, for the topics that `table` has never read. This happens before the reply, so
 /// that `latest` misses no event which is produced after it. A topic that comes back keeps the start that it had.
-pub async fn fix_start(by: &Known, spec: &mut TableSpec, table: Option<&Table>) -> Result<(), ApiError> {
+pub async fn fix_start(
+    by: &Known,
+    spec: &mut TableSpec,
+    table: Option<&Table>,
+    StartOffsets(mut given): StartOffsets,
+) -> Result<(), ApiError> {
     let current = table.map(|it| &*it.spec);
     let has_partitions = |topic: &str| table.is_some_and(|it| it.partitions_of(topic) > 0);
     let read_already = current.filter(|it| it.source.kafka.is_some()).map_or(&[][..], TableSpec::topics);
@@ -108,6 +114,11 @@ pub async fn fix_start(by: &Known, spec: &mut TableSpec, table: Option<&Table>) 
     spec.start_offsets.retain(|topic, _| topics.contains(topic) || has_partitions(topic));
     spec.start_topics.retain(|topic, _| topics.contains(topic) || has_partitions(topic));
     let start = spec.source.start()?;
+    if let Some(topic) = given.keys().find(|topic| start == Start::Earliest || !topics.contains(topic)) {
+        return Err(
+            Code::BadRequest.because(format!("start_offsets: the file has no topic {topic} with a source.start"))
+        );
+    }
     if start == Start::Earliest {
         return Ok(());
     }
@@ -119,8 +130,26 @@ pub async fn fix_start(by: &Known, spec: &mut TableSpec, table: Option<&Table>) 
         let unavailable = |error| Code::Unavailable.because(format!("source.start: {error}"));
         // The identity is asked for first, so that a topic which is recreated in between stops the table.
         let (identity, _) = log.describe(&stream).await.map_err(unavailable)?;
-        spec.start_offsets.insert(topic.clone(), log.offsets_at(&stream, start).await.map_err(unavailable)?);
+        let offsets = match given.remove(&topic) {
+            Some(offsets) => {
+                let ends = log.offsets_at(&stream, Start::Latest).await.map_err(unavailable)?;
+                if offsets.len() > ends.len() || offsets.iter().zip(&ends).any(|(start, end)| start > end) {
+                    return Err(Code::BadRequest.because(format!("start_offsets: they lie beyond the end of {topic}")));
+                }
+                offsets
+            }
+            None => {
+                if start == Start::Latest {
+                    restored::allow_latest(&by.service, &topic).await?;
+                }
+                log.offsets_at(&stream, start).await.map_err(unavailable)?
+            }
+        };
+        spec.start_offsets.insert(topic.clone(), offsets);
         spec.start_topics.insert(topic, identity.0);
+    }
+    if let Some((topic, _)) = given.iter().find(|(topic, offsets)| spec.start_offsets.get(*topic) != Some(offsets)) {
+        return Err(Code::Conflict.because(format!("start_offsets: the table has begun to read {topic} elsewhere")));
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use super::{
     changes,
     guard::{Admin, Known, TableAdmin, TableViewer},
     message::{IfMatch, Json, Options, Reply},
+    restored::{self, StartOffsets},
     table_file,
 };
 use crate::{ApiError, Code};
@@ -52,12 +53,19 @@ pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> Resu
     Ok(([(header::ETAG, format!("\"{}\"", access.table.declared_at))], axum::Json(spec)))
 }
 
-pub async fn create(Admin(by): Admin, Json(spec): Json<TableSpec>) -> Reply {
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateMode {
+    #[serde(default)]
+    start_offsets: StartOffsets,
+}
+
+pub async fn create(Admin(by): Admin, Options(mode): Options<CreateMode>, Json(spec): Json<TableSpec>) -> Reply {
     let mut spec = table_file::compile(&by, spec, None).await?;
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
-    table_file::fix_start(&by, &mut spec, None).await?;
+    table_file::fix_start(&by, &mut spec, None, mode.start_offsets).await?;
     let name = spec.name.clone();
     let reply = by.commit(&format!("the creation of table {name}"), Op::CreateTable(spec.into())).await?;
     super::events::prepare(&by.service, &name).await;
@@ -84,6 +92,8 @@ pub struct UpdateMode {
     /// Allows removing a topic that has not been read to its end.
     #[serde(default)]
     leave_unread: bool,
+    #[serde(default)]
+    start_offsets: StartOffsets,
 }
 
 pub async fn update(
@@ -157,7 +167,8 @@ pub async fn update(
     if !mode.leave_unread && (!mode.confirm || confirms_something_else) {
         drained?;
     }
-    table_file::fix_start(&access, &mut spec, Some(&access.table)).await?;
+    restored::allow_update(&access.service, &access.table, &spec).await?;
+    table_file::fix_start(&access, &mut spec, Some(&access.table), mode.start_offsets).await?;
     let reply = access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await?;
     super::events::prepare(&access.service, &access.table.spec.name).await;
     Ok(reply)

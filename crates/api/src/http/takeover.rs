@@ -43,9 +43,25 @@ struct SavedQuery {
     catalog: Arc<Catalog>,
 }
 
+/// The catalog with the tables' credentials as `other` has them, and without former definitions, which have some too.
+fn with_credentials_of(mut catalog: Catalog, other: &Catalog) -> Arc<Catalog> {
+    for (id, mut shared) in catalog.tables.clone().into_iter().filter(|(_, it)| it.spec.source.kafka.is_some()) {
+        let table = Arc::make_mut(&mut shared);
+        let source = other.tables.get(&id).map(|it| &it.spec.source).filter(|it| it.kafka == table.spec.source.kafka);
+        for spec in [&mut table.spec, &mut Arc::make_mut(&mut table.physical).spec] {
+            Arc::make_mut(spec).source.credentials = source.map(|it| it.credentials.clone()).unwrap_or_default();
+        }
+        (table.earlier_definitions, table.former_readings) = Default::default();
+        catalog.tables.insert(id, shared);
+    }
+    Arc::new(catalog)
+}
+
 /// Stores what another broker needs to run a query that has just begun.
 pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Result<StoredObject, ApiError> {
-    let (id, credential, catalog) = (lease.id, by.credential.clone(), lease.catalog.without_requests().into());
+    let (id, credential) = (lease.id, by.credential.clone());
+    // Only the catalog itself stores a table's credentials.
+    let catalog = with_credentials_of(lease.catalog.without_requests(), &Catalog::default());
     let saved = SavedQuery { credential, request, began_at: SystemEnv.now(), catalog };
     // The turn moves into the work, which goes on even if this future is dropped.
     let turn = SAVING.lock().await;
@@ -106,6 +122,7 @@ async fn take_over(service: &Service, id: QueryId, record: &LongQuery) -> Result
     let encoded = fetch_patiently(service, id, &record.saved_path(id), &stored).await?;
     let saved = SystemEnv.background(move || decode::<SavedQuery>(&encoded)).await;
     let SavedQuery { credential, request, began_at, catalog } = saved.map_err(|error| Code::Internal.because(error))?;
+    let catalog = with_credentials_of(Arc::unwrap_or_clone(catalog), &service.broker.newest());
     let caller = service.authenticator.identify(&credential, catalog.clone())?;
     let (request, _held) = message::parse::<Request>(&request, QUERY_COPIES)?;
 

@@ -6,7 +6,14 @@ use baton_catalog::{Op, UserOp};
 use baton_wire::CallError;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -28,9 +35,13 @@ struct Renewal {
     is_uncommitted: bool,
 }
 
-/// By the user whose keys are being renewed.
 #[derive(Clone, Default)]
-pub struct Renewals(Arc<Mutex<BTreeMap<String, Renewal>>>);
+pub struct Renewals {
+    /// By the user whose keys are being renewed.
+    users: Arc<Mutex<BTreeMap<String, Renewal>>>,
+    /// Whether every issuer has been asked since this broker started.
+    has_asked_all: Arc<AtomicBool>,
+}
 
 impl Renewals {
     /// Returns once the keys of `user` have been fetched after this call and committed, or that has failed.
@@ -40,22 +51,27 @@ impl Renewals {
                 tokio::spawn(self.clone().fetch_while_awaited(broker.clone(), user.into()));
                 Renewal::default()
             };
-            self.0.lock().entry(user.into()).or_insert_with(start).waiting.subscribe()
+            self.users.lock().entry(user.into()).or_insert_with(start).waiting.subscribe()
         };
         _ = timeout(LONGEST_WAIT, done.changed()).await;
     }
 
+    /// Whether the catalog's keys may be of any age, as after a restore or an outage.
+    pub fn is_starting(&self) -> bool {
+        !self.has_asked_all.load(Relaxed)
+    }
+
     pub fn has_uncommitted_keys(&self, user: &str) -> bool {
-        self.0.lock().get(user).is_some_and(|renewal| renewal.is_uncommitted)
+        self.users.lock().get(user).is_some_and(|renewal| renewal.is_uncommitted)
     }
 
     fn set_uncommitted(&self, user: &str, is_uncommitted: bool) {
-        self.0.lock().get_mut(user).expect("only its own task ends an entry").is_uncommitted = is_uncommitted;
+        self.users.lock().get_mut(user).expect("only its own task ends an entry").is_uncommitted = is_uncommitted;
     }
 
     /// Those who wait for the next fetch. If there are none, the user's entry ends.
     fn take_waiting(&self, user: &str) -> Option<watch::Sender<()>> {
-        let mut users = self.0.lock();
+        let mut users = self.users.lock();
         let mut renewal = users.remove(user).filter(|renewal| !renewal.waiting.is_closed())?;
         let waiting = std::mem::take(&mut renewal.waiting);
         users.insert(user.into(), renewal);
@@ -78,11 +94,15 @@ impl Renewals {
     }
 
     pub async fn keep_renewing(self, broker: Arc<Broker>) {
+        while broker.current().await.is_err() {
+            sleep(FETCH_PAUSE).await;
+        }
         loop {
-            sleep(RENEWAL_INTERVAL).await;
             let trusts = broker.newest().trusts.clone();
             let users: Vec<_> = trusts.iter().filter(|(_, trust)| trust.url.is_some()).map(|(user, _)| user).collect();
             futures::stream::iter(users).for_each_concurrent(CONCURRENT_RENEWALS, |it| self.renew(&broker, it)).await;
+            self.has_asked_all.store(true, Relaxed);
+            sleep(RENEWAL_INTERVAL).await;
         }
     }
 }

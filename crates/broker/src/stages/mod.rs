@@ -288,6 +288,11 @@ impl Pinned {
         is_given_up.then(|| Failure::Node(*so_far.slow.insert(node), format!("{}: it has all but stopped", peer.name)))
     }
 
+    fn has_fit_server_beside(&self, node: NodeId) -> bool {
+        let is_fit = |other: &NodeId| *other != node && !self.stage_failures.lock().unfit.contains(other);
+        self.servers().is_ok_and(|servers| servers.iter().any(|(other, _)| is_fit(other)))
+    }
+
     async fn silence(&self, node: NodeId, peer: &Arc<Peer>) -> Failure {
         self.broker.peers.until_silent(peer, SILENCE_TIMEOUT).await;
         Failure::Node(node, format!("{}: it does not answer", peer.name))
@@ -297,6 +302,8 @@ impl Pinned {
         tokio::select! {
             biased;
             reply = self.broker.peers.call_admitting(peer, call, self.options.longest_call(), &|_| Ok(())) => reply.map_err(|error| match error {
+                // During an upgrade, a server of the other release may plan the query otherwise.
+                CallError::Query(QueryError::Unsupported(why)) if self.has_fit_server_beside(node) => Failure::Node(node, why),
                 CallError::Query(error) => Failure::Query(error),
                 error => Failure::Node(node, format!("{}: {error}", peer.name)),
             }),

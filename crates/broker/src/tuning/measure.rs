@@ -94,8 +94,13 @@ impl<'a> Measurer<'a> {
     }
 
     async fn run(&self, window: Interval, scan: Scan, stages: Vec<Arc<Scan>>) -> Result<RecordBatch, QueryError> {
-        let scan =
-            &TableScan { table: self.table.spec.name.clone(), intervals: window.into(), scan: scan.into(), stages };
+        let scan = &TableScan {
+            table: self.table.spec.name.clone(),
+            intervals: window.into(),
+            scan: scan.into(),
+            stages,
+            planned: None,
+        };
         let id = QueryId(self.broker.env.random());
         let options = QueryOptions {
             cache: false,

@@ -152,6 +152,7 @@ impl Chooser<'_> {
             intervals: sample.and_then(|it| it.intervals.as_ref()).unwrap_or(&self.exact.intervals).clone(),
             scan: Arc::new(Scan { filter, output, top: None, sieve: None }),
             stages: Vec::new(),
+            planned: self.exact.planned.clone(),
         }
     }
 

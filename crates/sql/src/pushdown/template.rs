@@ -151,7 +151,7 @@ impl Template {
             ),
             false => scan,
         };
-        Ok(TableScan { table: self.table.clone(), intervals, scan, stages: self.stages.clone() })
+        Ok(TableScan { table: self.table.clone(), intervals, scan, stages: self.stages.clone(), planned: None })
     }
 }
 

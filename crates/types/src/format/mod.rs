@@ -99,6 +99,11 @@ pub fn encode_at_least(least: Format, value: &impl Serialize) -> Vec<u8> {
     (least.0..=Format::NEWEST.0).find_map(encode_in).expect("the newest format has every field")
 }
 
+/// The value in exactly this format, for a reader that knows which it is. `None` if it uses a later field.
+pub fn encode_body(format: Format, value: &impl Serialize) -> Option<Vec<u8>> {
+    within(format, || postcard::to_extend(value, Vec::new()).ok())
+}
+
 /// Decodes what [`encode`] wrote, in any format that this build reads.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, FormatError> {
     let (format, body) =

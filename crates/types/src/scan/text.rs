@@ -174,6 +174,8 @@ impl Style {
             Filter::Not(inner) => match (self, &**inner) {
                 (Self::Brief, _) => format!("NOT {}", filter(inner)),
                 (Self::Sql, Filter::IsNull(value)) => format!("{} IS NOT NULL", expr(value)),
+                // A grant has this only beside a test for null, and takes no other form of it.
+                (Self::Sql, _) if inner.has_claims() => format!("NOT ({})", filter(inner)),
                 // Unlike SQL's NOT, ours holds for nulls.
                 (Self::Sql, _) => format!("(({}) IS NOT TRUE)", filter(inner)),
             },

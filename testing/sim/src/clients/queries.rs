@@ -96,6 +96,7 @@ impl Shape {
             intervals: self.intervals(window),
             scan: Arc::new(scan),
             stages: self.stages(),
+            planned: None,
         }
     }
 

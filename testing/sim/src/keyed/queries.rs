@@ -114,6 +114,7 @@ impl Clients {
             intervals: window.into(),
             scan: Arc::new(shape.scan()),
             stages: Vec::new(),
+            planned: None,
         };
         let (at, reading) = (world.elapsed(), *world.reading.lock());
         let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, (None, None), options)).await else {

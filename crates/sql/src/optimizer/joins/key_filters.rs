@@ -82,7 +82,7 @@ impl KeyFilter {
     }
 
     fn add(&self, keys: Vec<Value>, scan: &mut TableScan) {
-        let filter = &mut Arc::make_mut(&mut scan.scan).filter;
+        let filter = &mut scan.for_stored_values().filter;
         // A condition guards those after it.
         let is_guard = filter.can_fail() && !self.key.can_fail();
         let (others, listed) =

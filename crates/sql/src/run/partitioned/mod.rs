@@ -15,7 +15,7 @@ mod probes;
 pub mod worker;
 
 use crate::{Engine, Rows, Statement, plan::Attempt, run::process::Recording};
-use baton_types::{Millis, QueryError, Snapshot, shuffle::result_too_large};
+use baton_types::{Format, Millis, QueryError, Snapshot, format, shuffle::result_too_large};
 use datafusion::arrow::array::RecordBatch;
 use drive::{Delivery, Driver, Stop};
 use gate::{Gate, Known};
@@ -33,6 +33,26 @@ pub struct PlanOrigin {
     pub recording: Recording,
     /// See [`outline::Numbered::fingerprint`].
     pub fingerprint: u64,
+    /// The format that it travels in, with the answers in its recording.
+    #[serde(skip)]
+    pub format: Format,
+}
+
+impl PlanOrigin {
+    /// Format 9 does not name itself, and ends in a number, whose last byte lacks this bit. Any other ends in its own number with it.
+    const NAMES_FORMAT: u8 = 0x80;
+
+    /// `None` if a server of an earlier release could not read it.
+    pub fn encode(&self) -> Option<Vec<u8>> {
+        let mut bytes = format::encode_body(self.format, self)?;
+        bytes.extend((self.format != Format::V0_4).then_some(self.format.0 | Self::NAMES_FORMAT));
+        Some(bytes)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let format = bytes.last()?.checked_sub(Self::NAMES_FORMAT).map_or(Format::V0_4, Format);
+        Some(Self { format, ..format::decode_body(format, bytes).ok()? })
+    }
 }
 
 /// A place where a plan is cut: above the operator with this number, or between its two [halves](outline::halves).

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use baton_types::{
     DimensionClasses, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableScan, TableSpec,
     ThreadUsage, ViewSpec,
+    format::{decode_body, encode_body},
     sample::{Need, Sampling},
     scan::{Classified, Demand, Dimension},
 };
@@ -113,19 +114,32 @@ async fn perform(
         )?,
         Task::Diagnose(statement) => (Outcome::Diagnosed(engine.diagnose(&statement, &snapshot).await?), None),
         Task::Outline(statement, attempt, is_exact) => {
-            let recorder = BrokerSnapshot { link: broker.link.clone(), recording: Some(Mutex::default()), ..*broker };
+            let format = broker.format().max(Format::V0_4);
+            let recorder =
+                BrokerSnapshot { link: broker.link.clone(), recording: Some((format, Mutex::default())), ..*broker };
             let bound = engine.plans.plan_uncached(&statement, attempt, &recorder).map_err(error::classify)?;
-            let (statement, recording) = (statement.to_static(), recorder.recording.unwrap_or_default().into_inner());
+            let (mut statement, recording) =
+                (statement.to_static(), recorder.recording.unwrap_or_default().1.into_inner());
+            // Format 9 lacks this option, which only passes over the first attempt.
+            let is_skipped =
+                std::mem::take(&mut statement.options.starts_guarded) && attempt == crate::plan::Attempt::Shortcuts;
+            let attempt = if is_skipped { crate::plan::Attempt::Guarded } else { attempt };
             let explain = || explain::lines(&bound, &Decision::Exact, &*snapshot).map_err(error::classify);
             let explanation = (bound.plan.mode == Mode::ExplainAnalyze).then(explain).transpose()?;
             let with_origin = |it: Numbered| {
-                let origin =
-                    PlanOrigin { statement, attempt, now: broker.now, recording, fingerprint: it.fingerprint() };
-                (Outline { explanation, ..it.outline }, postcard::to_stdvec(&origin).expect("it has only plain data"))
+                let origin = PlanOrigin {
+                    statement,
+                    attempt,
+                    now: broker.now,
+                    recording,
+                    fingerprint: it.fingerprint(),
+                    format,
+                };
+                Some((Outline { explanation, ..it.outline }, origin.encode()?))
             };
             (
                 Outcome::Outlined(
-                    Numbered::of(&bound).filter(|_| is_exact || bound.plan.estimable.is_none()).map(with_origin),
+                    Numbered::of(&bound).filter(|_| is_exact || bound.plan.estimable.is_none()).and_then(with_origin),
                 ),
                 None,
             )
@@ -213,7 +227,11 @@ fn static_name(name: String) -> &'static str {
 
 /// A snapshot that knows only what a plan was once made from.
 pub(super) fn replay(origin: &PlanOrigin) -> Box<dyn Snapshot> {
-    Box::new(BrokerSnapshot { link: None, now: origin.now, recording: Some(origin.recording.clone().into()) })
+    Box::new(BrokerSnapshot {
+        link: None,
+        now: origin.now,
+        recording: Some((origin.format, origin.recording.clone().into())),
+    })
 }
 
 /// A snapshot that forwards its calls to the broker. Each call blocks until the broker has answered, since the process
@@ -221,27 +239,33 @@ pub(super) fn replay(origin: &PlanOrigin) -> Box<dyn Snapshot> {
 struct BrokerSnapshot {
     link: Option<Arc<Mutex<Link>>>,
     now: Millis,
-    /// If this is set, it has all answers so far, and none of them is asked for again.
-    recording: Option<Mutex<Recording>>,
+    /// If this is set, it has all answers so far, and none of them is asked for again. Other nodes read them, in this format.
+    recording: Option<(Format, Mutex<Recording>)>,
 }
 
 impl BrokerSnapshot {
     /// Sends a request and waits for the answer. The process exits if none comes, since a guess could make the query's
     /// result wrong.
-    fn ask<T: DeserializeOwned>(&self, request: Request) -> (T, Option<Rows>) {
-        self.answer(&request).and_then(decode).unwrap_or_else(|_| std::process::exit(1))
+    fn ask<T: serde::Serialize + DeserializeOwned>(&self, request: Request) -> (T, Option<Rows>) {
+        self.answer(&request).unwrap_or_else(|_| std::process::exit(1))
     }
 
-    fn answer(&self, request: &Request) -> io::Result<Frame> {
+    fn answer<T: serde::Serialize + DeserializeOwned>(&self, request: &Request) -> io::Result<(T, Option<Rows>)> {
         let ask = || {
             let mut link = self.link.as_ref().ok_or(io::ErrorKind::NotFound)?.lock();
             link.send(request, None).and_then(|()| link.receive_frame())
         };
-        let Some(recording) = &self.recording else { return ask() };
-        Ok(match recording.lock().entry(postcard::to_stdvec(request).map_err(io::Error::other)?) {
+        let Some((format, recording)) = &self.recording else { return decode(ask()?) };
+        let (message, rows) = match recording.lock().entry(postcard::to_stdvec(request).map_err(io::Error::other)?) {
             Entry::Occupied(known) => known.get().clone(),
-            Entry::Vacant(unknown) => unknown.insert(ask()?).clone(),
-        })
+            Entry::Vacant(unknown) => {
+                let (message, rows) = ask()?;
+                let answer: T = protocol::decode_message(&message).map_err(io::Error::other)?;
+                unknown.insert((encode_body(*format, &answer).ok_or(io::ErrorKind::InvalidData)?, rows)).clone()
+            }
+        };
+        let answer = decode_body(*format, &message).map_err(io::Error::other)?;
+        Ok((answer, protocol::decode_rows(rows).map_err(io::Error::other)?))
     }
 
     fn ask_for_rows(&self, request: Request) -> Result<Option<RecordBatch>, QueryError> {

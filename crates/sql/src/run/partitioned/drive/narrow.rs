@@ -66,7 +66,7 @@ pub fn by_side(join: &Join, side: usize, computed: &Flow) -> Vec<Narrowing> {
 }
 
 fn add_condition(scan: &mut TableScan, condition: Filter) {
-    let filter = &mut Arc::make_mut(&mut scan.scan).filter;
+    let filter = &mut scan.for_stored_values().filter;
     *filter = template::all([condition, std::mem::replace(filter, Filter::TRUE)]);
 }
 

@@ -102,7 +102,7 @@ impl TaskRunner {
     ) -> Result<(), TaskError> {
         let fragment: Fragment = postcard::from_bytes(&task.fragment).map_err(|_| other_release())?;
         if self.planned.as_ref().is_none_or(|(origin, _)| origin != fragment.origin) {
-            let origin: PlanOrigin = postcard::from_bytes(fragment.origin).map_err(|_| other_release())?;
+            let origin = PlanOrigin::decode(fragment.origin).ok_or_else(other_release)?;
             let bound = engine.plans.plan_uncached(&origin.statement, origin.attempt, &*replay(&origin));
             let numbered =
                 bound.ok().as_ref().and_then(Numbered::of).filter(|it| it.fingerprint() == origin.fingerprint);
