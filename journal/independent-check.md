@@ -136,7 +136,10 @@ refresh joined panels, and views, statements, large joins, cursors, loads, delet
 - **DuckDB holds every row that was sent,** with the offsets and changes between which it shows. So a question is asked of the model in nearly the same SQL.
   Repeats are judged by the producer's own timestamps, which leaves no margin.
 - **A tenant is told no offsets.** The portal's data describe themselves, which allows only counts and sums. Here admins poll each broker for the
-  offsets of each version. Where none was seen, the neighbours' offsets are tried, and an answer that fits none is *undecided*.
+  offsets of each version. Where none was seen, the runs below tried the neighbours' offsets, and an answer that fitted none was *undecided*.
+  A busy machine gave too many of those, and trying every offset between the neighbours would take millions of states for a large tenant.
+  So the audit now copies the catalog's commits, and finds in them the checkpoints that lead from one admin's offsets to the next.
+  Every answer is now right or wrong, and a gap that no checkpoints explain fails the run. The price is that the audit knows how a checkpoint's first four numbers are stored.
 - **Plants are flaws in the model's SQL,** such as a repeat that counts. An answer that comes of one replaces a right one. Each run must find all seven.
 - The new features need a finished upgrade, so with `--upgrade-from` they start after the finish, and only the audit's ordinary load runs beside old nodes.
 

@@ -74,9 +74,10 @@ class Clients:
     def ask(self, host, question, tenant=None, own=None, number=None, via="/v1/sql", **options):
         """Returns whether an answer came."""
         sql, start = self.text(question, own, number), self.record.now()
-        reply = answer_in_a_storm(self.send(host, via, tenant, sql, options))
+        outcome = self.send(host, via, tenant, sql, options)
+        reply = answer_in_a_storm(outcome)
         if reply is None:
-            self.counts["together: queries that a fault failed"] += 1
+            self.counts.update(f"together: queries that a fault failed{how}" for how in ["", f", with {outcome[1].get('code', outcome[0])}"])
         elif isinstance(reply, dict) and not reply.get("complete"):
             self.events.broken("honest-errors", f"{question} of tenant {tenant} by {via} at {host} with {options} got {reply}")
         else:

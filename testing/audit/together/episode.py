@@ -11,6 +11,7 @@ from ..portal.episode import now_and_then, swap_disks
 from ..table import now_ms
 from ..waiting import wait
 from .changes import Changes
+from .checkpoints import Copier
 from .clients import Clients
 from .questions import ANALYSES, PANELS, QUESTIONS
 from .rules import PLANTS
@@ -47,7 +48,7 @@ def ask_everything(clients, topics):
 def together_under_faults(nemesis):
     rng, today = random.Random(nemesis.rng.random()), now_ms() // DAY * DAY
     with (SideTable(nemesis, "events", **EVENTS) as events, SideTable(nemesis, "campaigns", **CAMPAIGNS) as campaigns,
-          SideTable(nemesis, "names", **NAMES) as names):
+          SideTable(nemesis, "names", **NAMES) as names, Copier(nemesis, events.name)):
         topics = {"events": EventTopic(events, today), "campaigns": CampaignTopic(campaigns)}
         for table in events, campaigns, names:
             table.create()
@@ -66,8 +67,8 @@ def together_under_faults(nemesis):
             storm.join()
             nemesis.recover()
             time.sleep(CALM_SECONDS)
-            single_faults(nemesis, rng)
-            swap_disks(nemesis, rng)
+            for part in filter(nemesis.is_wanted, [single_faults, swap_disks]):
+                part(nemesis, rng)
         nemesis.recover()
         ask_everything(clients, topics)
         clients.note("end", duplicates=events.status()["duplicates"])

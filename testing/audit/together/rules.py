@@ -1,8 +1,7 @@
 """Holds the record against the model.
 
 An admin's answer names its version and offsets. A tenant's names only its version, whose offsets other replies have usually given. If none has,
-each partition may be where it was at the nearest known version before or after. It could also be between them, so such an answer
-that fits none of those is *undecided*, and a run may have only a few. An answer without a version must be right for one between its question and its reply.
+the catalog's commits give them. An answer without a version must be right for one between its question and its reply.
 """
 
 import bisect
@@ -10,11 +9,12 @@ import collections
 import itertools
 import multiprocessing
 
+from . import checkpoints
 from .model import Model, State, build
 from .questions import QUESTIONS, VIEW
 
-JUDGES, MOST_UNDECIDED, MOST_STATES = 4, .005, 300
-RIGHT, WRONG, UNDECIDED = "right", "wrong", "undecided"
+JUDGES = 4
+RIGHT, WRONG = "right", "wrong"
 # Each makes the model's SQL wrong. An answer that comes of it is put in place of a right one, and must be found.
 PLANTS = {
     "a repeat counts": ("AND NOT is_repeat", ""),
@@ -36,6 +36,7 @@ class Timeline:
         self.changes = {thing: [it for it in entries if it.get("thing") == thing] for thing in ("events", "names", "view")}
         self.saved = {table: {it["at"]: it["saved"][table] for it in entries if table in it.get("saved", {})} for table in ("events", "campaigns")}
         self.versions = {table: sorted(saved) for table, saved in self.saved.items()}
+        self.between = {}  # The possible offsets of a table at a version that no reply has given them for.
         versioned = [it for it in entries if "at" in it]
         self.ended, self.started = (sorted(versioned, key=lambda it, edge=edge: it[edge]) for edge in ("end", "start"))
         self.highest = [0, *itertools.accumulate((it["at"] for it in self.ended), max)]
@@ -47,22 +48,33 @@ class Timeline:
     def after(self, entry):
         return self.lowest[bisect.bisect_right(self.started, entry["end"], key=lambda it: it["start"])]
 
+    def fill_gaps(self, commits):
+        """Learns the offsets of the versions between those that replies have given, and yields a finding where it cannot."""
+        for table, saved in self.saved.items():
+            for earlier, later in itertools.pairwise(self.versions[table]):
+                unseen = range(earlier + 1, later)
+                made = [commits[version] for version in [*unseen, later]]
+                partitions = [checkpoints.offsets_after_each(made, part, *ends) for part, ends in enumerate(zip(saved[earlier], saved[later], strict=True))]
+                if None in partitions:
+                    yield "one-version", self.started[0], f"no checkpoints lead {table} from {saved[earlier]} at version {earlier} to {saved[later]} at {later}"
+                    continue
+                for nth, version in enumerate(unseen):
+                    self.between[table, version] = list(itertools.product(*(offsets[nth] for offsets in partitions)))
+
     def offsets(self, answer, table, version):
-        """Those that the table may have had. There are several only if they matter to the answer, and are not known."""
-        versions, saved = self.versions[table], self.saved[table]
+        """Those that the table may have had."""
+        saved = self.saved[table]
         if answer["asked"] == "stream" or f"{{{table}}}" not in QUESTIONS[answer["asked"]].replace("{view}", VIEW):
-            return [tuple(saved[versions[-1]])]
-        below, above = max(0, bisect.bisect_right(versions, version) - 1), min(len(versions) - 1, bisect.bisect_left(versions, version))
-        return list(itertools.product(*map(sorted, map(set, zip(saved[versions[below]], saved[versions[above]], strict=True)))))
+            version = self.versions[table][-1]
+        return [tuple(saved[version])] if version in saved else self.between.get((table, version), [])
 
     def states(self, answer):
-        """Those that the answer may have seen, the surest first, and whether there can be no others."""
-        choices = []
+        """Those that the answer may have seen."""
+        states = []
         for version in [answer["at"]] if "at" in answer else range(self.before(answer), self.after(answer) + 1):
             counts = [range(sum(it["at"] <= version for it in made), sum(it["least"] <= version for it in made) + 1) for made in self.changes.values()]
-            choices.append([self.offsets(answer, table, version) for table in self.saved] + counts)
-        choices.sort(key=lambda it: len(it[0]) * len(it[1]))
-        return (State(*it) for choice in choices for it in itertools.product(*choice)), all(len(it[0]) == len(it[1]) == 1 for it in choices)
+            states += itertools.starmap(State, itertools.product(*(self.offsets(answer, table, version) for table in self.saved), *counts))
+        return list(dict.fromkeys(states))
 
     def check_order(self):
         for entry in self.started:
@@ -82,18 +94,15 @@ class Judge:
 
     def verdict(self, answer):
         """With what the model says in the first state."""
-        (states, is_known), tried = self.timeline.states(answer), {}
-        for state in states:
-            if state not in tried and tried.setdefault(state, self.model.answer(answer, state)) == answer["got"]:
-                return RIGHT, None
-            if len(tried) > MOST_STATES and not is_known:
-                break
-        return WRONG if is_known else UNDECIDED, next(iter(tried.values()), None)
+        states = self.timeline.states(answer)
+        if any(self.model.answer(answer, state) == answer["got"] for state in states):
+            return RIGHT, None
+        return WRONG, self.model.answer(answer, states[0]) if states else "that of any known offsets"
 
     def finds(self, flaw, answers):
         for answer in answers:
-            states, is_known = self.timeline.states(answer)
-            if "at" in answer and is_known and len(states := list(states)) == 1 and (got := self.model.answer(answer, states[0], flaw)) != answer["got"]:
+            states = self.timeline.states(answer)
+            if "at" in answer and len(states) == 1 and (got := self.model.answer(answer, states[0], flaw)) != answer["got"]:
                 return self.verdict(answer | {"got": got})[0] == WRONG
         return False
 
@@ -115,16 +124,17 @@ def check_episode(directory, entries, counts):
     path, repeats = build(directory, names, timeline.changes)
     counts["together: repeats to be dropped"] += repeats
     yield from timeline.check_order()
+    yield from timeline.fill_gaps(checkpoints.read_commits(directory, names["events"]))
+    counts["together: answers at offsets that only the commits gave"] += sum(("events", answer.get("at")) in timeline.between for answer in answers)
     for end in (entry for entry in entries if entry["what"] == "end" and entry["duplicates"] != repeats):
         yield "repeats-dropped", end, f"the status counts {end['duplicates']} duplicates, not {repeats}"
     with multiprocessing.get_context("fork").Pool(JUDGES, start_judge, (timeline, path, names["raw"])) as pool:
         verdicts = pool.map(verdict, answers, 20)
-    undecided = sum(found == UNDECIDED for found, _ in verdicts)
     for answer, (found, right) in zip(answers, verdicts, strict=True):
         who = "admins" if answer["tenant"] is None else "tenants"
         counts.update(f"together: {found} answers{how}" for how in ["", f" by {answer['via']}", f" to {who}", f" of {answer['asked']}"])
-        if found == WRONG or found == UNDECIDED and undecided > MOST_UNDECIDED * len(answers):
-            yield "exact", answer, f"{found}: {answer['asked']} by {answer['via']} at {answer['host']} gave {answer['got']}, not {right}"
+        if found == WRONG:
+            yield "exact", answer, f"{answer['asked']} by {answer['via']} at {answer['host']} gave {answer['got']}, not {right}"
     judge, sound = Judge(timeline, path, names["raw"]), [answer for answer, (found, _) in zip(answers, verdicts, strict=True) if found == RIGHT]
     for plant, flaw in PLANTS.items():
         counts[f"together: found the plant that {plant}"] += judge.finds(flaw, sound[len(sound) // 2:])

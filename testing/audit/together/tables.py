@@ -38,6 +38,11 @@ def skewed(rng, count):
     return int((count + 1) ** rng.random()) - 1
 
 
+def late_stamps(rng):
+    """By how many milliseconds a record's timestamp is behind its producer's clock."""
+    return rng.randrange(2000)
+
+
 def history(batch, count, start, length):
     """DuckDB's SQL for the rows of a load. Their ids repeat, since loads are not deduplicated."""
     def draw(salt, limit):
@@ -79,6 +84,7 @@ class EventTopic(Topic):
     def __init__(self, table, today):
         super().__init__(table)
         self.today, self.ids, self.batch_ends = today, collections.Counter(), []
+        self.has_late_stamps = table.nemesis.is_wanted(late_stamps)
 
     def event(self, rng):
         """A repeat has its original's id and nothing else of it. All tenants use the same ids."""
@@ -86,7 +92,7 @@ class EventTopic(Topic):
         self.ids[tenant] += chance > .05
         number = self.ids[tenant] - (0 if chance > .05 else skewed(rng, self.ids[tenant] + 1))
         time = self.last - rng.randrange(3 * MINUTE if rng.random() < .05 else 500)
-        return abs(number), self.last - rng.randrange(2000), {
+        return abs(number), self.last - late_stamps(rng) * self.has_late_stamps, {
             "__time": self.today - LATE_DAY * DAY + rng.randrange(DAY) if rng.random() < .0002 else time,
             "tenant": tenant, "id": None if chance < .005 else str(number), "campaign": tenant + TENANTS * skewed(rng, CAMPAIGNS_EACH),
             "visitor": skewed(rng, USERS), "kind": rng.choice(KINDS), "cost": "bad" if rng.random() < .001 else rng.getrandbits(30), "batch": len(self.batch_ends),
