@@ -278,6 +278,29 @@ impl Table {
         self.tails.iter().flat_map(|tail| &tail.ids).flat_map(|window| &window.files).map(|it| it.file)
     }
 
+    /// Has the partitions that still have ids from `parent` inherit them anew, since some of those were given up.
+    pub(crate) fn bequeath_again(&mut self, parent: Partition) {
+        for heir in (parent.0 + 1..self.tails.len() as u32).map(Partition) {
+            let has_its_ids = |window: &IdWindow| {
+                let is_kept =
+                    |numbers: &Range<u64>| window.files.first().is_some_and(|it| it.numbers.start < numbers.end);
+                window.routing.parent_of(heir) == parent && !window.awaits_ids && window.inherited.iter().any(is_kept)
+            };
+            if !self.tails[heir.0 as usize].ids.as_deref().is_some_and(has_its_ids) {
+                continue;
+            }
+            let tail = Arc::make_mut(&mut self.tails[heir.0 as usize]);
+            if let Some(window) = &mut tail.ids {
+                window.given_up.extend(window.inherited.clone());
+                window.awaits_ids = true;
+            }
+            tail.have_ids_fetched_again();
+            let tail = Arc::make_mut(&mut self.tails[parent.0 as usize]);
+            tail.ids.iter_mut().for_each(|window| window.heirs.push(heir));
+            self.bequeath_again(heir);
+        }
+    }
+
     /// Takes note of what the checkpoint of `offsets` has stored and dropped.
     pub(crate) fn save_ids(
         &mut self,

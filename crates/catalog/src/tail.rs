@@ -720,6 +720,7 @@ impl Table {
         tail.record(Skip { at: step.at, from: tail.read_at(tail.cut), to: tail.read_until(to) });
         step.retired.extend(gone.iter().map(|it| it.file));
         self.changes.rewritten(step.version, gone.iter().flat_map(|it| it.spans.iter()).collect());
+        self.bequeath_again(partition);
         self.handoff(partition, to, step)
     }
 
