@@ -19,6 +19,8 @@ const LEAD_PER_WAIT: Millis = 4;
 const MOST_VOTES: u8 = 16;
 /// The fate of a candidate is looked for among this many of the next stamps.
 const STAMPS_LOOKED_AHEAD: usize = 256;
+/// Stamps that are this close, and no further apart than a quarter of `within`, may differ only by the order of their arrival.
+const USUAL_DISORDER: Millis = 2_500;
 /// The reader's clock agrees with a stamp that is at most this old, and no older than `within`.
 const LIVE_FOR: Millis = 10 * SECOND;
 
@@ -44,6 +46,10 @@ pub struct StampDoubts {
     /// How many stamps in a row it has agreed with, and the lowest of them. With [`MOST_VOTES`] of those, that becomes `surely_live`.
     live_run: Option<(u8, Millis)>,
     surely_live: Millis,
+    /// The highest stamp that has been reached from the partition's time by steps of [`USUAL_DISORDER`], and the same from two stamps
+    /// in a row that have leapt ahead together. The latter is 0 once others speak against it.
+    crept_to: Millis,
+    leapt_to: Millis,
     /// Consecutive records with one stamp count as one.
     last: Millis,
     /// [`LogClock::recent`] at the last record that was more than `within` older than that.
@@ -76,6 +82,27 @@ impl StampDoubts {
         Self { read_at, within, live_from: read_at.saturating_sub(within.min(LIVE_FOR)), ..self }
     }
 
+    fn disorder(&self) -> Millis {
+        USUAL_DISORDER.min(self.within / LEAD_PER_WAIT)
+    }
+
+    fn follow_highest(&mut self, stamp: Millis, now: Millis) {
+        let step = self.disorder();
+        let is_near = |other: Millis| stamp.abs_diff(other) <= step.unsigned_abs();
+        self.crept_to = self.crept_to.max(now).max(self.surely_live);
+        if stamp > self.read_at {
+            return;
+        }
+        if is_near(self.crept_to) {
+            self.crept_to = self.crept_to.max(stamp);
+            self.leapt_to = if is_near(self.leapt_to) { self.leapt_to } else { 0 };
+        } else if is_near(self.leapt_to) {
+            self.leapt_to = self.leapt_to.max(stamp);
+        } else if stamp > self.crept_to && stamp != self.last && is_near(self.last) && self.last <= self.read_at {
+            self.leapt_to = self.leapt_to.max(stamp).max(self.last);
+        }
+    }
+
     fn compare_with_reader(&mut self, stamp: Millis) {
         if !(self.live_from..=self.read_at).contains(&stamp) {
             self.live_run = None;
@@ -99,6 +126,16 @@ impl LogClock {
         self.doubts
             .map_or(0, |doubts| doubts.newest_live.max(doubts.candidate.map_or(0, |it| it.reached.max(it.highest))))
             .max(self.now)
+    }
+
+    /// The time by which the last record is judged, if its own is `time`. A slightly late one counts as logged with those before it.
+    /// `is_doubted` says that [`Self::keeps_from`] has found later stamps to speak against those.
+    pub fn logged_at(&self, time: Millis, is_doubted: bool) -> Millis {
+        let Some(doubts) = self.doubts else { return time };
+        let borne_out = doubts.candidate.filter(|it| it.reached > 0).map_or(0, |it| it.highest.max(it.stamp));
+        let is_believed = |other: &Millis| *other - time <= if is_doubted { doubts.disorder() } else { doubts.within };
+        let crept_to = Some(doubts.crept_to).filter(|it| it - time <= doubts.within);
+        [doubts.leapt_to, borne_out].into_iter().filter(is_believed).chain(crept_to).fold(time, Millis::max)
     }
 
     /// The time from which the last record's id is kept, unless its own is later. A record that goes on from the partition's time is not
@@ -147,6 +184,7 @@ impl LogClock {
             doubts.far_ahead = Some((stamp, doubts.read_at));
         }
         doubts.compare_with_reader(stamp);
+        doubts.follow_highest(stamp, self.now);
         let previous = std::mem::replace(&mut doubts.last, stamp);
         // A record from before the window has no vote, or a producer that is always late would stop the time.
         if previous != stamp && stamp >= self.now - doubts.within {
@@ -169,6 +207,9 @@ impl LogClock {
                 }
                 None => None,
             };
+            if doubts.candidate.is_none() && stamp < doubts.leapt_to - doubts.disorder() {
+                doubts.leapt_to = 0;
+            }
             if stamp > self.now {
                 doubts.candidate.get_or_insert(Candidate { stamp, offset, votes: 1, reached: 0, highest: 0 });
             }

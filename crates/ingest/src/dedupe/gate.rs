@@ -47,6 +47,7 @@ impl RecordTimes {
         while let Some((offset, stamp)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
             (self.last, self.stamp) = (self.clock.pass(offset, stamp), stamp);
             let (recent, looked_at) = self.clock.keeps_from(self.ahead.iter().copied());
+            self.last = self.last.map(|time| self.clock.logged_at(time, looked_at.is_some()));
             (self.recent, self.looked_at) = (recent, self.looked_at.max(looked_at));
         }
         self.last

@@ -25,6 +25,9 @@ struct PartitionTime {
     /// The last stamps in a row that the clock has borne out, and the highest time that 16 of those have reached.
     live_run: Vec<Millis>,
     surely_live: Millis,
+    /// The highest stamp by small steps from the time, and from two in a row that have leapt.
+    crept_to: Millis,
+    leapt_to: Millis,
     /// The time from which the last record's id is kept.
     kept_from: Millis,
     /// Records with these stamps are rejected. The catalog says which, and no repeat may get past them.
@@ -48,6 +51,18 @@ impl PartitionTime {
             self.surely_live = self.surely_live.max(self.live_run.drain(..).min().unwrap_or(0));
         }
         let previous = std::mem::replace(&mut self.last_stamp, stamp);
+        let step = 2_500.min(within / 4);
+        let is_near = |other: Millis| (stamp - other).abs() <= step && stamp <= read_at;
+        self.crept_to = self.crept_to.max(self.now).max(self.surely_live);
+        match (is_near(self.crept_to), is_near(self.leapt_to)) {
+            (true, true) => self.crept_to = self.crept_to.max(stamp),
+            (true, false) => (self.crept_to, self.leapt_to) = (self.crept_to.max(stamp), 0),
+            (false, true) => self.leapt_to = self.leapt_to.max(stamp),
+            _ if stamp > self.crept_to && stamp != previous && is_near(previous) && previous <= read_at => {
+                self.leapt_to = self.leapt_to.max(stamp).max(previous);
+            }
+            _ => {}
+        }
         if previous == stamp || stamp < self.now - within {
             return;
         }
@@ -71,6 +86,9 @@ impl PartitionTime {
             }
         }
         (self.reached, self.highest) = (0, 0);
+        if stamp < self.leapt_to - step {
+            self.leapt_to = 0;
+        }
         self.voters = Vec::from_iter((stamp > self.now).then_some(stamp));
     }
 
@@ -199,10 +217,18 @@ impl Repeats {
             time.forgotten_before = time.forgotten_before.max((time.now - within).min(before + 1));
         }
         if let (Some(time), Some(read_at), Some(within)) = (self.times.get_mut(&partition), read_at, self.within) {
+            let (voted, mut most_late) = (time.reached.max(time.highest), 2_500.min(within / 4));
             if time.outvotes_live(later.clone(), read_at, within) {
                 time.kept_from = time.of_record.max(time.surely_live);
-            } else if !time.outvotes_candidate(later, read_at, within) {
-                time.kept_from = time.kept_from.max(time.reached).max(time.highest);
+            } else if voted <= time.live.max(time.now) || !time.outvotes_candidate(later, read_at, within) {
+                (time.kept_from, most_late) = (time.kept_from.max(voted), within);
+            }
+            let borne_out = time.voters.first().filter(|_| time.reached > 0).map_or(0, |it| time.highest.max(*it));
+            let own = time.of_record;
+            for (recent, most_late) in [(time.crept_to, within), (time.leapt_to, most_late), (borne_out, most_late)] {
+                if recent - own <= most_late {
+                    (time.of_record, time.kept_from) = (time.of_record.max(recent), time.kept_from.max(recent));
+                }
             }
         }
         read_at.inspect(|read_at| self.stamps.pass(partition, record, *read_at));
