@@ -332,7 +332,7 @@ paths:
                       name: *string
                       etag: *string
                       marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}
-                      least_rows: {type: array, items: *integer, description: "The least hashes of its rows, as `baton load` computes them"}
+                      first_row: &row_mark {type: object, description: Hashes that `baton load` computes, properties: {columns: *integer, time: *integer, row: *integer}}
                 folder: &folder
                   type: object
                   required: [name, whole_loads, allows_repeats]
@@ -349,6 +349,7 @@ paths:
                 type: object
                 properties:
                   objects: {type: array, items: {enum: [new, loaded, changed]}}
+                  gone: {type: array, items: *row_mark, description: "If no object was named, the first rows of the caller's objects that may have left the folder"}
                   loads:
                     type: array
                     description: For each load that has some of them, how many of them it has, and how many objects in all
