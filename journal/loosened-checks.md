@@ -175,3 +175,27 @@ The three bugs that `scripts/plant-bugs` has for joins fit the code.
 
 From seed 2,000 on, `life_sequences.py` has statements, loads on the servers, views, signed tokens and joins. Three seeds have run, without a wrong answer.
 In 2001, an `INSERT` whose broker died left its load open, so those seeds now have a short `--load-timeout`. In 2002 the script's wait for upkeep did not end, for a reason that is not known.
+
+## A second reading after 0.4.0
+
+The reader had made none of these changes.
+
+| Change | Verdict |
+|---|---|
+| 0574506e and c6dc66c5 skip a thread that ends while a set-up lists threads | **As strict.** A thread that has ended cannot scan. The set-ups still require that threads of scans were found, and that each was stopped |
+| c6dc66c5 and 13da2556 give `epoch_ms` to three tables' times | **As strict.** The rows, instants, queries and demands are the same |
+| f78d9f8e has three scripts of inference create their table from `baton infer` | **As strict about the guesses,** and stricter in the one that let any refusal pass. They no longer try these files on a load that creates its own table |
+| 6078d5cb gives `--holds events` to two loads of `promise_direct` | **As strict.** The demands on the rows stay, and it adds that the refusal stores nothing. It does follow a change of behaviour: that load once needed no flag |
+| `promise_freshness_at_edges` excused a table while a bug was open | **The script no longer names that bug** |
+| 282035b4 has `durable_lone_log_prefers_stale_token` send a repeat in place of a new append | **As strict for its bug,** since only a log that accepts the cluster's token can give the first reply again. **It demands less availability:** a restarted log now takes no new events without a coordinator, which is the cost of that commit's fix of a loss |
+| dd876b0d has the audit's ledger expect epoch seconds to be rejected | **Stricter.** `table-file.md` says that such a number needs a `format`. None of them may be stored now, both counts must still be exact, and a new batch from 40 years ago keeps the case of very old events. `check-promises 620000 audit-ageing` passes, with all its later steps |
+| `clients_abandoned_insert_is_listed_until_settled` in place of `clients_insert_commits_after_its_client_has_looked` | **Not as strict, so both must stay.** The older one follows the advice of 0.4.0, which is only to look, and keeps the coordinator paused until it has looked. The newer one first waits for `sys.queries`, and the coordinator resumes after 1.5 s in any case. It fails on 0.4.0, but it could pass without the broker's fence, and a client that follows 0.4.0 would then store a row twice. It also makes 15 tries and not 30, and counts without waiting for a late commit |
+
+### Changes that have had no second reader
+
+- `together` has no undecided answers any more: see `independent-check.md`. It counts failed queries by their error, and `--without` can leave out three of its parts. `check-promises` leaves out none.
+  With its timestamps out of order, the model showed that ids were held for longer than `within` (`keys_late_record_drops_event_beyond_the_window`). The model was not changed to follow.
+- `life_sequences` repeats an append under its key after a 503, since a log that it has just restarted may not listen yet. Its wait for upkeep is unchanged:
+  since 9b6c47ac a checkpoint without rows counts as one row towards `--seal-rows`, so the wait demands only what Baton does.
+- `core_record_under_faults --kafka` reads the topic with `read_committed` at its end. A confirmed row that this reader does not get is printed and leaves the model. No run has met such a row since.
+- `relational` fails if DuckDB leaves over 2% of its queries unjudged.
