@@ -10,7 +10,7 @@ Each was replayed there with a log of its requests.
 |---|---|---|
 | 337103, 337119, 337134, 1317173, 2317161 | A join lost a node, and read its rows again after its files had been deleted | [Fixed](bugs/sim_query_outlives_its_version.md) |
 | 3337202 | The same, but it then waited for a server that was cut off from deep storage | Fixed with those |
-| 3898005 | A query with 2 s needed 448 files, a third of them cold, and a server took 5.7 s to read those | [Load](#what-load-excuses) |
+| 3898005 | A query with 2 s needed 448 files, a third of them cold, and a server took 5.7 s to read those | [**Open**](#late-answers-and-events) |
 | 416764 and 2648674, at c1fc292 | The leader was killed before a new table had read its topic's first records, so an answer said that it might lack events of any age | The checker's fault, since a topic can be older than its table |
 
 ## On the way to 0.4.1
@@ -19,6 +19,9 @@ Each was replayed there with a log of its requests.
 |---|---|--:|
 | 0574506e | 10007: 7,219 of the first 7,300 | 16 |
 | c64c1ed4, just before it was rebased | 20011: 1,415 | 10 |
+| d1c59666 | 30013: 2,675 | 0 |
+
+The last two had [excuses for lateness](#late-answers-and-events) that have since been taken out, so they count too few failures.
 
 | Seeds | Failure | Verdict |
 |---|---|---|
@@ -27,10 +30,10 @@ Each was replayed there with a log of its requests.
 | 8399354, 7179755 | The cluster never settles | [Fixed](bugs/sim_summary_is_renewed_without_end.md) |
 | 1238661 | A partial answer, since files had been deleted | [Fixed](bugs/sim_query_outlives_its_version.md) |
 | 379742, 1488655, 1489166 | A repeat is stored. In each, quiet partitions' ids expired under a short window, which was then lengthened. The rows were not traced | The model's fault. It now forgets those ids, but only if the next record lies beyond the short window |
-| 1119212, 3958008, 4449309, 5809165 | A query of 24 partitions' files passes its deadline while servers read for it | Load |
-| 5688913 | A query of 24 partitions' cold rows passes its deadline, and no node has answered it | Probably load, behind an equal query as in 3898005. Not traced further |
-| 3709328, 8769746 | Events are late behind a backlog of over a minute. Every partition saves checkpoints throughout | Load |
-| 1007139, 1747266, 8537421 | A join in a flood is late or refused | Load. The first check of floods allowed no late join without a fault, and no refusal beside three others |
+| 1119212, 3958008, 4449309, 5809165 | A query of 24 partitions' files passes its deadline while servers read for it | **Open** |
+| 5688913 | A query of 24 partitions' cold rows passes its deadline, and no node has answered it | **Open.** It probably waited behind an equal query. Not traced further |
+| 3709328, 8769746 | Events are late behind a backlog of over a minute. Every partition saves checkpoints throughout | **Open** |
+| 1007139, 1747266, 8537421 | A join in a flood is late or refused | The new check's fault. The first check of floods allowed no late join without a fault, and no refusal beside three others |
 | 9278497, 9278862, 9648889, 9649619 | Queries of a table with a key and 24 partitions are late. In 9649619, a server with 16 KB for fetching took the files of changes one by one | The new workload's fault. Those partitions now share the load of three |
 | 7673611 | A stamp a few seconds ahead agreed with its reader's wrong clock, so later ids were kept from it on, until their file expired | The answer was right, and the model cannot tell when a file expires. Beside wrong clocks, wrong stamps are now a century ahead |
 | 8167759 | Three events were dropped as repeats 15 s or more after their originals, with a window of 10 s | **Open.** See below |
@@ -39,12 +42,13 @@ In 8167759 a merged file of Kafka's ids was damaged and rebuilt. The catalog kee
 though it had been in the future when it was read, so the ids after it were kept for too long. An exact rebuild needs each checkpoint's clock in the catalog, which was not tried.
 The simulation now spares such files.
 
-## What load excuses
+## Late answers and events
 
-The check had asked for an answer within 2 s however many files a query read, and for the end of any backlog within 15 s. No document promises either, and
-simulated nodes have kilobytes where real ones have gigabytes. Larger nodes would no longer reach their limits, so the checks now measure the load.
-[The simulation's page](../docs/development/simulation.md#the-checkers) has the three rules. A query that waits while no server reads still fails, and so does a backlog that stands still.
-The rule for reads is wide in one way: it counts other queries' reads too.
+K49 and K50 stay open: 7 of the 7,219 seeds at 0574506e, all with 24 partitions. Those that were traced made steady progress, but too slowly. A query with 2 s read hundreds of small
+files, or an ingester needed more than 15 s for a backlog of minutes.
+
+Two excuses were tried: for a deadline if servers had read for three quarters of the query's time, and for a backlog that shrank five times as fast as it had grown.
+A second reader found that both loosen the former limits, so they were taken out. No change to Baton was tried.
 
 Analysts wait for their answers in two seeds of five. Nothing is a flood there, so those keep the former check.
 

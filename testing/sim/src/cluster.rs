@@ -26,7 +26,7 @@ use tokio::time::sleep;
 pub const DEEP: &str = "deep-storage";
 const LOG: &str = "log";
 const INGESTERS: [&str; 3] = ["ingester-0", "ingester-1", "ingester-2"];
-pub const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
+const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
 const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
 const BROKERS: [&str; 2] = ["broker-0", "broker-1"];
 
@@ -193,7 +193,6 @@ impl Cluster {
             Role::Ingester => {
                 let config = self.scenario.ingester(dice, node, coordinators);
                 tracing::debug!(?config);
-                self.history.lock().ingester_bytes.insert(name, config.memory_bytes);
                 Ingester::start(env, config, transport, deep, self.log(&process), pool)
             }
             Role::Server => {

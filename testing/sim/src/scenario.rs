@@ -139,9 +139,6 @@ pub const WIDE_PARTITIONS: u32 = 24;
 /// In these seeds the table has a key, and those of the features above that go with one.
 pub const KEYED_SEEDS: Range<u64> = 9_000_000..10_000_000;
 
-/// The fewest and the most bytes of an ingester that is short of memory.
-pub const LITTLE_MEMORY: (u64, u64) = (20_000, 150_000);
-
 pub const EXPIRY_UNDO: Duration = ms(10_000);
 
 pub const MAX_STALE: Duration = ms(8_000);
@@ -280,11 +277,7 @@ impl Scenario {
             linger: dice.duration(1, 3_000),
             release_after: dice.duration(4_000, 20_000),
             scrub_interval: ms(2_000),
-            memory_bytes: if self.gentle || dice.chance(0.7) {
-                1 << 30
-            } else {
-                dice.spread(LITTLE_MEMORY.0, LITTLE_MEMORY.1) as usize
-            },
+            memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
             most_id_bytes: if self.dedupes && !self.gentle && dice.chance(0.5) {
                 dice.spread(200, 20_000)
             } else {

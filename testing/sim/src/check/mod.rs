@@ -49,8 +49,6 @@ pub struct History {
     pub broker_starts: Vec<Duration>,
     /// How many have been asked for, and have not ended.
     pub joins_in_stages: usize,
-    /// The memory of each ingester since its last start.
-    pub ingester_bytes: BTreeMap<&'static str, usize>,
     pub proposals: Vec<Proposal>,
     /// In the order of their answers.
     pub queries: Vec<Asked>,
@@ -93,8 +91,6 @@ pub struct Asked {
     pub answers_before: usize,
     /// How many other joins in stages were under way when it began, or when it ended.
     pub joins_beside: usize,
-    /// See [`crate::world::ReadingTime::has_filled`].
-    pub were_servers_reading: bool,
     pub outcome: Result<Answered, QueryError>,
 }
 

@@ -5,7 +5,7 @@ use crate::{
     clients::{events::Row, joins::Join, queries::Shape, samples::keeps},
     cluster::Cluster,
     outages::Outages,
-    scenario::{LITTLE_MEMORY, MAX_STALE, REROUTING_GRACE, WIDE_PARTITIONS},
+    scenario::{MAX_STALE, REROUTING_GRACE},
     world::ms,
 };
 use baton_catalog::{Catalog, Commit, Op, TableOp};
@@ -24,8 +24,6 @@ const OUTLIVES: &str = "summaries outlive the raw rows";
 const AVAILABLE: &str = "answers are complete when there is no excuse";
 const REQUESTS: &str = "a request is carried out at most once, and surely if acknowledged";
 
-pub const LATE_WHILE_READING: &str = "queries too late while servers kept reading";
-
 /// This long after the last fault, answers are complete and have all that was logged before.
 pub const RECOVERY: Duration = ms(15_000);
 /// An answer that does not say that it is stale has all that was logged this long before it was asked for.
@@ -35,8 +33,6 @@ const VISIBLE_WHEN_HEALTHY: Duration = ms(2_500);
 const VISIBLE_ACROSS_A_FAULT: Duration = ms(6_000);
 /// A join in stages is part of a flood if so many others are under way. Two analysts that wait never reach that.
 const FLOOD: usize = 2;
-/// Ingesters with a few kilobytes for each partition still work off a backlog this many times as fast as it was logged.
-const CATCH_UP_SPEED: u32 = 5;
 
 /// The faults stopped at `calm`.
 pub fn check(cluster: &Cluster, calm: Duration) -> Result<(), Violation> {
@@ -58,10 +54,7 @@ pub fn check_answers<Rows: Iterator<Item = Row>>(
     calm: Duration,
     rows_at: impl Fn(Version) -> Rows,
 ) -> Result<(), Violation> {
-    let backlog_from = start_of_backlog(cluster, history, model, calm);
     for asked in &history.queries {
-        let worked_off = asked.at.saturating_sub(calm + VISIBLE_ACROSS_A_FAULT) * CATCH_UP_SPEED;
-        let lag = backlog_from.map_or(Duration::ZERO, |from| asked.at.saturating_sub(from + worked_off));
         let in_context = |Violation { checker, what }| {
             let Asked { shape, sample, window, options, at, .. } = asked;
             Violation {
@@ -76,17 +69,17 @@ pub fn check_answers<Rows: Iterator<Item = Row>>(
                 has_the_right_rows(model, rows_at(answered.version), asked, answered)?;
                 is_as_fresh_as_it_says(cluster, history, model, asked, answered)?;
             }
-            if let Some(excuse) = excuse_of_load(asked) {
+            if let Some(excuse) = excuse_of_flood(asked) {
                 cluster.world.count(excuse);
                 return Ok(());
             }
             match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
-                    is_complete_and_fresh(history, model, asked, VISIBLE_WHEN_HEALTHY.max(lag))
+                    is_complete_and_fresh(history, model, asked, VISIBLE_WHEN_HEALTHY)
                 }
                 (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(history, model, asked, RECOVERY),
                 (true, _) => is_complete_and_fresh(history, model, asked, VISIBLE_ACROSS_A_FAULT),
-                (_, true) => is_complete_and_fresh(history, model, asked, RECOVERY.max(lag)),
+                (_, true) => is_complete_and_fresh(history, model, asked, RECOVERY),
                 _ if cluster.scenario.outages == Some(Outages::Alone) => outlasts_the_sequence(model, asked),
                 _ => Ok(()),
             }
@@ -232,21 +225,13 @@ fn floods_are_refused(history: &History, calm: Duration) -> Result<(), Violation
     Ok(())
 }
 
-/// Why the query may have failed, if it asked for more than the servers can do.
-fn excuse_of_load(asked: &Asked) -> Option<&'static str> {
+/// Why the query may have failed, if it was part of a flood.
+fn excuse_of_flood(asked: &Asked) -> Option<&'static str> {
     match asked.outcome {
         Err(QueryError::Overloaded(_)) if is_in_flood(asked) => Some("joins refused in a flood"),
         Err(QueryError::Deadline) if is_in_flood(asked) => Some("joins too late in a flood"),
-        Err(QueryError::Deadline) if asked.were_servers_reading => Some(LATE_WHILE_READING),
         _ => None,
     }
-}
-
-/// When the oldest record was logged that was not saved when the faults stopped, if an ingester has far too little memory.
-fn start_of_backlog(cluster: &Cluster, history: &History, model: &Model, calm: Duration) -> Option<Duration> {
-    let is_short = history.ingester_bytes.values().any(|bytes| *bytes <= LITTLE_MEMORY.1 as usize);
-    let unsaved = beyond(history, model, cluster.ledger.witnessed_before(calm));
-    unsaved.map(|(.., logged)| logged.at).min().filter(|_| is_short && cluster.scenario.partitions == WIDE_PARTITIONS)
 }
 
 /// Only a lease, or a limit on the lag, needs the sequence.

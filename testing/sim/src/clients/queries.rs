@@ -275,7 +275,7 @@ pub async fn keep_asking(cluster: &Arc<Cluster>) {
 }
 
 /// How long a query waits on purpose before it reads.
-pub fn idle_time(options: QueryOptions) -> std::time::Duration {
+fn idle_time(options: QueryOptions) -> std::time::Duration {
     ms(if options.is_long { options.id.0 % LONG_QUERY_MAX_WAIT_MS } else { 0 })
 }
 
@@ -360,14 +360,13 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     let is_restricted = scan.scan.filter.as_restricted().is_some();
     let join = if let Shape::Join(join) = shape { Some(join) } else { None };
     let in_stages = usize::from(matches!(join, Some(Join::InStages { .. })));
-    let (joins_before, reading) = (cluster.history.lock().joins_in_stages, *world.reading.lock());
+    let joins_before = cluster.history.lock().joins_in_stages;
     cluster.history.lock().joins_in_stages += in_stages;
     let ended = cluster.query(|broker| run(broker, scan, (sample.clone(), join), options)).await;
     cluster.history.lock().joins_in_stages -= in_stages;
     let joins_beside = cluster.history.lock().joins_in_stages.max(joins_before);
-    let were_servers_reading = world.reading.lock().has_filled(reading, world.elapsed() - at, idle_time(options));
     let Some((answer, head)) = ended else { return };
-    tracing::debug!(query = %options.id, ?at, ?shape, reading = ?world.reading.lock().since(reading), error = ?answer.as_ref().err(), "a query has ended");
+    tracing::debug!(query = %options.id, ?at, ?shape, error = ?answer.as_ref().err(), "a query has ended");
     let outcome = answer.map(|answer| {
         let (lines, sampling, explained) = answer.value;
         if sampling.is_some() && matches!(sample, Some(Sample::Chosen { .. })) {
@@ -455,7 +454,6 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
     if let Some(current) = outcome.as_ref().ok().filter(|answered| !answered.is_of_old_version()) {
         cluster.ledger.note_witnessed(current.version);
     }
-    let asked =
-        Asked { shape, sample, window, options, at, head, answers_before, joins_beside, were_servers_reading, outcome };
+    let asked = Asked { shape, sample, window, options, at, head, answers_before, joins_beside, outcome };
     cluster.history.lock().queries.push(asked);
 }

@@ -6,13 +6,10 @@ use super::{
     model::{Model, Row},
 };
 use crate::{
-    check::{
-        Violation, ensure,
-        promises::{LATE_WHILE_READING, RECOVERY},
-    },
+    check::{Violation, ensure, promises::RECOVERY},
     clients::{
         TABLE,
-        queries::{Lines, idle_time, run},
+        queries::{Lines, run},
     },
 };
 use baton_broker::QueryOptions;
@@ -116,15 +113,11 @@ impl Clients {
             stages: Vec::new(),
             planned: None,
         };
-        let (at, reading) = (world.elapsed(), *world.reading.lock());
+        let at = world.elapsed();
         let Some((answer, head)) = self.cluster.query(|broker| run(broker, scan, (None, None), options)).await else {
             return;
         };
-        let was_late = matches!(answer, Err(QueryError::Deadline));
         tracing::debug!(query = %options.id, ?at, ?shape, error = ?answer.as_ref().err(), "a query has ended");
-        if was_late && world.reading.lock().has_filled(reading, world.elapsed() - at, idle_time(options)) {
-            return world.count(LATE_WHILE_READING);
-        }
         let outcome = answer.map(|answer| {
             let ((mut lines, _, explained), catalog) = (answer.value, answer.as_of.catalog);
             if explained.iter().any(|line| line.starts_with("cache:")) {

@@ -10,7 +10,7 @@ pub use dice::Dice;
 pub use kafka::{Kafka, KafkaClient};
 pub use network::{KILLED_BY_A_SCAN, Network};
 pub use scheduler::{Process, Whereabouts};
-pub use storage::{Files, ReadingTime, Volume};
+pub use storage::{Files, Volume};
 
 use baton_types::{Env, Millis};
 use parking_lot::Mutex;
@@ -56,7 +56,6 @@ pub struct World {
     pub tally: Mutex<BTreeMap<&'static str, u64>>,
     /// What every wall clock is wrong by, beside its own skew.
     pub clock_error: AtomicI64,
-    pub reading: Mutex<ReadingTime>,
     scheduler: Scheduler,
     /// The true time at `began`.
     pub origin: Millis,
@@ -73,7 +72,6 @@ impl World {
             cuts: Mutex::default(),
             tally: Mutex::default(),
             clock_error: AtomicI64::default(),
-            reading: Mutex::default(),
             scheduler: Scheduler::default(),
             origin,
             began: Instant::now(),

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 use tokio::{sync::oneshot, time::sleep};
 
@@ -38,33 +37,6 @@ pub struct State {
     pub full: bool,
     /// Files in this folder cannot be read.
     pub unreadable: Option<&'static str>,
-}
-
-/// For how long any server has waited for reads that no fault held up. One with little memory reads its files one by one.
-#[derive(Clone, Copy, Default)]
-pub struct ReadingTime {
-    total: Duration,
-    until: Duration,
-}
-
-impl ReadingTime {
-    /// Without faults, a read takes at most this long.
-    const LONGEST_READ: Duration = ms(4);
-
-    fn add(&mut self, began: Duration, ended: Duration) {
-        if ended - began <= Self::LONGEST_READ {
-            *self = Self { total: self.total + (ended - began.max(self.until)), until: ended };
-        }
-    }
-
-    pub fn since(self, earlier: Self) -> Duration {
-        self.total - earlier.total
-    }
-
-    /// Whether reads have filled three quarters of the time that a query `took`, of which it was `idle` on purpose.
-    pub fn has_filled(self, at_start: Self, took: Duration, idle: Duration) -> bool {
-        self.since(at_start) >= took.saturating_sub(idle) / 4 * 3
-    }
 }
 
 fn folder(path: &str) -> &str {
@@ -159,14 +131,10 @@ impl Mount {
     }
 
     async fn read<T>(&self, look: impl FnOnce(&State) -> Result<T, StoreError>) -> Result<T, StoreError> {
-        let (world, began) = (&self.process.world, self.process.world.elapsed());
         self.reach().await?;
         let seen = look(&self.volume.state.lock());
         if self.process.world.dice.chance(0.2) {
             self.process.world.travel(self.volume.remote).await;
-        }
-        if crate::cluster::SERVERS.contains(&self.process.name) {
-            world.reading.lock().add(began, world.elapsed());
         }
         seen
     }

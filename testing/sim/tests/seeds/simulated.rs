@@ -84,7 +84,10 @@ fn the_promises_hold_when_raw_rows_are_rolled_up() {
 
 #[test]
 fn estimates_read_exactly_the_rows_of_their_samples() {
-    assert_promises_hold(FIRST_SAMPLE_SEED..FIRST_SAMPLE_SEED + SAMPLE_SEEDS, &MUST_HAPPEN_TO_SAMPLES, 4);
+    // Only every third seed rolls up, and only one of those in 16 has a masked leaf of a sample.
+    let end = FIRST_SAMPLE_SEED + SAMPLE_SEEDS;
+    let rolling_up = (end..end + 2 * SAMPLE_SEEDS).filter(|seed| seed.is_multiple_of(3));
+    assert_promises_hold((FIRST_SAMPLE_SEED..end).chain(rolling_up), &MUST_HAPPEN_TO_SAMPLES, 4);
 }
 
 #[test]
@@ -222,7 +225,7 @@ fn a_table_with_a_key_meets_the_other_features() {
     }
 }
 
-fn assert_promises_hold(seeds: Range<u64>, must_happen: &[&str], times: u64) {
+fn assert_promises_hold(seeds: impl Iterator<Item = u64> + Send, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
