@@ -148,8 +148,7 @@ impl Checkpointer {
         self.id_reader.hold(state, tail.ids.as_deref()).await?;
         let mut log_clock = tail.ids.as_ref().map(|window| LogClock { now: window.clock, doubts: window.doubts });
         let spec = state.held.borrow().spec.clone();
-        let mut cursor = self.source.cursor(state, tail, tail.saved, &spec);
-        cursor.limit = tail.held_at;
+        let mut cursor = self.source.cursor_until(state, tail, tail.saved, &spec, tail.held_at);
         let log = tail.log_partition(&spec, state.partition);
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         let mut keys_shown = tail.keys_shown();

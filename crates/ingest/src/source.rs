@@ -31,6 +31,18 @@ impl LogSource {
 
     /// Starts to read a partition at the table's offset `from`.
     pub fn cursor(&self, state: &PartitionState, tail: &Tail, from: Offset, spec: &TableSpec) -> Cursor {
+        self.cursor_until(state, tail, from, spec, None)
+    }
+
+    /// As [`Self::cursor`], for one that reads no further than `limit`.
+    pub fn cursor_until(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        from: Offset,
+        spec: &TableSpec,
+        limit: Option<Offset>,
+    ) -> Cursor {
         let (stream, partition) = Stream::of_partition(state.table, spec, state.partition, tail);
         // The tail's bookmarks vouch for `saved` only. What is read again from before it must match a file's checksum.
         let place = if from == tail.saved {
@@ -38,8 +50,8 @@ impl LogSource {
         } else {
             Place::at(tail.read_at(from), tail.log)
         };
-        let reader = self.log.reader(&stream, partition, place);
-        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from, limit: None }
+        let reader = self.log.reader(&stream, partition, Place { limit: limit.map(|it| tail.log_offset(it)), ..place });
+        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from, limit }
     }
 
     /// The schemas that the fetched records name, if the source has a registry.
@@ -69,7 +81,7 @@ pub struct Cursor {
     /// How far the log reaches.
     pub end: Offset,
     /// No fetch goes beyond this offset, and none may begin at it.
-    pub limit: Option<Offset>,
+    limit: Option<Offset>,
 }
 
 impl Cursor {

@@ -216,7 +216,7 @@ impl Stopper<'_> {
         let (cause, mut is_unknown) = (loss.reason.clone(), tail.has_forgotten_a_log());
         for former in &tail.former_logs {
             let (next, start) = (former.end(), former.start);
-            let place = Place { next, start, log: former.log, bookmarks: former.bookmarks.clone() };
+            let place = Place { next, start, log: former.log, bookmarks: former.bookmarks.clone(), limit: None };
             match self.look(tail, place).await {
                 // A log that has restarted between two looks has another identity. The next review looks at that one.
                 Some(Found::Loss(found) | Found::GoesOn(found, _)) if found.log == loss.log => {

@@ -176,7 +176,7 @@ pub fn gone_back(place: Place, change: &Change) -> Stop {
 }
 
 fn stop_for(place: Place, change: &Change, cause: &str) -> Stop {
-    let (Place { next, start, log, mut bookmarks }, changed) = (place, &change.offsets);
+    let (Place { next, start, log, mut bookmarks, .. }, changed) = (place, &change.offsets);
     bookmarks.void(changed);
     // Reading must go on right after a bookmark, and the one before `changed` may have been dropped during the recheck.
     let after_bookmark = bookmarks.before(changed.start).as_slice().last().map(|last| last.offset.next());

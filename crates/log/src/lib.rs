@@ -81,6 +81,8 @@ pub struct Place {
     pub log: Option<LogIdentity>,
     /// The bookmarks of the records from `start` to `next`.
     pub bookmarks: Bookmarks,
+    /// The caller will [truncate](Fetched::truncate) the fetch that reaches this offset, and make no other.
+    pub limit: Option<Offset>,
 }
 
 impl Place {
@@ -92,7 +94,7 @@ impl Place {
     /// The place after all that one of a table's partitions has saved.
     pub fn saved(spec: &TableSpec, partition: Partition, tail: &Tail) -> Self {
         let (next, start) = (tail.log_offset(tail.saved), tail.log_start(spec, partition));
-        Self { next, start, log: tail.log, bookmarks: tail.bookmarks.clone() }
+        Self { next, start, log: tail.log, bookmarks: tail.bookmarks.clone(), limit: None }
     }
 }
 
@@ -182,7 +184,7 @@ pub struct Fetched {
 }
 
 impl Fetched {
-    /// Drops the records from `end` on. The reader is beyond them, and so of no further use.
+    /// Drops the records from `end` on, which must be the [`Place::limit`]. The reader is beyond them, and so of no further use.
     pub fn truncate(&mut self, end: Offset) {
         self.offsets.end = self.offsets.end.min(end);
         let kept = self.records.partition_point(|(offset, _)| *offset < end);
@@ -191,9 +193,9 @@ impl Fetched {
             self.envelopes.truncate(kept);
             self.times.retain(|(offset, _)| *offset < end);
             self.valueless.retain(|offset| *offset < end);
-            // The built-in log's bookmark holds for each of its records. Kafka's does not, so these are left to the next one.
-            let of_run = self.bookmark.filter(|bookmark| bookmark.digest == Digest::default());
-            self.bookmark = of_run.zip(self.records.last()).map(|(it, (offset, _))| Bookmark { offset: *offset, ..it });
+            // The built-in log's bookmark holds for each of its records. Kafka's does not, so its reader keeps to the limit.
+            self.bookmark =
+                self.bookmark.zip(self.records.last()).map(|(it, (offset, _))| Bookmark { offset: *offset, ..it });
         }
     }
 

@@ -22,6 +22,7 @@ pub struct TableScan {
     /// which is a group-by without a top.
     pub stages: Vec<Arc<Scan>>,
     /// If `scan` has been given values from stored rows, what it was before. Only that may be logged, since they may be erased.
+    #[serde(with = "crate::format::Since0_4_1")]
     pub planned: Option<Arc<Scan>>,
 }
 

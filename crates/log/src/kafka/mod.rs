@@ -136,9 +136,9 @@ impl Topics {
     }
 
     pub fn reader(&self, topic: &KafkaTopic, partition: Partition, from: Place) -> Box<dyn Reader> {
-        let Place { next, start, log, bookmarks } = from;
+        let Place { next, start, log, bookmarks, limit } = from;
         let at = Position { topic: self.get(topic), partition, next, start, bookmarks };
-        Box::new(reader::start(at, log, topic.with_envelopes, self.buffers.clone()))
+        Box::new(reader::start(at, limit, log, topic.with_envelopes, self.buffers.clone()))
     }
 
     pub async fn landmarks(

@@ -94,13 +94,20 @@ impl Reader for KafkaReader {
 }
 
 /// Starts a task that reads from the position `at`, and ends when the returned reader is dropped.
-pub fn start(at: Position, expected: Option<LogIdentity>, with_envelopes: bool, buffers: Budget) -> KafkaReader {
+pub fn start(
+    at: Position,
+    limit: Option<Offset>,
+    expected: Option<LogIdentity>,
+    with_envelopes: bool,
+    buffers: Budget,
+) -> KafkaReader {
     let (topic, partition) = (at.topic.clone(), at.partition);
     let (demands, demanded) = mpsc::channel(1);
     let (hand_on, fetched) = mpsc::channel(1);
     let task = ReaderTask {
         leader_epoch: at.bookmarks.as_slice().last().and_then(|last| last.leader_epoch),
         at,
+        limit,
         with_envelopes,
         expected,
         leader: NO_LEADER,
@@ -127,6 +134,8 @@ async fn wait_for_tick(poll_interval: Duration) {
 /// The state of a reader's task.
 struct ReaderTask {
     at: Position,
+    /// See [`crate::Place::limit`].
+    limit: Option<Offset>,
     with_envelopes: bool,
     expected: Option<LogIdentity>,
     /// Only records of this epoch are handed on. The log is verified each time that it changes.
@@ -151,6 +160,8 @@ struct ReaderTask {
 #[derive(Default)]
 struct Arrived {
     next: Offset,
+    /// The records from here on are dropped.
+    limit: Option<Offset>,
     payloads: Vec<u8>,
     /// Each record's offset, and where its payload ends.
     ends: Vec<(Offset, usize)>,
@@ -177,6 +188,9 @@ impl Arrived {
     fn add(&mut self, item: Item, leader_epoch: Option<u32>) -> bool {
         match item {
             Item::Record(record, _) if record.offset < self.next => {}
+            Item::Record(record, _) if self.limit.is_some_and(|limit| limit <= record.offset) => {
+                self.next = record.offset
+            }
             Item::Record(record, _) if record.leader_epoch != leader_epoch => {
                 self.interruption = Some(Interruption::LeaderEpoch(record.leader_epoch));
             }
@@ -365,7 +379,7 @@ impl ReaderTask {
             Vec::with_capacity((self.last_bytes * 5 / 4).min(FETCH_BYTES * 5 / 4)),
             self.with_envelopes.then(Vec::new),
         );
-        let empty = Arrived { next: self.at.next, payloads, envelopes, ..Arrived::default() };
+        let empty = Arrived { next: self.at.next, limit: self.limit, payloads, envelopes, ..Arrived::default() };
         let (session, mut arrived, more) = collect(session, empty, self.leader_epoch).await;
         let has_reconnected = session.has_reconnected();
         if has_reconnected {

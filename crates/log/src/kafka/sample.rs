@@ -63,7 +63,7 @@ async fn latest_in(
 
 /// The last `count` records with a value that lie between `from` and `end`, and arrive before the deadline.
 async fn last_before(from: Position, end: Offset, count: usize, deadline: Instant) -> Result<Records, LogError> {
-    let mut reader = reader::start(from, None, true, Budget::new(u64::MAX));
+    let mut reader = reader::start(from, None, None, true, Budget::new(u64::MAX));
     let mut records = VecDeque::new();
     while let Ok(fetched) = timeout_at(deadline, reader.fetch()).await {
         let fetched = match fetched {

@@ -93,7 +93,8 @@ impl Numbered {
     /// Two processes that have the same fingerprint mean the same by each cut.
     pub fn fingerprint(&self) -> u64 {
         let text = self.operators.last().map(|root| root.display_indent_schema().to_string());
-        xxh3_64(&postcard::to_stdvec(&(text, &self.outline)).expect("it has only plain data"))
+        // Fields that a later release has added and this plan does not use must not change it.
+        xxh3_64(&baton_types::format::encode_at_least(baton_types::Format::V0_4, &(text, &self.outline))[1..])
     }
 
     /// Adds `plan` and all below it, and returns its number. `is_ordered` says whether the order of its rows can show.
