@@ -56,7 +56,7 @@ pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
     Ok(ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) }).collect())
 }
 
-/// For each placeholder, by its id: the type of the first of its uses for which DataFusion has found one.
+/// For each placeholder, by its id: the type of the first of its uses for which DataFusion has found one. A count of rows is a long.
 fn planned_types(plan: &LogicalPlan) -> Result<BTreeMap<String, DataType>> {
     let mut found = BTreeMap::new();
     let mut note = |expr: &Expr| {
@@ -68,6 +68,14 @@ fn planned_types(plan: &LogicalPlan) -> Result<BTreeMap<String, DataType>> {
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+    plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            if let (LogicalPlan::Limit(_), Expr::Placeholder(it)) = (node, expr) {
+                found.entry(it.id.clone()).or_insert(DataType::Int64);
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
     Ok(found)
 }
 
