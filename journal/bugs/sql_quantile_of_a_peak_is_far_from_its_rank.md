@@ -27,4 +27,20 @@ That leaves three ways, and each breaks something else:
 
 **A second attempt** modelled seven other sketches, and [kept this one](../quantile-sketches.md). The case is stated as a limit, and Q8's rank is superseded by the bound on the value.
 
+**A third attempt** built the one candidate that keeps answers stable, whatever its speed: each sketch also keeps the 16,384 distinct values with the least
+hashes ([the patch](../measurements/quantile_hashed_values.patch)). It passes the script, and `sql_fine_quantiles_outgrow_roll_up.py` too. This is one run of
+[quantile_ranks.py](../measurements/quantile_ranks.py), with 8 million rows on a busy machine:
+
+| | Today | With hashed values |
+|---|---|---|
+| Worst error of rank: a bell among spread values | 72.6% | 0.3% |
+| The same: seven frequent values among spread ones | 94.2% | 57.3% |
+| The same: latencies | 0.09% | 0.01% |
+| The sketches of 1,000 hosts' latencies | 3.5 MB | 124 MB |
+| That query's CPU time | 0.6 s | 1.4 s |
+
+It was not kept, since it mends the script's data and not the bug. A sample of distinct values misses a few frequent ones, and to prefer those would make it
+depend on the order of merges. Its cells would also hold every value of up to 16,384, so rolling them up would save little. Hashed counters and a second
+pass have still not been built.
+
 **Test.** `testing/bugs/repro/sql_quantile_of_a_peak_is_far_from_its_rank.py`, which is expected to fail.
