@@ -75,6 +75,34 @@ The family `dates` takes about 18 ms of CPU for a query, most of it in DuckDB, s
 - `TIME_SHIFT` of a date by days and hours starts from the time at which the date starts.
 - `TIMESTAMPDIFF` counts days on the wall clock, and takes the start of a day for its midnight even if the clocks skipped that.
 
+### A second reading of those corners
+
+A reader who had written neither the oracle nor the code held each against `docs/reference/sql.md`, and asked Baton and Debian's PostgreSQL 15 queries about them.
+The zones were Berlin, and São Paulo, which had no midnight on 2018-11-04. No answer contradicts the reference.
+
+| Corner | The reference | PostgreSQL | Verdict |
+|---|---|---|---|
+| JSON holds a date as milliseconds | Says so | Holds `"2024-01-31"` | **A documented difference.** `RETURNING DATE` refuses that number, so the date does not come back wrong |
+| `INTERSECT` and `EXCEPT` keep the left side's type | Says so | The same rows, as times | **Right.** Noon does not match the date |
+| `VALUES` that mix dates and strings are refused | Says so | Reads the string as a date | **A documented refusal** |
+| A date that is moved or cut by whole days goes on counting in days | Says so | The same for moves. Its `DATE_TRUNC` gives an instant, so Berlin's March is an hour shorter | **Right** for moves, and a documented difference for cuts |
+| In a `RANGE` over dates, 24 hours are a day | Says so | The same, over a day of 25 hours | **Right** |
+| `TIME_SHIFT` of a date by `P1DT1H` starts from the date's first time | Follows from its rule 2 | The same in three cases, by `timestamptz + interval` | **Right** |
+| `TIMESTAMPDIFF` counts days on the wall clock | Says only "whole units" | `age` also gives 1 for a day of 23 hours. From the start of 2018-11-04 to the next midnight it gives 0, and Baton 1 | **Right,** since all of that day has passed. The reference does not settle this case |
+
+One neighbour differs too. In São Paulo, `DATE '2018-11-03' + INTERVAL '1 day 1 hour'` is 02:00, an hour after the day starts, as the reference has it. PostgreSQL adds without a zone, and gives 01:00.
+The family still draws no `AT TIME ZONE`.
+
+## Other routes, and PostgreSQL
+
+Wrong answers of prepared statements and exports went unseen, since only `joins` exported, and no family prepared. Now one query in `--routed-every` is also
+executed twice as a named statement and exported, beside being asked through views and `CREATE TABLE AS`. The last line of a run counts each route.
+The two new routes leave out queries that read the clock or have a tenant's token. A statement also has no `?`, and an export has no zone and no parameters.
+
+With `--postgresql`, a real PostgreSQL gets DuckDB's text and copies of its tables. It has no setting for the order of nulls, so each `ORDER BY` gets that spelled out.
+It lacks `QUALIFY` and some functions. Such queries are left to DuckDB, and a run fails if PostgreSQL's answers are fewer than a quarter of the queries.
+Only families whose tables never change use it.
+
 ## Fresh seeds at c1fc2928
 
 Runs of `--queries 2500`, from the seeds 411000 (`dates`), 412000 (`everyday`, `joins`) and 413000 (the others):

@@ -13,6 +13,7 @@ import pathlib
 import random
 import re
 import secrets
+import socket
 import subprocess
 import sys
 import tempfile
@@ -27,8 +28,8 @@ QUERY_TIMEOUT_MS = 120_000
 DUCKDB_TYPES = {"long": "BIGINT", "string": "VARCHAR", "double": "DOUBLE", "boolean": "BOOLEAN"}
 # One query in so many is run again with EXPLAIN ANALYZE, to learn what it read.
 EXPLAIN_EVERY = 10
-# One in so many is asked again through views, and made a table of.
-NAMED_EVERY = 50
+# The second oracle must answer this share of the queries, or it has checked too little.
+LEAST_SECOND_ANSWERS = 0.25
 TABLE_NAME = re.compile(r"\bt\d+\b")
 CLOCK = re.compile(r"NOW\(\)|CURRENT_DATE")
 # The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
@@ -45,6 +46,11 @@ def wait_until(what, is_done):
         time.sleep(0.1)
 
 
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as free:
+        return free.getsockname()[1]
+
+
 @contextlib.contextmanager
 def start_cluster(baton, settings, pg_port=0):
     """The cluster has users if the settings name TOKEN_FILE, which stands for a file with the admin's token."""
@@ -59,13 +65,14 @@ def start_cluster(baton, settings, pg_port=0):
             try:
                 description = folder / "cluster/cluster.json"
                 wait_until("the cluster starts", lambda: description.exists() or up.poll() is not None)
-                yield Cluster(baton, folder, json.loads(description.read_text())["nodes"], token)
+                yield Cluster(baton, folder, json.loads(description.read_text())["nodes"], token, pg_port)
             finally:
                 up.terminate()
 
 
 class Cluster:
-    def __init__(self, baton, folder, nodes, token):
+    def __init__(self, baton, folder, nodes, token, pg_port):
+        self.pg_url = f"postgresql://127.0.0.1:{pg_port}/druid"
         self.baton, self.folder, self.nodes, self.token = baton, folder, nodes, token
         self.url = next(node["url"] for node in nodes if node["role"] == "broker")
         self.table_numbers = itertools.count()
@@ -198,6 +205,10 @@ class Query:
     # The codes of the errors that Baton may give in place of an answer.
     refusals: tuple = ()
 
+    def is_repeatable(self):
+        """Without an order of all rows, a limit may choose others each time. A view's `*` leaves out the draws."""
+        return not re.search("APPROX|__draw" if self.is_ordered else "APPROX|__draw|LIMIT|OFFSET|FETCH", self.ours)
+
 
 def comparable(value):
     """The same for a value from either side, and ordered among the others of its column."""
@@ -222,7 +233,10 @@ def is_close(ours, theirs):
 
 
 class Checker:
-    def __init__(self, cluster, partitioned_every: int):
+    def __init__(self, cluster, partitioned_every: int, routes: dict, routed_every: int, second_oracle):
+        """One query in `routed_every` is asked again by each of `routes` and through views, and is made a table of."""
+        self.routes, self.routed_every, self.second_oracle = routes, routed_every, second_oracle
+        self.confirmed = collections.Counter()
         self.partitioned_turns = itertools.cycle(range(partitioned_every))
         self.cluster, self.outcomes, self.used = cluster, collections.Counter(), collections.Counter()
         self.cold_reads_before = cluster.server_metric("baton_deep_range_requests_total")
@@ -273,9 +287,39 @@ class Checker:
             return "failed", f"DuckDB cannot answer: {error}\n  DuckDB was asked: {theirs}"
         given, expected = (arrange(map(comparable, it)) for it in (reply["rows"], their_rows))
         if given == expected or is_close(given, expected):
-            return self.judge_by_name(query, reply) if self.outcomes.total() % NAMED_EVERY == 0 else ("right", None)
+            if self.second_oracle and (difference := self.ask_second_oracle(theirs, arrange, given)):
+                return "failed", difference
+            if self.outcomes.total() % self.routed_every:
+                return "right", None
+            return self.fault_of_a_route(query, arrange, reply) or self.judge_by_name(query, reply)
         first = next(pair for pair in itertools.zip_longest(given, expected) if not is_close(*pair))
         return "wrong", f"{len(given)} rows against DuckDB's {len(expected)}, first {first}\n  DuckDB was asked: {theirs}"
+
+    def ask_second_oracle(self, sql, arrange, given):
+        """How its answer differs from the one on which Baton and DuckDB agree, if it does."""
+        rows = self.second_oracle.answer(self.oracle, sql)
+        if rows is None:
+            return None
+        self.confirmed["by PostgreSQL"] += 1
+        pairs = itertools.zip_longest(given, arrange(map(comparable, rows)))
+        first = next((pair for pair in pairs if not is_close(*pair)), None)
+        return first and f"DuckDB agrees, but {len(given)} rows stand against PostgreSQL's {len(rows)}, first {first}"
+
+    def fault_of_a_route(self, query, arrange, direct):
+        """The outcome and its detail, if some route does not give the `direct` answer. The routes do not tell their time."""
+        if not query.is_repeatable() or CLOCK.search(query.ours):
+            return None
+        for name, route in self.routes.items():
+            reply = route(self.cluster, query, direct)
+            if reply is None or reply.get("code", "") in query.refusals:
+                continue
+            if "rows" not in reply:
+                return "failed", f"{name}: {reply['code']} {reply['message'][:300]}"
+            pairs = itertools.zip_longest(*(arrange(map(comparable, it["rows"])) for it in (reply, direct)))
+            if first := next((pair for pair in pairs if not is_close(*pair)), None):
+                return "wrong", f"{name}, {len(reply['rows'])} rows against {len(direct['rows'])}, first {first}"
+            self.confirmed[name] += 1
+        return None
 
     def over_views(self, sql):
         """The same query, with a view in the place of each table."""
@@ -289,8 +333,7 @@ class Checker:
         Each has a time of its own. So if the query reads the clock, each is compared with DuckDB's answer for that time.
         """
         names = ", ".join(f"c{it}" for it in range(len(direct["columns"])))
-        # Without an order of all rows, a limit may choose others each time. A view's `*` leaves out the draws.
-        if re.search("APPROX|__draw", query.ours) or not query.is_ordered and re.search("LIMIT|OFFSET|FETCH", query.ours):
+        if not query.is_repeatable():
             return "right", None
         ways, reads_clock = [[self.over_views(query.ours)]], CLOCK.search(query.ours) and callable(query.theirs)
         if not query.options.keys() & {"parameters", "token", "estimate"}:
@@ -311,6 +354,7 @@ class Checker:
                 expected = self.oracle.execute(query.theirs(reply)).fetchall()
             if not is_close(*(sorted(map(comparable, it)) for it in (reply["rows"], expected))):
                 return "wrong", f"after {changes}, the answer is {reply['rows'][:5]} instead of {expected[:5]}"
+            self.confirmed["as a table" if last.endswith("as_table") else "through views"] += 1
         return "right", None
 
     def note_mechanisms(self, sql, options):
@@ -323,7 +367,10 @@ class Checker:
         used = ", ".join(f"{self.used[name]} {name}" for name in self.mechanisms.values())
         cold_reads = self.cluster.server_metric("baton_deep_range_requests_total") - self.cold_reads_before
         others = f"{cold_reads:.0f} reads of cold rows, {self.cluster.server_metric('baton_server_fragment_tasks_total'):.0f} tasks on servers"
-        return f"of {self.used['explained']} that were explained, these used: {used}; {others}"
+        return f"of {self.used['explained']} that were explained, these used: {used}; {others}\n  answers that were the same: {dict(self.confirmed)}"
 
     def has_failed(self):
+        if self.second_oracle and self.confirmed["by PostgreSQL"] < LEAST_SECOND_ANSWERS * self.outcomes.total():
+            print("PostgreSQL answered too few of the queries")
+            return True
         return self.outcomes["wrong"] + self.outcomes["failed"] > 0

@@ -34,6 +34,8 @@ LONGEST_QUERY = 2500
 SHRUNK_QUERIES = 8
 # After an internal error, DuckDB answers nothing more until it is started again.
 ORACLE_BROKEN = "DuckDB broke down"
+# A run fails if DuckDB leaves a larger share of its queries unjudged.
+MOST_UNJUDGED = 0.02
 # The only refusals that are right for these queries. Any other error counts as a failure, so that none hides a broken plan.
 REFUSALS = re.compile("a correlated subquery cannot have|a subquery cannot read this column")
 
@@ -433,3 +435,7 @@ def check(checker, draw, count):
                 generator = shrink(generator, lambda it: judge(checker, it, cache)[0] == outcome)
             detail = judge(checker, generator, cache)[1] or f"it was right the second time, after: {first_detail}"
             print(f"{outcome}, query {number}: {generator.text}\n  {detail.splitlines()[0]}", flush=True)
+    unjudged = sum(times for outcome, times in checker.outcomes.items() if outcome.startswith("DuckDB"))
+    if unjudged > max(2, MOST_UNJUDGED * count):
+        checker.outcomes["failed"] += 1
+        print(f"failed: DuckDB left {unjudged} of {count} queries unjudged", flush=True)
