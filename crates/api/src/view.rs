@@ -3,8 +3,8 @@
 //! Every query of every protocol reads through this. A row filter becomes part of the [`Scan`] itself, which is what
 //! caches are keyed by and what summaries are matched against, so neither can give a row that the filter leaves out.
 //!
-//! Nodes keep what the user wrote from every trace of the hidden rows: see [`Filter::Restricted`]. But how much they read
-//! to apply the row filter depends on all rows. So nothing that tells how a filtered scan was answered may leave the broker.
+//! Nodes keep what the user wrote from every trace of the hidden rows: see [`baton_types::scan::Filter::Restricted`]. But how much
+//! they read to apply the row filter depends on all rows. So nothing that tells how a filtered scan was answered may leave the broker.
 
 use crate::{
     access::Caller,
@@ -19,7 +19,7 @@ use baton_types::{
     DimensionClasses, EstimateBasis, Format, Interval, Intervals, Millis, Missing, QueryError, Snapshot, Summary,
     TableScan, TableSpec, ViewSpec,
     sample::{Need, Sampling},
-    scan::{Demand, Dimension, Filter, Scan},
+    scan::{Demand, Dimension},
     shuffle::{PartnerFilter, Split, StageRows, Stages},
 };
 use std::{
@@ -67,8 +67,20 @@ impl RestrictedSnapshot {
     fn restrict<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
         let Some(rows) = self.caller.row_filter(&asked.table)? else { return Ok(Cow::Borrowed(asked)) };
         self.filtered.store(true, Ordering::Relaxed);
-        let filter = Filter::restricted(rows.into_owned(), asked.scan.filter.clone());
-        Ok(Cow::Owned(TableScan { scan: Arc::new(Scan { filter, ..Scan::clone(&asked.scan) }), ..asked.clone() }))
+        let scan = Arc::new(asked.scan.restricted(rows.into_owned(), self.format()));
+        Ok(Cow::Owned(TableScan { scan, ..asked.clone() }))
+    }
+
+    /// As [`Self::restrict`], for a result that comes whole. A limit without an order then keeps the least rows, since the
+    /// first that are met would tell where files are cut.
+    fn restrict_whole<'a>(&self, asked: &'a TableScan) -> Result<Cow<'a, TableScan>, QueryError> {
+        let mut restricted = self.restrict(asked)?;
+        if let Cow::Owned(TableScan { scan, .. }) = &mut restricted
+            && let Some(top) = Arc::make_mut(scan).top.as_mut().filter(|top| top.order.is_empty())
+        {
+            top.order.extend(asked.scan.order_by_values());
+        }
+        Ok(restricted)
     }
 
     /// Under a row filter all of a scan's time is named as missing, since the time of a file tells of everybody's rows.
@@ -140,7 +152,7 @@ impl Snapshot for RestrictedSnapshot {
     }
 
     async fn scan(&self, scan: &TableScan) -> Result<RecordBatch, QueryError> {
-        self.pinned.scan(&*self.restrict(scan)?).await.map_err(|error| self.conceal(scan, error))
+        self.pinned.scan(&*self.restrict_whole(scan)?).await.map_err(|error| self.conceal(scan, error))
     }
 
     async fn scan_in_shares(&self, scan: &TableScan, to: Sender<RecordBatch>) -> Result<(), QueryError> {
@@ -148,7 +160,7 @@ impl Snapshot for RestrictedSnapshot {
     }
 
     async fn scan_if_few_groups(&self, scan: &TableScan) -> Result<Option<RecordBatch>, QueryError> {
-        self.pinned.scan_if_few_groups(&*self.restrict(scan)?).await.map_err(|error| self.conceal(scan, error))
+        self.pinned.scan_if_few_groups(&*self.restrict_whole(scan)?).await.map_err(|error| self.conceal(scan, error))
     }
 
     fn stages(&self) -> Option<&dyn Stages> {

@@ -296,12 +296,14 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
     fn usable(&self) -> Usable {
         let (physical, filter) = (&self.table.physical, &self.scan.filter);
         let samples = physical.known_samples().take_while(|_| self.is_sampled);
-        let answering: Vec<_> =
-            physical.summaries.iter().chain(samples).filter(|it| (self.answers)(&it.definition)).collect();
+        let has_rows = |summary: &Summary| summary.is_copy() || summary.is_sample();
+        // A summary's sums were rounded wherever its files and blocks ended.
+        let is_rounded = |summary: &Summary| self.scan.is_exact() && summary.aggregates().iter().any(Aggregate::rounds);
+        let answers = |summary: &Summary| !is_rounded(summary) && (self.answers)(summary);
+        let answering: Vec<_> = physical.summaries.iter().chain(samples).filter(|it| answers(&it.definition)).collect();
         if answering.is_empty() {
             return Usable { summaries: Vec::new(), levels: Vec::new() };
         }
-        let has_rows = |summary: &Summary| summary.is_copy() || summary.is_sample();
         let of_copies =
             answering.iter().filter(|it| has_rows(&it.definition)).flat_map(|it| it.definition.sort_column());
         let seekable = physical.current_layout().1.seekable_columns().map(String::as_str).chain(of_copies);

@@ -18,7 +18,7 @@ pub use text::Sql;
 
 pub use expression::{Call, Expr, Filter, MAX_DEPTH, Operator, Replace, SampleCall, SampleFunction};
 
-use crate::{Column, ColumnType};
+use crate::{Column, ColumnType, Format, TIME};
 use arrow_schema::{Field, Schema};
 use serde::{Deserialize, Serialize};
 
@@ -176,9 +176,41 @@ impl Aggregate {
     pub fn is_quantile(&self) -> bool {
         matches!(self.function, Function::ApproxQuantile(..))
     }
+
+    /// Whether its last digits depend on the order of its rows, unless the scan [is exact](Scan::is_exact).
+    pub fn rounds(&self) -> bool {
+        let is_sum = matches!(self.function, Function::Sum(_) | Function::Avg(_));
+        is_sum && !self.function.is_subtractable()
+            || matches!(self.function, Function::Moments(..) | Function::Comoments(..))
+    }
 }
 
 impl Scan {
+    /// The scan of a user who may read only the rows that pass `row_filter`, in a cluster of this `format`.
+    pub fn restricted(&self, row_filter: Filter, format: Format) -> Self {
+        let rounds =
+            matches!(&self.output, Output::Groups { aggregates, .. } if aggregates.iter().any(Aggregate::rounds));
+        let (scan, is_exact) = (self.clone(), rounds && format >= Format::V0_4_1);
+        Self {
+            filter: Filter::Restricted { row_filter: row_filter.into(), conditions: scan.filter.into(), is_exact },
+            ..scan
+        }
+    }
+
+    /// Whether it has sums of doubles or moments, and rounds each only once, at the end. Their last digits would otherwise
+    /// show a user with a row filter which rows share a file, and so where hidden values lie.
+    pub fn is_exact(&self) -> bool {
+        self.filter.is_exact()
+    }
+
+    /// An order of the result that follows from its values alone, since the other columns break ties. A time leads if there
+    /// is one, because most blocks can be skipped by that. `None` if all orders are alike.
+    pub fn order_by_values(&self) -> Option<Order> {
+        let (Output::Groups { keys: values, .. } | Output::Rows(values)) = &self.output;
+        let time = values.iter().position(|it| it.as_column().is_some_and(|column| column.name == TIME));
+        (!values.is_empty()).then_some(Order { column: time.unwrap_or(0), descending: false, nulls_first: false })
+    }
+
     /// The same scan with this precision for all its quantiles.
     #[must_use]
     pub fn with_precision(mut self, precision: Precision) -> Self {

@@ -1,5 +1,6 @@
-//! Finds the sessions that hold memory which they do not use, while other requests are refused.
+//! Finds the sessions that must end: those that hold unused memory while other requests are refused, and those whose token has ended.
 
+use crate::{ApiError, Code, Credential, Service};
 use baton_types::in_flight;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -8,6 +9,33 @@ use tokio::time::{Instant, sleep_until};
 const IDLE_GRACE: Duration = Duration::from_secs(60);
 /// How often such a session then looks whether others are being refused.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Watches whether a session's user has been dropped, or its token replaced or distrusted. No session is closed for a new
+/// connection, so nothing else would take a broker's connections away from such a client.
+pub struct TokenWatch {
+    next_check: Instant,
+    /// A session ends at the second refusal, so that a client that is at work first gets an ordinary error.
+    was_refused: bool,
+}
+
+impl TokenWatch {
+    pub fn new() -> Self {
+        Self { next_check: Instant::now() + TOKEN_CHECK_INTERVAL, was_refused: false }
+    }
+
+    pub async fn until_ended(&mut self, service: &Service, credential: &Credential) -> ApiError {
+        loop {
+            sleep_until(self.next_check).await;
+            self.next_check = Instant::now() + TOKEN_CHECK_INTERVAL;
+            let refusal = service.authenticator.identify(credential, service.broker.newest()).err();
+            match refusal.filter(|it| it.code == Code::Unauthenticated) {
+                Some(refusal) if self.was_refused => return refusal,
+                refusal => self.was_refused = refusal.is_some(),
+            }
+        }
+    }
+}
 
 /// Watches whether a session keeps unused memory from others. It outlives each wait for a message, since a client may send
 /// any number of those without using what it holds.

@@ -17,6 +17,8 @@ pub(super) struct Feeds<'a> {
     sums: Sums<'a>,
     /// With their positions.
     others: Vec<(usize, Feed<'a>)>,
+    /// See [`Scan::is_exact`](baton_types::scan::Scan::is_exact).
+    is_exact: bool,
 }
 
 #[derive(Default)]
@@ -26,11 +28,12 @@ pub(super) struct FeedsScratch {
 }
 
 impl<'a> Feeds<'a> {
-    pub fn bind(aggregates: &'a [Aggregate], columns: Columns<'a>) -> Result<Self> {
+    pub fn bind(aggregates: &'a [Aggregate], columns: Columns<'a>, is_exact: bool) -> Result<Self> {
         let (mut sums, mut others, mut positions) = (Sums::default(), Vec::new(), 0..);
         for alike in aggregates.chunk_by(|a, b| operand(&a.function) == operand(&b.function) && a.filter == b.filter) {
             // Neighbours that have a costly operand in common stay together, so that it is computed once.
             let may_fuse = columns.summary().is_none()
+                && !(is_exact && alike.iter().any(Aggregate::rounds))
                 && (alike.iter().all(|it| Sums::can_take(&it.function))
                     || operand(&alike[0].function).is_none_or(is_cheap));
             let mut before = None;
@@ -43,7 +46,7 @@ impl<'a> Feeds<'a> {
                 }
             }
         }
-        Ok(Self { aggregates, sums, others })
+        Ok(Self { aggregates, sums, others, is_exact })
     }
 
     /// Adds the most that one row can cost.
@@ -67,6 +70,9 @@ impl<'a> Feeds<'a> {
         self.sums.add(partial, rows, &mut scratch.sums)?;
         for (position, feed) in &mut self.others {
             let state = &mut partial.states[*position];
+            if self.is_exact {
+                state.make_exact();
+            }
             if state.owner().is_none() {
                 feed.feed(state, rows, &mut scratch.others)?;
             }

@@ -22,7 +22,7 @@ use crate::{
 use arrow_array::{RecordBatch, RecordBatchOptions};
 use baton_types::{
     QueryError,
-    scan::{Aggregate, Expr, Output, Scan},
+    scan::{Aggregate, Expr, Output, Scan, Top},
 };
 use bytes::Bytes;
 use ceilings::Ceilings;
@@ -253,9 +253,14 @@ impl Partial {
             _ => panic!("finished with another scan"),
         };
         let is_ordered = scan.top.as_ref().is_some_and(|top| !top.order.is_empty());
-        if let (Output::Groups { keys, .. }, Some(_), false) = (&scan.output, scan.filter.as_restricted(), is_ordered) {
-            // Groups come in the order in which they were met, and so tell of files and summaries that all rows share.
-            top::order_by_keys_alone(keys.len(), &mut columns);
+        if scan.filter.as_restricted().is_some() && !is_ordered {
+            // They come in the order in which they were met, and so tell of files and summaries that all rows share.
+            match &scan.output {
+                Output::Groups { keys, .. } => top::order_by_keys_alone(keys.len(), &mut columns),
+                Output::Rows(_) => {
+                    top::apply(&Top { order: Vec::from_iter(scan.order_by_values()), limit: None }, &mut columns)
+                }
+            }
         }
         let mut len = self.len();
         if let Some(top) = &scan.top {

@@ -3,7 +3,7 @@
 use super::totals::Targets;
 use crate::{
     codec::Malformed,
-    sketch::{Moments, Picked, Sketches, WordSet},
+    sketch::{ExactMoments, Moments, Picked, Sketches, WordSet},
     vector::{Cell, Vector, to_double, to_word},
 };
 use baton_segment::{BLOCK, vectorized};
@@ -56,16 +56,32 @@ pub(super) fn add_to_moments<const N: usize>(
     });
 }
 
+/// As [`add_to_moments`].
+pub(super) fn add_to_exact_moments<const N: usize>(
+    each: &mut Sketches<ExactMoments<N>>,
+    targets: Targets,
+    (columns, of_doubles): ([&Vector; N], [bool; N]),
+    weights: Option<&[i64]>,
+) {
+    targets.for_each(|row, group| {
+        if columns.iter().all(|column| !column.is_null(row)) {
+            let words = columns.map(|column| column.words[row]);
+            let values =
+                from_fn(|i| if of_doubles[i] { to_double(words[i]).into() } else { i128::from(words[i]).into() });
+            each.change(group, |it| it.add(values, weights.map_or(1, |weights| weights[row] as u64)));
+        }
+    });
+}
+
 pub(super) fn finish_moments<const N: usize>(
-    each: &Sketches<Moments<N>>,
+    each: impl Iterator<Item = Moments<N>>,
     function: &Function,
-    groups: impl Iterator<Item = u32>,
     out: &mut Vector,
 ) {
     let (&Function::Moments(_, statistic) | &Function::Comoments(_, statistic)) = function else {
         panic!("finished with another scan")
     };
-    for moments in groups.map(|group| each.get(group)) {
+    for moments in each {
         match statistic {
             Statistic::State => out.push(Cell::Text(moments.to_text().as_bytes())),
             _ => out.push(moments.statistic(statistic).map(to_word).map_or(Cell::Null, Cell::Word)),

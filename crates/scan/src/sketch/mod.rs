@@ -5,6 +5,7 @@
 //! the last digits of [`moments`].
 
 mod distinct;
+mod exact;
 mod extreme;
 mod moments;
 mod picked;
@@ -12,7 +13,9 @@ mod quantiles;
 mod word_set;
 
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
+pub(crate) use exact::Exact;
 pub(crate) use extreme::ExtremeText;
+pub(crate) use moments::ExactMoments;
 pub use moments::Moments;
 pub(crate) use picked::Picked;
 pub use quantiles::Quantiles;
@@ -93,7 +96,13 @@ impl<S: Sketch> Sketches<S> {
     }
 
     pub fn read(groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
-        let each: Vec<S> = (0..groups).map(|_| S::read(from)).collect::<Result<_, _>>()?;
-        Ok(Self { bytes: each.iter().map(S::heap_bytes).sum(), each })
+        (0..groups).map(|_| S::read(from)).collect()
+    }
+}
+
+impl<S: Sketch> FromIterator<S> for Sketches<S> {
+    fn from_iter<I: IntoIterator<Item = S>>(sketches: I) -> Self {
+        let each = Vec::from_iter(sketches);
+        Self { bytes: each.iter().map(S::heap_bytes).sum(), each }
     }
 }

@@ -4,7 +4,7 @@
 //! So this sums the distances from an *origin* near the mean, which are small and mostly exact. See
 //! journal/mergeable-states.md.
 
-use super::Sketch;
+use super::{Exact, Sketch};
 use crate::codec::{Malformed, Reader, Writer};
 use base64::{Engine, prelude::BASE64_STANDARD_NO_PAD};
 use baton_types::scan::Statistic;
@@ -72,6 +72,11 @@ impl<const N: usize> Moments<N> {
         if origins != self.origins {
             *self = self.measured_from(origins);
         }
+    }
+
+    /// Whether an origin is known to be within a standard deviation of its mean.
+    fn is_near(&self, i: usize) -> bool {
+        self.products[i][i].is_normal() && 2.0 * self.sums[i] / self.count as f64 * self.sums[i] <= self.products[i][i]
     }
 
     fn measured_from(&self, origins: [f64; N]) -> Self {
@@ -173,6 +178,101 @@ impl<const N: usize> Sketch for Moments<N> {
     }
 }
 
+/// The sums of rows of `N` numbers and of their products, with nothing rounded.
+#[derive(Clone, Debug)]
+pub(crate) struct ExactMoments<const N: usize> {
+    count: u64,
+    sums: [Exact; N],
+    products: [[Exact; N]; N],
+}
+
+impl<const N: usize> Default for ExactMoments<N> {
+    fn default() -> Self {
+        Self { count: 0, sums: from_fn(|_| Exact::default()), products: from_fn(|_| from_fn(|_| Exact::default())) }
+    }
+}
+
+impl<const N: usize> From<Moments<N>> for ExactMoments<N> {
+    fn from(Moments { count, origins, sums, products }: Moments<N>) -> Self {
+        Self { count, sums: sums.map(Exact::from), products: products.map(|it| it.map(Exact::from)) }.shifted(origins)
+    }
+}
+
+impl<const N: usize> ExactMoments<N> {
+    pub fn add(&mut self, row: [Exact; N], times: u64) {
+        self.count += times;
+        for ((sum, products), number) in self.sums.iter_mut().zip(&mut self.products).zip(&row) {
+            let all = number.times(&i128::from(times).into());
+            sum.add(&all);
+            products.iter_mut().zip(&row).for_each(|(product, other)| product.add(&all.times(other)));
+        }
+    }
+
+    /// Those of the same rows with `by` added to each.
+    fn shifted(&self, by: [f64; N]) -> Self {
+        let (by, mut shifted) = (by.map(Exact::from), self.clone());
+        for (i, j) in (0..N * N).map(|it| (it / N, it % N)) {
+            shifted.products[i][j].add(&by[i].times(&self.sums[j]));
+            shifted.products[i][j].add(&by[j].times(&self.sums[i]));
+        }
+        shifted.add(by, self.count);
+        shifted
+    }
+
+    fn measured_from(&self, origins: [f64; N]) -> Moments<N> {
+        let Self { count, sums, products } = self.shifted(origins.map(|origin| -origin));
+        let round = |all: [Exact; N]| all.map(|it| it.round());
+        Moments { count, origins, sums: round(sums), products: products.map(round) }
+    }
+
+    /// The mean of a column. That of equal values is that very value.
+    fn mean(&self, column: usize) -> f64 {
+        let (count, share) = (Exact::from(-i128::from(self.count)), Exact::from(1.0 / self.count as f64));
+        let improve = |mean: f64| {
+            let mut rest = count.times(&mean.into());
+            rest.add(&self.sums[column]);
+            (mean + rest.times(&share).round()).clamp(f64::MIN, f64::MAX)
+        };
+        improve(improve(0.0))
+    }
+
+    /// The origins are whole numbers where those are near enough, since the sums of whole numbers then stay exact.
+    pub fn round(&self) -> Moments<N> {
+        if self.count == 0 {
+            return Moments::default();
+        }
+        let means: [f64; N] = from_fn(|column| self.mean(column));
+        let whole = self.measured_from(means.map(f64::round));
+        let origins = from_fn(|i| if whole.is_near(i) { whole.origins[i] } else { means[i] });
+        if origins == whole.origins { whole } else { self.measured_from(origins) }
+    }
+}
+
+impl<const N: usize> Sketch for ExactMoments<N> {
+    fn merge(&mut self, other: &Self) {
+        self.count = self.count.saturating_add(other.count);
+        let mine = self.sums.iter_mut().chain(self.products.as_flattened_mut());
+        mine.zip(other.sums.iter().chain(other.products.as_flattened())).for_each(|(mine, theirs)| mine.add(theirs));
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.sums.iter().chain(self.products.as_flattened()).map(Exact::heap_bytes).sum()
+    }
+
+    fn write(&self, to: &mut Writer) {
+        to.number(self.count);
+        self.sums.iter().chain(self.products.as_flattened()).for_each(|it| it.write(to));
+    }
+
+    fn read(from: &mut Reader) -> Result<Self, Malformed> {
+        let mut read = Self { count: from.number()?, ..Self::default() };
+        for exact in read.sums.iter_mut().chain(read.products.as_flattened_mut()) {
+            *exact = Exact::read(from)?;
+        }
+        Ok(read)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -212,6 +312,30 @@ mod tests {
                 let mut values = [0.1; 9];
                 values[place] = odd;
                 assert_eq!(variances(&values).map(|it| it.to_string()), [expected; 4]);
+            }
+        }
+    }
+
+    #[test]
+    fn exact_moments_give_the_variance_from_rows_and_from_stored_states() {
+        let spread = Vec::from_iter((0..100).map(|i| 1e15 + f64::from(i % 4) / 8.0));
+        let cases: [(&[f64], f64); 6] = [
+            (&spread, 1.25 / 64.0),
+            (&[1.0, 2.0, 4.0], 14.0 / 9.0),
+            (&[0.1; 9], 0.0),
+            (&[f64::MAX; 7], 0.0),
+            (&[0.1, -1e200], f64::INFINITY),
+            (&[0.1, f64::INFINITY], f64::NAN),
+        ];
+        for (values, expected) in cases {
+            let (mut of_rows, mut stored) = (ExactMoments::default(), Moments::default());
+            for &value in values {
+                of_rows.add([value.into()], 3);
+                stored.add([value]);
+            }
+            for exact in [of_rows, stored.into()] {
+                let variance = exact.round().statistic(Statistic::PopulationVariance).unwrap();
+                assert_eq!(variance.to_string(), expected.to_string(), "{values:?}");
             }
         }
     }

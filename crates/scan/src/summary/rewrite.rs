@@ -21,7 +21,7 @@ pub(super) fn rewrite(summary: &Summary, scan: &Scan) -> Option<Scan> {
     let keys = keys.iter().map(|key| rewriter.expr(key)).collect::<Option<_>>()?;
     let filter = match scan.filter.as_restricted() {
         Some((row_filter, conditions)) => {
-            Filter::restricted(rewriter.filter(row_filter)?, rewriter.filter(conditions)?)
+            scan.filter.with_parts(rewriter.filter(row_filter)?, rewriter.filter(conditions)?)
         }
         None => rewriter.filter(&scan.filter)?,
     };

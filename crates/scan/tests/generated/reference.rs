@@ -119,7 +119,7 @@ pub fn holds(filter: &Filter, row: &Row) -> Result<bool, Failure> {
     Ok(match filter {
         Filter::All(parts) => first(parts, false).unwrap_or(Ok(true))?,
         Filter::Any(parts) => first(parts, true).unwrap_or(Ok(false))?,
-        Filter::Restricted { row_filter, conditions } => holds(row_filter, row)? && holds(conditions, row)?,
+        Filter::Restricted { row_filter, conditions, .. } => holds(row_filter, row)? && holds(conditions, row)?,
         Filter::Not(inner) => !holds(inner, row)?,
         Filter::IsNull(expr) => of(expr)?.is_none(),
         Filter::In(expr, values) => of(expr)?.is_some_and(|it| values.contains(&it)),

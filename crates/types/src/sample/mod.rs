@@ -161,7 +161,9 @@ impl Sampling {
     pub fn restricts(filter: &Filter) -> bool {
         match filter {
             Filter::All(conditions) => conditions.iter().any(Self::restricts),
-            Filter::Restricted { row_filter, conditions } => Self::restricts(row_filter) || Self::restricts(conditions),
+            Filter::Restricted { row_filter, conditions, .. } => {
+                Self::restricts(row_filter) || Self::restricts(conditions)
+            }
             condition => Self::of_condition(condition).is_some(),
         }
     }

@@ -119,6 +119,9 @@ pub enum Filter {
         row_filter: Box<Filter>,
         #[serde(deserialize_with = "nested")]
         conditions: Box<Filter>,
+        /// See [`Scan::is_exact`](super::Scan::is_exact).
+        #[serde(default, with = "crate::format::Since0_4_1")]
+        is_exact: bool,
     },
 }
 
@@ -156,18 +159,29 @@ impl Filter {
     pub fn conjuncts(&self) -> Vec<&Self> {
         match self {
             Self::All(parts) => parts.iter().flat_map(Self::conjuncts).collect(),
-            Self::Restricted { row_filter, conditions } => [row_filter.conjuncts(), conditions.conjuncts()].concat(),
+            Self::Restricted { row_filter, conditions, .. } => {
+                [row_filter.conjuncts(), conditions.conjuncts()].concat()
+            }
             other => vec![other],
         }
     }
 
     pub fn restricted(row_filter: Self, conditions: Self) -> Self {
-        Self::Restricted { row_filter: Box::new(row_filter), conditions: Box::new(conditions) }
+        Self::Restricted { row_filter: Box::new(row_filter), conditions: Box::new(conditions), is_exact: false }
+    }
+
+    /// A [`Self::Restricted`] like this one, with other parts.
+    pub fn with_parts(&self, row_filter: Self, conditions: Self) -> Self {
+        Self::Restricted { row_filter: row_filter.into(), conditions: conditions.into(), is_exact: self.is_exact() }
+    }
+
+    pub(super) fn is_exact(&self) -> bool {
+        matches!(self, Self::Restricted { is_exact: true, .. })
     }
 
     /// The row filter and the user's own conditions, if this is [`Self::Restricted`].
     pub fn as_restricted(&self) -> Option<(&Self, &Self)> {
-        if let Self::Restricted { row_filter, conditions } = self { Some((row_filter, conditions)) } else { None }
+        if let Self::Restricted { row_filter, conditions, .. } = self { Some((row_filter, conditions)) } else { None }
     }
 
     /// The part that may be compared with what is known of all rows, to skip files and blocks.
@@ -178,7 +192,9 @@ impl Filter {
     /// This, and then a further condition.
     pub fn and(self, next: Self) -> Self {
         match self {
-            Self::Restricted { row_filter, conditions } => Self::restricted(*row_filter, conditions.and(next)),
+            Self::Restricted { row_filter, conditions, is_exact } => {
+                Self::Restricted { row_filter, conditions: conditions.and(next).into(), is_exact }
+            }
             first => Self::All(vec![first, next]),
         }
     }
@@ -215,7 +231,9 @@ impl Filter {
             }
             Self::Equal(left, right) => Self::Equal(expr(left)?, expr(right)?),
             Self::Less(left, right) => Self::Less(expr(left)?, expr(right)?),
-            Self::Restricted { row_filter, conditions } => Self::restricted(filter(row_filter)?, filter(conditions)?),
+            Self::Restricted { row_filter, conditions, .. } => {
+                self.with_parts(filter(row_filter)?, filter(conditions)?)
+            }
         })
     }
 
@@ -228,7 +246,7 @@ impl Filter {
                 value.can_fail()
             }
             Self::Equal(left, right) | Self::Less(left, right) => left.can_fail() || right.can_fail(),
-            Self::Restricted { row_filter, conditions } => row_filter.can_fail() || conditions.can_fail(),
+            Self::Restricted { row_filter, conditions, .. } => row_filter.can_fail() || conditions.can_fail(),
         }
     }
 
@@ -256,7 +274,7 @@ impl Filter {
                 left.walk(visit);
                 right.walk(visit);
             }
-            Self::Restricted { row_filter, conditions } => {
+            Self::Restricted { row_filter, conditions, .. } => {
                 row_filter.walk(visit);
                 conditions.walk(visit);
             }

@@ -7,7 +7,7 @@ use super::{
     arguments::{self, Argument},
     commands::{Command, Sql},
     fractions::{self, LastFractions},
-    idle::IdleWatch,
+    idle::{IdleWatch, TokenWatch},
     link::{DATA_ROW, Failure, Link},
     portal::{Inference, Portal, Statement},
     runner::{Output, Runner},
@@ -121,31 +121,32 @@ impl Session {
         statements.chain(self.portals.values().map(|portal| (portal.used_at, portal.held_bytes()))).collect()
     }
 
-    /// Waits for the next message, or ends the session if it has kept its memory from others for too long.
-    async fn receive(&mut self, link: &mut Link, watch: &mut IdleWatch) -> io::Result<Front> {
-        {
+    /// Waits for the next message, or ends the session if it has kept its memory from others for too long, or its token has ended.
+    async fn receive(&mut self, link: &mut Link, watch: &mut IdleWatch, token: &mut TokenWatch) -> io::Result<Front> {
+        let why =
+            "this session's cursors or statements were idle for over a minute, and held memory that others needed";
+        let refusal = {
             let mut message = std::pin::pin!(link.receive());
             loop {
                 let expiry = self.portals.values().filter_map(Portal::expires_at).min();
                 tokio::select! {
                     biased;
-                    () = watch.until_in_the_way(|| self.held(), in_flight::refusals) => break,
+                    () = watch.until_in_the_way(|| self.held(), in_flight::refusals) => break Code::Overloaded.because(why),
+                    refusal = token.until_ended(&self.runner.service, &self.runner.client.credential) => break refusal,
                     Some(()) = OptionFuture::from(expiry.map(sleep_until)) => {}
                     message = &mut message => return message,
                 }
                 self.portals.values_mut().for_each(Portal::expire_if_due);
             }
-        }
+        };
         (self.statements, self.portals) = Default::default();
-        let why =
-            "this session's cursors or statements were idle for over a minute, and held memory that others needed";
-        link.hang_up(&Code::Overloaded.because(why)).await
+        link.hang_up(&refusal).await
     }
 
     pub async fn serve_messages(mut self, mut link: Link, stop: CancellationToken) -> io::Result<()> {
         // After an error, messages are skipped up to the next `Sync`.
         let mut skipping = false;
-        let mut watch = IdleWatch::new();
+        let (mut watch, mut token) = (IdleWatch::new(), TokenWatch::new());
         let _cancellations = self.runner.service.registry.watch(&self.runner.query(""), &self.runner.cancellation);
         let mut is_within_turn = false;
         loop {
@@ -158,7 +159,7 @@ impl Session {
             let message = tokio::select! {
                 biased;
                 () = stopped => return link.flush().await,
-                message = self.receive(&mut link, &mut watch) => message?,
+                message = self.receive(&mut link, &mut watch, &mut token) => message?,
             };
             if stop.is_cancelled() {
                 self.stopping_since.get_or_insert_with(Instant::now);

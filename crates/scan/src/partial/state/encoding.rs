@@ -12,8 +12,18 @@ use crate::{
 };
 use baton_types::scan::Function;
 
+/// This number comes before an exact state. Any other begins with a number of groups.
+const EXACT: u64 = 1 << 32;
+
 impl AggregateState {
+    fn write_form(&self, to: &mut Writer) {
+        if self.is_exact() {
+            to.number(EXACT);
+        }
+    }
+
     pub fn write(&self, to: &mut Writer) {
+        self.write_form(to);
         self.counted.write(to);
         match_accumulator!(&self.accumulator, sketches => sketches.write(to),
             Accumulator::Nothing | Accumulator::SameAs(_) => {}
@@ -31,6 +41,7 @@ impl AggregateState {
 
     /// What [`Self::write`] gives for the state of only these groups. It must not keep sets.
     pub fn write_groups(&self, groups: &[u32], to: &mut Writer) {
+        self.write_form(to);
         self.counted.write_groups(groups, to);
         match_accumulator!(&self.accumulator, sketches => groups.iter().for_each(|&group| sketches.get(group).write(to)),
             Accumulator::Nothing | Accumulator::SameAs(_) => {}
@@ -44,7 +55,11 @@ impl AggregateState {
     }
 
     /// Fills an empty state of `function`.
-    pub fn read(self, function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
+    pub fn read(mut self, function: &Function, groups: usize, from: &mut Reader) -> Result<Self, Malformed> {
+        if Reader(from.0).number()? == EXACT {
+            from.number()?;
+            self.make_exact();
+        }
         let mut state = Self { counted: Counts::read(groups, from)?, ..self };
         let one_each = |from: &mut Reader| from.words().ok().filter(|words| words.len() == groups).ok_or(Malformed);
         match_accumulator!(&mut state.accumulator, sketches => *sketches = Sketches::read(groups, from)?,

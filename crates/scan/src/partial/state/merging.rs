@@ -11,6 +11,14 @@ impl AggregateState {
     /// Merges each group of `other` into the group that `targets` gives for it. This state must already have grown to
     /// `groups` groups.
     pub fn merge(&mut self, groups: usize, other: &Self, targets: &[u32]) {
+        if other.is_exact() {
+            self.make_exact();
+        } else if self.is_exact() {
+            let mut other = other.clone();
+            other.make_exact();
+            assert!(other.is_exact(), "merged the partials of two different scans");
+            return self.merge(groups, &other, targets);
+        }
         self.counted.merge(groups, &other.counted, targets);
         match (&mut self.accumulator, &other.accumulator) {
             (Accumulator::Nothing, Accumulator::Nothing) | (Accumulator::SameAs(_), Accumulator::SameAs(_)) => {}
@@ -29,6 +37,11 @@ impl AggregateState {
             }
             (Accumulator::Moments(mine, _), Accumulator::Moments(theirs, _)) => mine.merge(theirs, targets),
             (Accumulator::Comoments(mine, _), Accumulator::Comoments(theirs, _)) => mine.merge(theirs, targets),
+            (Accumulator::ExactSum(mine), Accumulator::ExactSum(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::ExactMoments(mine, _), Accumulator::ExactMoments(theirs, _)) => mine.merge(theirs, targets),
+            (Accumulator::ExactComoments(mine, _), Accumulator::ExactComoments(theirs, _)) => {
+                mine.merge(theirs, targets)
+            }
             (Accumulator::Earliest(mine), Accumulator::Earliest(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Latest(mine), Accumulator::Latest(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Funnels(mine), Accumulator::Funnels(theirs)) => mine.merge(theirs, targets),

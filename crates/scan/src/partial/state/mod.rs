@@ -2,20 +2,21 @@
 //! value.
 
 mod encoding;
+mod exact;
 mod merging;
 
 use super::{
     dictionary::{Dictionary, Pairs},
     first_rows::FirstRows,
     funnels::Funnels,
-    rowwise::{add_to_moments, add_to_picked, add_to_sets, finish_moments, finish_picked},
+    rowwise::{add_to_exact_moments, add_to_moments, add_to_picked, add_to_sets, finish_moments, finish_picked},
     totals::{Counts, Sums, Targets, add_doubles, lowest, raise},
 };
 use crate::{
     codec::{Malformed, Writer},
     sketch::{
-        Distinct, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet, hash_of_entry, hash_text,
-        hash_word, quantile_key,
+        Distinct, Exact, ExactMoments, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet,
+        hash_of_entry, hash_text, hash_word, quantile_key,
     },
     vector::{Cell, Vector, to_double, to_word},
 };
@@ -75,6 +76,10 @@ enum Accumulator {
     /// With whether each argument is a double.
     Moments(Sketches<Moments<1>>, [bool; 1]),
     Comoments(Sketches<Moments<2>>, [bool; 2]),
+    /// What the accumulators that round become in an [`exact`] scan.
+    ExactSum(Sketches<Exact>),
+    ExactMoments(Sketches<ExactMoments<1>>, [bool; 1]),
+    ExactComoments(Sketches<ExactMoments<2>>, [bool; 2]),
     Earliest(Sketches<Picked<false>>),
     Latest(Sketches<Picked<true>>),
     Funnels(Box<Funnels>),
@@ -94,6 +99,9 @@ macro_rules! match_accumulator {
             Accumulator::Quantiles { sketches: $sketches, .. } => $then,
             Accumulator::Moments($sketches, _) => $then,
             Accumulator::Comoments($sketches, _) => $then,
+            Accumulator::ExactSum($sketches) => $then,
+            Accumulator::ExactMoments($sketches, _) => $then,
+            Accumulator::ExactComoments($sketches, _) => $then,
             Accumulator::Earliest($sketches) => $then,
             Accumulator::Latest($sketches) => $then,
             $($arms)*
@@ -278,7 +286,18 @@ impl AggregateState {
                 add_to_quantiles(sketches, targets, (words, |word| word as f64), weights, *precision);
             }
             Accumulator::Moments(each, of_doubles) => add_to_moments(each, targets, ([values], *of_doubles), weights),
-            Accumulator::Comoments(..) | Accumulator::Earliest(_) | Accumulator::Latest(_) => {
+            Accumulator::ExactSum(each) => targets.for_each(|row, group| {
+                let value = Exact::from(to_double(words[row]));
+                let all = if weights.is_some() { value.times(&i128::from(weight(row)).into()) } else { value };
+                each.change(group, |it| it.add(&all));
+            }),
+            Accumulator::ExactMoments(each, of_doubles) => {
+                add_to_exact_moments(each, targets, ([values], *of_doubles), weights);
+            }
+            Accumulator::Comoments(..)
+            | Accumulator::ExactComoments(..)
+            | Accumulator::Earliest(_)
+            | Accumulator::Latest(_) => {
                 unreachable!("it takes pairs")
             }
             Accumulator::Funnels(_) | Accumulator::FirstRows(_) => unreachable!("it takes several values"),
@@ -303,6 +322,9 @@ impl AggregateState {
     pub fn add_pairs(&mut self, targets: Targets, pairs: [&Vector; 2], weights: Option<&[i64]>) {
         match &mut self.accumulator {
             Accumulator::Comoments(each, of_doubles) => add_to_moments(each, targets, (pairs, *of_doubles), weights),
+            Accumulator::ExactComoments(each, of_doubles) => {
+                add_to_exact_moments(each, targets, (pairs, *of_doubles), weights);
+            }
             Accumulator::Earliest(each) => add_to_picked(each, targets, pairs),
             Accumulator::Latest(each) => add_to_picked(each, targets, pairs),
             Accumulator::Funnels(it) => it.add(targets, pairs),
@@ -387,6 +409,8 @@ impl AggregateState {
             }
             Accumulator::Moments(each, _) => merge(each, targets, stored, |_| ()),
             Accumulator::Comoments(each, _) => merge(each, targets, stored, |_| ()),
+            Accumulator::ExactMoments(each, _) => exact::add_stored_moments(each, targets, stored),
+            Accumulator::ExactComoments(each, _) => exact::add_stored_moments(each, targets, stored),
             Accumulator::Earliest(each) => merge(each, targets, stored, |_| ()),
             Accumulator::Latest(each) => merge(each, targets, stored, |_| ()),
             _ => {
@@ -468,8 +492,15 @@ impl AggregateState {
                 let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);
                 groups.for_each(|group| out.push(estimate(group).map_or(Cell::Null, Cell::Word)));
             }
-            Accumulator::Moments(each, _) => finish_moments(each, function, groups, &mut out),
-            Accumulator::Comoments(each, _) => finish_moments(each, function, groups, &mut out),
+            Accumulator::Moments(each, _) => finish_moments(groups.map(|it| *each.get(it)), function, &mut out),
+            Accumulator::Comoments(each, _) => finish_moments(groups.map(|it| *each.get(it)), function, &mut out),
+            Accumulator::ExactSum(each) => groups.for_each(|group| out.push(double(group, each.get(group).round()))),
+            Accumulator::ExactMoments(each, _) => {
+                finish_moments(groups.map(|it| each.get(it).round()), function, &mut out)
+            }
+            Accumulator::ExactComoments(each, _) => {
+                finish_moments(groups.map(|it| each.get(it).round()), function, &mut out)
+            }
             Accumulator::Earliest(each) => finish_picked(each, groups, &mut out)?,
             Accumulator::Latest(each) => finish_picked(each, groups, &mut out)?,
             Accumulator::Funnels(it) => out.words.extend(groups.map(|group| it.steps_taken(group))),
