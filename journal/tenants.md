@@ -96,10 +96,37 @@ whether an expression gets a table of its results, and the pace at which the tab
 | Notice a long value when it is decoded | By then a batch is half added to the groups. Not built |
 | **Always measure the tenant's own values** | Chosen. A length needs no decoding, unless the value has more symbols than an eighth of the limit. A code that was measured costs one bit test a row |
 
+## Answers that do not depend on files
+
+Moving the cuts never ended the leak: a rewrite takes time, can fail, and helps only filters that name one tenant. So the answer itself no longer depends on them.
+
+| Option | Why or why not |
+|---|---|
+| Round a tenant's sums to fewer digits | Values that cancel, such as 1e16, 1 and -1e16, move the error into the first digit. Not built |
+| Compensated sums | They are nearer, but still depend on the order. Not built |
+| A fixed-point accumulator over all exponents | 272 bytes for each group. Not built |
+| **128 bits and an exponent, which grow into a big integer** | Chosen (`scan/src/sketch/exact.rs`). Variances keep exact sums of products, and are centred at the end |
+| Exact sums in summaries | It needs a new stored form, and old summaries would still leak. Not built: such scans read the rows instead, except in rolled-up days |
+
+Rows without an order are sorted by their values, time first, and a `LIMIT` keeps the least. Twin tables differed in all of 12 queries before, and in none after.
+
+## Traces that other promises need
+
+These were reasoned from the promises, and no change was tried.
+
+| Trace | Why it stays |
+|---|---|
+| `as_of.version` | Clients compare it with the version of an acknowledged change, and across brokers and users. It must pass each commit that may hold one of the user's rows, and the catalog does not know which do. A number that advances only with time would hide the count, but be another protocol |
+| `stale` | The waiting events have not been decoded, so nothing knows whose they are. Twin logs whose one waiting event is the user's or not look alike to a broker, and one of them must be reported |
+| `rows_gone` | Under a row filter it already names all time that may have been rolled up, with rows or without (`possibly_gone`) |
+| An unreadable file | Likewise: it may hold the user's rows, and an answer is never silently partial. A file whose bounds exclude the tenant is not read |
+| Time, by the number of hidden rows | A filter on any column must look at each row. Only files of its own spare a tenant that, and a tenant column gives those |
+| Tuning's choices | A layout that makes others' queries faster makes the same query of this user faster, which is what a guess measures. Writers must sort their files by it. `"tuning": "off"` ends both |
+
 ## What is left
 
 - Tenants get no estimates. A level could be chosen from their own rows, but the bounds go by the table's greatest values.
-- A summary's sums of doubles are made from all rows together, so their last digits depend on where blocks end.
+- A rolled-up day's sums of doubles were made from all rows together, so their last digits depend on where blocks end.
 - **One hidden value can change how a column is compressed,** and so a query's time: an id of another length turns a dictionary of ids into one of symbols. A list of exceptions would end that case, but not the class.
   One value also sets a block's bit width, whether doubles are scaled, and whether strings go into pages. Any encoding that is chosen from shared rows has such a step. What would end it is a fixed encoding, at
   [three times the bytes for ids](compression.md), or dictionaries and blocks for each tenant, which no other row filter can have. This was reasoned, not measured, and has not been checked independently.

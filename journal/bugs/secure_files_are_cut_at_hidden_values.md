@@ -13,7 +13,7 @@ fits in one file, and so cuts nothing. Dense days are sharded only if every row 
 **Fix.** A [tenant column](../tenants.md), which tuning finds from the script's grant. The files that one job or load had cut apart are rewritten together, and cut
 between tenants. The script now makes sure that the cuts come before the grant, and waits for that rewrite.
 
-**What stays.** Under a row filter that does not name one tenant, cuts from before the grant stay. So do those of a load or a rewrite whose time
+**What stays.** [Sums and the order of rows no longer show cuts](secure_cuts_show_until_the_rewrite.md), but [errors do](secure_cuts_show_in_exports_and_errors.md). Under a row filter that does not name one tenant, cuts from before the grant stay. So do those of a load or a rewrite whose time
 bucket has more rows than a file (`Split::cut`). Each tells of one place among the user's own values.
 
 - To undo them, rows must be dealt out afresh. A hash of the key or of the row's number still follows from the values, since the inputs are

@@ -33,7 +33,7 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    fn within(self, request_bytes: Option<usize>) -> usize {
+    pub fn within(self, request_bytes: Option<usize>) -> usize {
         self.most.min(self.uncounted + request_bytes.unwrap_or(0) / CONNECTIONS_IN_MEMORY / CONNECTION_BYTES)
     }
 }

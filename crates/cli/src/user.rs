@@ -89,7 +89,11 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
         Command::Token { user } => client.post_change(&["users", &user, "token"], &json!({})).await?,
         Command::Grant { user, table, rights, condition } => {
             let grant = json!({"table": table, "rights": rights, "where": condition});
-            client.post_change(&["users", &user, "grants"], &grant).await?
+            let reply = client.post_change(&["users", &user, "grants"], &grant).await?;
+            if table == "*" {
+                report_exceptions(&client, &user).await;
+            }
+            reply
         }
         Command::Revoke { user, table, inherit } => {
             client
@@ -118,6 +122,19 @@ pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {
         None => terminal::report(&format!("done, at version {}\n", reply["version"])),
     }
     Ok(())
+}
+
+/// Names the tables on which a grant on `*` does not hold. The grant has been made, so a failure to list them is none of the command.
+async fn report_exceptions(client: &Client, user: &str) {
+    let users = client.get(&["users"]).await.unwrap_or_default();
+    let grants = items(&users).filter(|it| it["name"] == user).flat_map(|it| items(&it["grants"]));
+    let tables: Vec<_> = grants.filter_map(|grant| grant["table"].as_str()).filter(|table| *table != "*").collect();
+    if !tables.is_empty() {
+        terminal::report(&format!(
+            "this does not hold for {}, and makes {user} no admin of the cluster, until `baton user revoke {user} TABLE --inherit`\n",
+            tables.join(", ")
+        ));
+    }
 }
 
 /// A URL as it is, or what the file holds.

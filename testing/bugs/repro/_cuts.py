@@ -4,6 +4,14 @@ from _secure import ADMIN, user
 from harness import DAY, Cluster, need, now_ms, promised, until
 
 
+def load_and_cut(cluster: Cluster, table: str, own: list[dict], hidden: list[dict]) -> None:
+    """Loads about 12,000 rows of one hour as small files, and waits until they have been cut along the sort key."""
+    for load in range(12):
+        cluster.load(table, (own + hidden)[load::12])
+    shards = f"SELECT COUNT(*) > 1 FROM sys.segments WHERE table_name = '{table}' AND origin = 'shard'"
+    need(until(lambda: cluster.rows(shards) == [[True]], 120), "the files were not cut")
+
+
 def compare_sums(awaits_rewrite: bool) -> None:
     with Cluster("--threads", "2", "--file-rows", "1000", token=ADMIN) as cluster:
         at, sums = (now_ms() // DAY - 10) * DAY, {}

@@ -9,6 +9,7 @@ import math
 import random
 import statistics
 
+from _cuts import load_and_cut
 from _secure import ADMIN, user
 from harness import DAY, Cluster, need, now_ms, promised, run, until
 
@@ -32,16 +33,16 @@ def main():
     draw, at = random.Random(1), (now_ms() // DAY - 10) * DAY
 
     def row(letter, secrecy):
-        time, x = at + draw.randrange(3_000_000), draw.random() * 10 ** draw.randrange(-9, 9)
+        time, x = at + draw.randrange(990), draw.random() * 10 ** draw.randrange(-9, 9)
         return {"__time": time, "secrecy": secrecy, "email": f"{letter}{draw.random()}", "n": draw.randrange(9), "x": x}
 
     own, tokens = [row(draw.choice("bcxy"), 0) for _ in range(600)], {}
     with Cluster("--threads", "2", "--file-rows", "1000", "--summary-rows", "300", token=ADMIN) as cluster:
-        for letter in "amz":
+        for letter in "am":
             table, columns = f"hidden_{letter}", {"secrecy": "long", "email": "string", "n": "long", "x": "double"}
-            summary = {"name": "sums", "by": ["secrecy", "n"], "aggregates": ["SUM(x)"]}
+            summary = {"by": ["secrecy", "n"], "aggregates": ["SUM(x)"]}
             cluster.create(table, columns, sort_by=["email"], summaries=[summary], tuning="off")
-            cluster.load(table, own + [row(letter, 9) for _ in range(3_000)])
+            load_and_cut(cluster, table, own, [row(letter, 9) for _ in range(11_280)])
             tokens[table] = user(cluster, table, table, ["read"], "secrecy < 5")
         need(until(lambda: cluster.call("/v1/status")[1]["settled"], 120, 0.5), "the cluster did not settle")
 

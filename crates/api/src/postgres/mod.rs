@@ -14,11 +14,12 @@ mod portal;
 mod runner;
 mod session;
 mod settings;
+mod shares;
 pub(crate) mod tokens;
 mod values;
 
 use crate::{ApiError, Code, Credential, Service, connections};
-use baton_types::{Env, SystemEnv};
+use baton_types::{Env, SystemEnv, in_flight};
 use link::Link;
 use pgwire::messages::{
     PgWireFrontendMessage as Front, SslNegotiationMetaMessage as Encryption,
@@ -27,6 +28,7 @@ use pgwire::messages::{
 use runner::{Client, Runner};
 use session::Session;
 use settings::Settings;
+use shares::{Counted, SessionShares};
 use std::{io, sync::Arc};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
@@ -43,11 +45,12 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 /// Serves PostgreSQL's clients. If `tls` is given, they must use it. Returns after `stop`, once the statements then
 /// running have been answered.
 pub async fn serve(listener: TcpListener, service: Arc<Service>, tls: Option<TlsAcceptor>, stop: CancellationToken) {
+    let shares = Arc::new(SessionShares::new(CAPACITY.within(in_flight::limit())));
     connections::accept(listener, CAPACITY, stop, |stream, place| {
-        let (service, tls) = (service.clone(), tls.clone());
+        let (service, shares, tls) = (service.clone(), shares.clone(), tls.clone());
         async move {
-            let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, tls));
-            if let Some(Ok(Ok(Some((session, link))))) = place.evicted.run_until_cancelled(opened).await {
+            let opened = tokio::time::timeout(connections::HANDSHAKE_TIMEOUT, handshake(stream, service, &shares, tls));
+            if let Some(Ok(Ok(Some((session, link, _counted))))) = place.evicted.run_until_cancelled(opened).await {
                 // A session has state, so it is never evicted.
                 place.set_idle(false);
                 _ = session.serve_messages(link, place.stop.clone()).await;
@@ -67,8 +70,9 @@ fn label(process: i32, secret: i32) -> String {
 async fn handshake(
     stream: TcpStream,
     service: Arc<Service>,
+    shares: &SessionShares,
     tls: Option<TlsAcceptor>,
-) -> io::Result<Option<(Session, Link)>> {
+) -> io::Result<Option<(Session, Link, Option<Counted<'_>>)>> {
     let (mut link, mut tls) = (Link::new(Box::new(stream)), tls);
     let startup = loop {
         match link.receive().await? {
@@ -94,19 +98,24 @@ async fn handshake(
     link.context.awaiting_frontend_startup = false;
     let admitted = match tls {
         Some(_) => Err(Code::Unauthenticated.because("this node needs TLS; connect with sslmode=require or stricter")),
-        None => admit(&mut link, &startup, service).await?,
+        None => admit(&mut link, &startup, service, shares).await?,
     };
     if let Err(refusal) = &admitted {
         link.fail(refusal, "FATAL")?;
     }
     link.flush().await?;
-    Ok(admitted.ok().map(|session| (session, link)))
+    Ok(admitted.ok().map(|(session, counted)| (session, link, counted)))
 }
 
 /// How long a login waits to learn that the cluster no longer has users, before it asks for a password.
 const OPEN_CLUSTER_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(250);
 
-async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io::Result<Result<Session, ApiError>> {
+async fn admit<'a>(
+    link: &mut Link,
+    startup: &Startup,
+    service: Arc<Service>,
+    shares: &'a SessionShares,
+) -> io::Result<Result<(Session, Option<Counted<'a>>), ApiError>> {
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
         link.send(NegotiateProtocolVersion::new(3 << 16, extensions))?;
@@ -126,6 +135,11 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
             return Ok(Err(refusal));
         }
     }
+    let quota = service.authenticator.identify(&credential, service.broker.newest()).map(|caller| caller.quota());
+    let counted = match quota.and_then(|quota| quota.map(|it| shares.take(it.account)).transpose()) {
+        Ok(counted) => counted,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
     let (process, secret) = (SystemEnv.random() as i32 & i32::MAX, SystemEnv.random() as i32);
     let settings = match Settings::at_start(&startup.parameters) {
         Ok(settings) => settings,
@@ -146,5 +160,5 @@ async fn admit(link: &mut Link, startup: &Startup, service: Arc<Service>) -> io:
     link.send(Authentication::Ok)?;
     link.send(BackendKeyData::new(process, SecretKey::I32(secret)))?;
     session.ready(link)?;
-    Ok(Ok(session))
+    Ok(Ok((session, counted)))
 }

@@ -1,16 +1,18 @@
 //! Where runs wait to be merged: in memory while a node's allowance lasts, and then on its disk.
 
 use crate::{ScanError, error::Result};
+use baton_types::cpu_usage::current_account;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
+    collections::BTreeMap,
     fs::File,
     io,
     ops::Range,
     os::{fd::AsRawFd, unix::fs::FileExt},
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -20,6 +22,8 @@ use std::{
 const DISK_RESERVE_BYTES: u64 = 1 << 30;
 /// A disk that has lost a run takes no others for this long, so that a group-by which starts again goes to another node.
 const DISTRUST_PERIOD: Duration = Duration::from_secs(60);
+/// One user's queries may take this much of the space, so that the others' do not fail as too large.
+const USER_DISK_PERCENT: u64 = 75;
 
 /// A directory for the runs that do not fit in memory. Its files have no names, so none outlives its query or its
 /// process.
@@ -34,15 +38,30 @@ pub struct Spill {
 pub(crate) struct Storage {
     memory: Arc<Allowance>,
     disk: Option<Arc<Disk>>,
+    /// Whose share of the disk the runs take. An admin has no such limit.
+    user: Option<u64>,
 }
 
 struct Disk {
     folder: PathBuf,
     space: Arc<Allowance>,
+    shares: Mutex<BTreeMap<u64, Weak<Allowance>>>,
     lost_a_run_at: Mutex<Option<Instant>>,
 }
 
 impl Disk {
+    fn space_for(&self, user: Option<u64>) -> Arc<Allowance> {
+        let Some(user) = user else { return self.space.clone() };
+        let mut shares = self.shares.lock();
+        shares.retain(|_, share| share.strong_count() > 0);
+        let share = shares.get(&user).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let limit = self.space.limit / 100 * USER_DISK_PERCENT;
+            Arc::new(Allowance { limit, used: AtomicU64::new(0), part_of: Some(self.space.clone()) })
+        });
+        shares.insert(user, Arc::downgrade(&share));
+        share
+    }
+
     fn note_loss(&self, why: impl ToString) -> ScanError {
         *self.lost_a_run_at.lock() = Some(Instant::now());
         ScanError::Disk(why.to_string())
@@ -52,25 +71,34 @@ impl Disk {
 struct Allowance {
     limit: u64,
     used: AtomicU64,
+    part_of: Option<Arc<Allowance>>,
 }
 
 /// Bytes of an allowance, which go back to it when this is dropped.
-struct Taken(Arc<Allowance>, u64);
+struct Taken {
+    from: Arc<Allowance>,
+    bytes: u64,
+    _from_whole: Option<Box<Taken>>,
+}
 
 impl Allowance {
     fn new(limit: u64) -> Arc<Self> {
-        Arc::new(Self { limit, used: AtomicU64::new(0) })
+        Arc::new(Self { limit, used: AtomicU64::new(0), part_of: None })
     }
 
     fn take(self: &Arc<Self>, bytes: u64) -> Option<Taken> {
         let fits = |used: u64| Some(used + bytes).filter(|used| *used <= self.limit);
-        self.used.fetch_update(Relaxed, Relaxed, fits).ok().map(|_| Taken(self.clone(), bytes))
+        let _from_whole = match &self.part_of {
+            Some(whole) => Some(Box::new(whole.take(bytes)?)),
+            None => None,
+        };
+        self.used.fetch_update(Relaxed, Relaxed, fits).ok().map(|_| Taken { from: self.clone(), bytes, _from_whole })
     }
 }
 
 impl Drop for Taken {
     fn drop(&mut self) {
-        self.0.used.fetch_sub(self.1, Relaxed);
+        self.from.used.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -109,9 +137,20 @@ pub fn free_bytes(file: &File) -> io::Result<u64> {
 impl Storage {
     pub fn new(memory_bytes: u64, spill: Option<Spill>) -> Arc<Self> {
         let disk = spill.map(|Spill { folder, bytes }| {
-            Arc::new(Disk { folder, space: Allowance::new(bytes), lost_a_run_at: Mutex::default() })
+            Arc::new(Disk {
+                folder,
+                space: Allowance::new(bytes),
+                shares: Mutex::default(),
+                lost_a_run_at: Mutex::default(),
+            })
         });
-        Arc::new(Self { memory: Allowance::new(memory_bytes), disk })
+        Arc::new(Self { memory: Allowance::new(memory_bytes), disk, user: None })
+    }
+
+    /// The same storage, within the share of the user for whom this thread works.
+    pub fn for_caller(self: &Arc<Self>) -> Arc<Self> {
+        let Some(account) = current_account() else { return self.clone() };
+        Arc::new(Self { memory: self.memory.clone(), disk: self.disk.clone(), user: Some(account.0) })
     }
 
     /// Whether a run of this size would stay in memory, unless another thread takes the room first.
@@ -121,7 +160,7 @@ impl Storage {
 
     /// Takes disk space from that for runs until the result is dropped, if there is so much.
     pub fn take_disk(&self, bytes: u64) -> Option<impl Send + use<>> {
-        self.disk.as_ref()?.space.take(bytes)
+        self.disk.as_ref()?.space_for(self.user).take(bytes)
     }
 
     /// Stores a run in memory if there is room, and otherwise appends it to `file`.
@@ -135,7 +174,7 @@ impl Storage {
             ScanError::TooLarge(format!("the query's groups fill a node's memory and its --spill-disk; {advice}"))
         };
         let disk = self.disk.clone().ok_or_else(full)?;
-        let _taken = disk.space.take(length).ok_or_else(full)?;
+        let _taken = disk.space_for(self.user).take(length).ok_or_else(full)?;
         if disk.lost_a_run_at.lock().is_some_and(|at| at.elapsed() < DISTRUST_PERIOD) {
             return Err(ScanError::Disk("it has just lost some".into()));
         }

@@ -193,7 +193,7 @@ impl Pool {
 
     /// Counts what others spill against the same limit as runs, until the result is dropped. `None` if it does not fit.
     pub fn take_disk(&self, bytes: u64) -> Option<impl Send + use<>> {
-        self.0.as_ref()?.storage.take_disk(bytes)
+        self.0.as_ref()?.storage.for_caller().take_disk(bytes)
     }
 
     /// Like [`Self::new`]. Without a place to spill to, a partitioned scan whose runs do not fit in memory is too
@@ -311,7 +311,7 @@ impl Pool {
         let sizes = (threads.step(limits), threads.table_bytes());
         let account = Account::new(&threads.memory, 0);
         let _awaited = account.awaited();
-        let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.clone(), Some(account));
+        let (job, outcome) = ReduceJob::new(reduction, limits, sizes, threads.storage.for_caller(), Some(account));
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
@@ -323,7 +323,7 @@ impl Pool {
 
     /// For the slices that other nodes send of their runs.
     pub fn run_copier(&self) -> RunCopier {
-        let storage = self.0.as_ref().map_or_else(unbounded_storage, |threads| threads.storage.clone());
+        let storage = self.0.as_ref().map_or_else(unbounded_storage, |threads| threads.storage.for_caller());
         RunCopier(RunWriter::new(storage, 0))
     }
 
@@ -431,7 +431,7 @@ impl Pool {
             limits,
             step,
             table_bytes: threads.table_bytes(),
-            storage: threads.storage.clone(),
+            storage: threads.storage.for_caller(),
             lanes,
         };
         let (job, outcome) = Job::new(plan, stats, account, disk, permit);

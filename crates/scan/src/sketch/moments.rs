@@ -210,7 +210,7 @@ impl<const N: usize> ExactMoments<N> {
 
     /// Those of the same rows with `by` added to each.
     fn shifted(&self, by: [f64; N]) -> Self {
-        let (by, mut shifted) = (by.map(Exact::from), self.clone());
+        let (by, mut shifted) = (by.map(Exact::from), Self { count: 0, ..self.clone() });
         for (i, j) in (0..N * N).map(|it| (it / N, it % N)) {
             shifted.products[i][j].add(&by[i].times(&self.sums[j]));
             shifted.products[i][j].add(&by[j].times(&self.sums[i]));
