@@ -12,8 +12,8 @@ from _access_kit import ADMIN, KEY, SMALL, grant, new_user, ok
 from harness import Cluster, need, now_ms, promised, run, until
 
 LIFE = 10
-# Its rows are more than the sockets hold, so the export waits for its client.
-LARGE = "SELECT note, REPEAT('x', 1000) || n FROM events"
+# Both exports wait for their client. The second has far more than the frames that a broker may have queued.
+EXPORTS = [{"query": f"SELECT note, REPEAT('x', {length}) || n FROM events"} for length in (1_000, 20_000)]
 
 
 def main():
@@ -25,8 +25,8 @@ def main():
         expires = int(time.time()) + LIFE
         token = KEY.token("portal", "ann", exp=expires)
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-        request = urllib.request.Request(f"{cluster.url}/v1/export", json.dumps({"query": LARGE}).encode(), headers)
-        first, second = (urllib.request.urlopen(request) for _ in range(2))
+        requests = [urllib.request.Request(f"{cluster.url}/v1/export", json.dumps(it).encode(), headers) for it in EXPORTS]
+        first, second = map(urllib.request.urlopen, requests)
         result = "/v1/queries/{id}/result".format(**ok(cluster.call("/v1/queries", {"query": "SELECT 1"}, token), "a query"))
         need(until(lambda: cluster.sql("SELECT 1", token)[0] == 401, 60, 0.5), "the token did not expire")
         cluster.load("events", [{"__time": now_ms(), "n": 0, "note": "afterwards"}])
