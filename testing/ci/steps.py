@@ -13,6 +13,7 @@ DEBUG_TESTS = "cargo test --locked --workspace --no-fail-fast --exclude=baton{,-
 SIMULATED = "simulated::"
 QUERIES = "scripts/python scripts/check-queries target/release/baton"
 AUDIT = "testing/audit/run"
+TOGETHER = "--short --seconds 1 --rate 100 --pace 5 --partitions 4 --ingesters 3 --kafka --together 1 --without single_faults,swap_disks"
 BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
 # The oldest release whose nodes run beside this build.
 V0_3_1 = "scripts/released-binary 0cc2578"
@@ -55,6 +56,7 @@ STEPS = [
     Step("audit-disks", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --disk-faults 7 --rot 2"),
     Step("audit-episodes", 4, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --relational 1 --prepared 1 --files 1 --replays 2 --users 1"),
     Step("console", 4, ["kafka", "python", "console-lints"], "npm --prefix console test"),
+    Step("audit-together", 4, [*BUILT, "kafka"], f"{AUDIT} {TOGETHER}"),
     Step("audit-drills", 4, BUILT, f"{AUDIT} --drills --short"),
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
     Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
@@ -62,6 +64,7 @@ STEPS = [
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
     Step("queries-names", 2, BUILT, f"{QUERIES} --families names --queries 600"),
     Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),
+    Step("queries-postgresql", 2, BUILT, f"{QUERIES} --families names,relational --postgresql --routed-every 5 --queries 300"),
     Step("queries-aggregates", 2, BUILT, f"{QUERIES} --families aggregates,nested --queries 600"),
     Step("audit-retention", 2, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --retention 4"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),

@@ -439,8 +439,11 @@ impl Session {
         let is_inferred_again = may_change && inference.as_ref().is_some_and(is_outdated);
         if types.len() < bind.parameters.len() || types.contains(&None) || is_inferred_again {
             // The client is not told what is found now, so what it was told before stays.
-            let told = (promised.clone(), quantities.clone());
+            let mut told = (promised.clone(), quantities.clone());
             let mut resolved = self.resolve(name, may_change).await?;
+            // In text, a whole number is written alike for both types.
+            let is_text = |place: &&usize| may_change && !values::is_binary(&bind.parameter_format_codes, **place);
+            told.1.extend(resolved.quantities.iter().filter(is_text));
             (resolved.promised, resolved.quantities) = told;
             self.keep(name.clone(), resolved)?;
         }
