@@ -6,7 +6,6 @@ Cause: nothing outside the lost catalog had the table's former files, or the off
 Right: repeating the logged changes, as the guide says, gives the rows that there were.
 Needs the Python package confluent-kafka.
 """
-import json
 import re
 from pathlib import Path
 
