@@ -119,14 +119,22 @@ pub struct Dialect {
     /// The engine sets this for a query that needs rolled-up days which have no other.
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub reads_summaries_of_0_4: bool,
+    /// Whether casts of rows' values to a `DECIMAL` only round, as in a summary whose condition has one. The engine sets this too.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub has_unchecked_decimals: bool,
     /// Whether an `INSERT` stores the result. See [`typing::stored`].
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub is_inserted: bool,
 }
 
 impl Dialect {
-    pub const BATON: Self =
-        Self { is_druids: false, is_summary: false, reads_summaries_of_0_4: false, is_inserted: false };
+    pub const BATON: Self = Self {
+        is_druids: false,
+        is_summary: false,
+        reads_summaries_of_0_4: false,
+        has_unchecked_decimals: false,
+        is_inserted: false,
+    };
     pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
 }
 

@@ -156,8 +156,12 @@ impl Engine {
         let Err(QueryError::RowsGone(missing)) = result else { return result };
         // A summary is compiled with its literals known, by which the planner may simplify what a cached plan leaves as it is.
         let uncached = Options { plan_cache: false, ..options };
-        let dialect = crate::Dialect { reads_summaries_of_0_4: true, ..options.dialect };
-        for options in options.plan_cache.then_some(uncached).into_iter().chain([Options { dialect, ..uncached }]) {
+        let unchecked = crate::Dialect { has_unchecked_decimals: true, ..options.dialect };
+        let unchecked = (snapshot.format() >= baton_types::Format::V0_4_1).then_some(unchecked);
+        let of_0_4 = crate::Dialect { reads_summaries_of_0_4: true, ..options.dialect };
+        let in_other_dialects = unchecked.into_iter().chain([of_0_4]).map(|dialect| Options { dialect, ..uncached });
+        let attempts: Vec<_> = options.plan_cache.then_some(uncached).into_iter().chain(in_other_dialects).collect();
+        for options in attempts {
             match Box::pin(self.run_once(sql, parameters, options, snapshot.clone())).await {
                 Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}
                 found => return found,

@@ -73,6 +73,8 @@ struct Piece {
     regex: Regex,
     cache: RefCell<Box<Cache>>,
     is_lazy: bool,
+    /// No match is longer.
+    most_bytes: usize,
 }
 
 /// How a stretch of a pattern divides the text that it has matched.
@@ -103,7 +105,7 @@ impl PostgresMatch {
         self.whole.heap_bytes() + self.part.heap_bytes()
     }
 
-    /// Sets the ends of all groups for the match that starts at this byte, where there must be one.
+    /// Sets the ends of as many groups as `slots` holds, for the match that starts at this byte, where there must be one.
     pub fn choose(&self, text: &str, start: usize, slots: &mut [Option<NonMaxUsize>]) -> Result<()> {
         let mut end =
             self.whole.search(Input::new(text).range(start..).earliest(self.whole.is_lazy))?.ok_or_else(lost)?;
@@ -136,7 +138,7 @@ impl Piece {
 
     /// The end of the longest match that starts with `range`, and lies in it.
     fn longest(&self, text: &str, range: Range<usize>) -> Result<Option<usize>> {
-        self.search(Input::new(text).range(range))
+        self.search(Input::new(text).range(range.start..range.start + range.len().min(self.most_bytes)))
     }
 
     fn matches(&self, text: &str, range: Range<usize>) -> Result<bool> {
@@ -157,8 +159,25 @@ impl Piece {
         Ok(None)
     }
 
+    /// Where its last round starts, if `range` is used up when each round takes all that it can.
+    fn last_greedy_round(&self, text: &str, Range { mut start, end }: Range<usize>) -> Result<Option<usize>> {
+        while let Some(place) = self.longest(text, start..end)?.filter(|place| *place > start) {
+            if place == end {
+                return Ok(Some(start));
+            }
+            start = place;
+        }
+        Ok(None)
+    }
+
     /// Where its last round starts, if at most `most` rounds that are not empty make up `range`.
     fn last_round(&self, rounds: &Self, most: usize, text: &str, Range { start, end }: Range<usize>) -> Result<usize> {
+        if most == usize::MAX
+            && !self.is_lazy
+            && let Some(last) = self.last_greedy_round(text, start..end)?
+        {
+            return Ok(last);
+        }
         // The start of each round, and the ends that it has not tried. Without a limit, no round needs to try another.
         let mut open = vec![(start, start + 1..end + 1)];
         while let Some((start, places)) = open.pop() {
@@ -189,10 +208,23 @@ impl Part {
         }
     }
 
+    /// Whether it sets any of the first `count` groups, of which the whole match is one.
+    fn sets_any_of(&self, count: usize) -> bool {
+        let of = |(_, part): &(Piece, Self)| part.sets_any_of(count);
+        match self {
+            Self::WithoutGroups => false,
+            Self::Group(number, _) => *number < count,
+            Self::Choice(choices) => choices.iter().any(of),
+            Self::Sequence(both) => both.iter().any(of),
+            Self::Repetition { round, .. } => of(round),
+        }
+    }
+
     fn divide(&self, text: &str, range: Range<usize>, slots: &mut [Option<NonMaxUsize>]) -> Result<()> {
         let Range { start, end } = range;
         match self {
             Self::WithoutGroups => Ok(()),
+            _ if !self.sets_any_of(slots.len() / 2) => Ok(()),
             Self::Group(number, inside) => {
                 slots.iter_mut().skip(2 * number).zip([start, end]).for_each(|(slot, at)| *slot = NonMaxUsize::new(at));
                 inside.divide(text, range, slots)
@@ -286,12 +318,13 @@ impl<'a> Compiler<'a> {
         let config = config.nfa_size_limit(Some(MAX_PROGRAM_BYTES)).hybrid_cache_capacity(CACHE_BYTES);
         self.pieces += 1;
         let wide = regex_syntax::parse(&pattern).map_err(|it| invalid(it.to_string()))?;
+        let most_bytes = wide.properties().maximum_len().unwrap_or(usize::MAX);
         let narrow = self.alphabet.map(|it| it.narrow(&wide));
         match Regex::builder().configure(config).build_from_hir(&narrow.unwrap_or(wide)) {
             Ok(regex) if self.pieces <= MAX_PIECES && self.bytes <= MAX_PROGRAM_BYTES => {
                 self.bytes += regex.memory_usage();
                 spend(COMPILE_STEPS)?;
-                Ok(Piece { cache: RefCell::new(regex.create_cache().into()), regex, is_lazy })
+                Ok(Piece { cache: RefCell::new(regex.create_cache().into()), regex, is_lazy, most_bytes })
             }
             _ => Err(invalid("the regular expression has too many groups; write (?:...) for those that are not read")),
         }

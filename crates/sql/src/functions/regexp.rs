@@ -256,11 +256,14 @@ impl Compiled {
         self.alphabet.as_ref().filter(|_| !text.is_ascii()).map_or(text.into(), |it| it.spell(text).into())
     }
 
-    /// Sets its `groups` to those of the first match at or after the byte `from`.
-    fn find_groups(&mut self, text: &str, from: usize) -> Result<()> {
+    /// Sets its `groups` to those of the first match at or after the byte `from`. Those after `last_read` may be wrong.
+    fn find_groups(&mut self, text: &str, from: usize, last_read: usize) -> Result<()> {
         self.find_as_java(text, from);
         match (&self.postgres, self.groups.get_match()) {
-            (Some(postgres), Some(found)) => postgres.choose(text, found.start(), self.groups.slots_mut()),
+            (Some(postgres), Some(found)) => {
+                let count = self.groups.group_len().min(last_read.saturating_add(1));
+                postgres.choose(text, found.start(), &mut self.groups.slots_mut()[..2 * count])
+            }
             _ => Ok(()),
         }
     }
@@ -326,8 +329,9 @@ fn extract(call: &Call, rules: Rules) -> Result<Value> {
     with_pattern(call, rules, |compiled| {
         let text = call.text(0);
         compiled.spend(text.len())?;
-        compiled.find_groups(&compiled.spell(text), 0)?;
-        let group = usize::try_from(call.long(2)).ok().filter(|&group| group < compiled.groups.group_len());
+        let group = usize::try_from(call.long(2)).ok();
+        compiled.find_groups(&compiled.spell(text), 0, group.unwrap_or(0))?;
+        let group = group.filter(|&group| group < compiled.groups.group_len());
         let span = group.and_then(|group| compiled.groups.get_group(group));
         Ok(span.map_or(Value::Null, |span| Value::String(text[span.range()].into())))
     })
@@ -339,10 +343,13 @@ fn replace(call: &Call, rules: Rules, reads_on: bool) -> Result<Value> {
         let (text, replacement) = (call.text(0), call.text(2));
         let (mut result, mut copied, mut from) = (String::new(), 0, 0);
         let searched = compiled.spell(text);
+        let read =
+            |rest: &str| rest.get(..1).and_then(|it| it.parse().ok()).filter(|_| !reads_on).unwrap_or(usize::MAX);
+        let last_read = replacement.split('$').skip(1).map(read).max().unwrap_or(0);
         while from <= text.len() {
             // Finding the next match may read all the rest of the text.
             compiled.spend(text.len() - copied)?;
-            compiled.find_groups(&searched, from)?;
+            compiled.find_groups(&searched, from, last_read)?;
             let Some(found) = compiled.groups.get_match() else { break };
             // As in Java and PostgreSQL, an empty match may follow one that is not empty.
             let next_character = text[found.end()..].chars().next().map_or(1, char::len_utf8);

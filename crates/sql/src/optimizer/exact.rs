@@ -73,17 +73,30 @@ pub fn expressions(plan: LogicalPlan, calendar: Calendar) -> Result<LogicalPlan>
     plan.transform_up_with_subqueries(node).data()
 }
 
-/// Makes each cast to a `DECIMAL` in a condition only round, since a stored condition must not fail. It runs after [`expressions`].
+/// Whether a condition of the plan checks that a number fits a `DECIMAL`.
+pub fn filters_by_decimal(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| match node {
+        LogicalPlan::Filter(it) => it.predicate.exists(|term| Ok(arguments_of(term, FIT_DECIMAL).is_some())),
+        _ => Ok(false),
+    })
+}
+
+/// Makes each cast to a `DECIMAL` only round, since a stored condition must not fail. Those above an aggregate keep their check.
+/// It runs after [`expressions`].
 pub fn with_unchecked_decimals(plan: LogicalPlan) -> Result<LogicalPlan> {
     let unchecked = |term: Expr| {
         let checked = arguments_of(&term, canonical::NAME).and_then(|it| arguments_of(it.first()?, FIT_DECIMAL));
         Ok(checked.map(|it| it[0].clone()).map_or(Transformed::no(term), Transformed::yes))
     };
-    let node = |node: LogicalPlan| match node {
-        LogicalPlan::Filter(_) => node.map_expressions(|condition| condition.transform_up(unchecked)),
-        _ => Ok(Transformed::no(node)),
+    let node = |node: LogicalPlan| {
+        let is_aggregate = |it: &LogicalPlan| Ok(matches!(it, LogicalPlan::Aggregate(_)));
+        let reads_groups = node.inputs().iter().any(|input| input.exists(is_aggregate).unwrap_or(true));
+        if reads_groups {
+            return Ok(Transformed::no(node));
+        }
+        map_keeping_names(node, &mut |expr| expr.transform_up(unchecked))
     };
-    plan.transform_up(node).data()
+    plan.transform_up_with_subqueries(node).data()
 }
 
 struct Rewriter<'a> {

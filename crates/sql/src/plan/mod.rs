@@ -479,7 +479,9 @@ impl Planner {
         let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
         let schema = result_schema(plan.schema(), kinds);
         let plan = exact::expressions(plan, calendar)?;
-        Ok((if dialect.is_summary { exact::with_unchecked_decimals(plan)? } else { plan }, schema))
+        // A summary checks all its decimals or none, so that one plan of a query can match all its parts.
+        let is_unchecked = dialect.has_unchecked_decimals || dialect.is_summary && exact::filters_by_decimal(&plan)?;
+        Ok((if is_unchecked { exact::with_unchecked_decimals(plan)? } else { plan }, schema))
     }
 
     fn context(&self) -> OptimizerContext {

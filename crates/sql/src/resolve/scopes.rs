@@ -92,7 +92,7 @@ impl Scopes {
 }
 
 /// A `PIVOT` or an `UNPIVOT` without an alias has the name of the relation before it.
-fn written_name(relation: &TableFactor) -> Option<&Ident> {
+pub fn written_name(relation: &TableFactor) -> Option<&Ident> {
     match relation {
         TableFactor::Table { alias: Some(alias), .. }
         | TableFactor::Derived { alias: Some(alias), .. }
