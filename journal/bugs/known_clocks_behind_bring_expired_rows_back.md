@@ -15,7 +15,7 @@ do return if the producers' clocks go back too, by more than the retention or an
 built, since it would end the undo period on the word of a clock that is in doubt.
 
 In the same code, the slow hand gained 1% for as long as clocks stayed ahead, and so deleted early after 100 undo periods. It now gains only on a wall clock that is
-less than one undo period ahead (`gaining_within`).
+less than one undo period ahead (`gaining_within`). Its first second of gain is free of that bound (`has_hardly_gained`).
 
 **Test.** The script of this name, and `clocks_that_stay_ahead_gain_no_more_than_the_undo_period`.
 

@@ -156,6 +156,12 @@ impl PacedClock {
         Self { irreversible: self.irreversible.min(unhurried), ..self }
     }
 
+    /// Whether the slow hand has gained less than a second on measured time since the last start. The wall clock is not
+    /// known that exactly, so such a gain needs no bound.
+    pub fn has_hardly_gained(self) -> bool {
+        (0..SECOND).contains(&self.irreversible.saturating_sub(self.started_at.saturating_add(self.measured)))
+    }
+
     /// The time that has passed since the last start by measurement alone, whatever the wall clock has read since.
     pub(crate) fn measured_time(self) -> Range<Millis> {
         self.started_at..self.started_at.saturating_add(self.measured).min(self.irreversible)

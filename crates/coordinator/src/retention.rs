@@ -199,7 +199,8 @@ impl Timers {
             let judged = |clock| judged_by_new_rows(clock, table, running.version);
             let before = judged(running.current);
             let advanced = before.advanced_with(evidence, elapsed.as_millis() as Millis, wall);
-            let advanced = judged(advanced.gaining_within(undo.as_millis() as Millis, before));
+            let bounded = advanced.gaining_within(undo.as_millis() as Millis, before);
+            let advanced = judged(if advanced.has_hardly_gained() { advanced } else { bounded });
             // A clock that has never ticked can be restarted with the very same readings.
             let may_be_restarted = committed.measured() == 0 && table.declared_at != running.declared_at;
             // The time during which our own last tick was being committed counts too.

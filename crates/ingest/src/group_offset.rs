@@ -26,7 +26,7 @@ pub async fn commit(log: &dyn Log, state: &PartitionState, end: Offset) -> Optio
     }
     let (stream, partition) = Stream::of_partition(state.table, &spec, state.partition, &tail);
     let patience = if tail.saved == Offset(0) { FIRST_PATIENCE } else { PATIENCE };
-    log.commit_offset(&stream, partition, state.table, tail.log_offset(end), patience).await
+    log.commit_offset(&stream, partition, state.table, tail.epoch, tail.log_offset(end), patience).await
 }
 
 impl Stopper<'_> {
@@ -65,6 +65,11 @@ impl Stopper<'_> {
     /// The records for which neither the tail's committed offset nor their digests vouch.
     async fn in_doubt(&self, tail: &Tail) -> Result<Option<Change>, LogError> {
         let Some(GroupOffset { group, offset }) = tail.group_offset else { return Ok(None) };
+        let spec = self.state.held.borrow().spec.clone();
+        // Nobody keeps the offset in a topic that the table has left from expiring.
+        if !tail.log_partition(&spec, self.state.partition).is_read_by(&spec) {
+            return Ok(None);
+        }
         let (log, (stream, partition), place) = (&self.source.log, self.stream(tail), self.saved(tail));
         let left = log.committed_offset(&stream, partition, group).await?.unwrap_or_default();
         if left >= offset {

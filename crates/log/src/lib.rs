@@ -14,7 +14,7 @@ pub use logs::Logs;
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, Digest, GroupOffset, Landmarks, LogIdentity, LogPartition, NewRun, Tail};
 use baton_types::{
-    Credentials, Millis, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope,
+    Credentials, Epoch, Millis, Offset, Offsets, Partition, Source, Start, TableId, TableSpec, shaping::Envelope,
 };
 use baton_wire::{AppendSender, LogContents, ReleaseLogLater, RoutedReply};
 use bytes::Bytes;
@@ -275,11 +275,13 @@ pub trait Log: Send + Sync + 'static {
 
     /// Commits a table's `offset` to a consumer group that only this process writes. `None` if Kafka has not taken it within
     /// `patience`, and at once if it did not the last time. The group changes when Kafka may have lost one of its offsets.
+    /// The offset goes back only in a later `epoch` of the table's partition, as after a skip.
     async fn commit_offset(
         &self,
         _stream: &Stream,
         _partition: Partition,
         _table: TableId,
+        _epoch: Epoch,
         _offset: Offset,
         _patience: Duration,
     ) -> Option<GroupOffset> {

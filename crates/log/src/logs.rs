@@ -6,7 +6,7 @@ use crate::{
 };
 use async_trait::async_trait;
 use baton_catalog::{Digest, GroupOffset, LogIdentity};
-use baton_types::{Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
+use baton_types::{Epoch, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
 use baton_wire::{LogContents, ReleaseLogLater, RoutedReply, Transport};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -116,11 +116,12 @@ impl Log for Logs {
         stream: &Stream,
         partition: Partition,
         table: TableId,
+        epoch: Epoch,
         offset: Offset,
         patience: Duration,
     ) -> Option<GroupOffset> {
         let Stream::Kafka(topic) = stream else { return None };
-        self.kafka.commit_offset(topic, partition, table, offset, patience).await
+        self.kafka.commit_offset(topic, partition, table, epoch, offset, patience).await
     }
 
     async fn committed_offset(

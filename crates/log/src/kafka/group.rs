@@ -9,7 +9,7 @@ use super::{
     cluster::{TIMEOUT, run_blocking},
 };
 use baton_catalog::GroupOffset;
-use baton_types::{Env, Offset, Partition, SystemEnv, TableId};
+use baton_types::{Env, Epoch, Offset, Partition, SystemEnv, TableId};
 use parking_lot::Mutex;
 use rdkafka::{
     TopicPartitionList,
@@ -47,6 +47,7 @@ type GroupOffsets = BTreeMap<TopicPartition, Offset>;
 struct Request {
     table: TableId,
     partition: TopicPartition,
+    epoch: Epoch,
     offset: Offset,
     done: oneshot::Sender<GroupOffset>,
 }
@@ -74,6 +75,7 @@ impl Groups {
         &self,
         table: TableId,
         partition: TopicPartition,
+        epoch: Epoch,
         offset: Offset,
         patience: Duration,
     ) -> Option<GroupOffset> {
@@ -84,7 +86,7 @@ impl Groups {
             requests
         });
         let (done, committed) = oneshot::channel();
-        requests.send(Request { table, partition, offset, done }).ok()?;
+        requests.send(Request { table, partition, epoch, offset, done }).ok()?;
         if self.is_failing.load(Relaxed) {
             return None;
         }
@@ -124,7 +126,14 @@ struct Writer {
     /// How many connections the client had made when the group was last seen to have all of that.
     checked_at: Option<u64>,
     /// Tables on one topic share its offsets, so the highest of theirs is committed.
-    wanted: BTreeMap<TopicPartition, BTreeMap<TableId, (Offset, Instant)>>,
+    wanted: BTreeMap<TopicPartition, BTreeMap<TableId, Wanted>>,
+}
+
+/// The highest offset that a table has asked for in its latest epoch. A checkpoint may yet bring it into the catalog.
+struct Wanted {
+    epoch: Epoch,
+    offset: Offset,
+    asked_at: Instant,
 }
 
 impl Writer {
@@ -175,9 +184,11 @@ impl Writer {
     fn offsets_for(&mut self, requests: &[Request]) -> GroupOffsets {
         let highest = |request: &Request| {
             let tables = self.wanted.entry(request.partition.clone()).or_default();
-            tables.retain(|_, (_, asked)| asked.elapsed() < FORGET_TABLE_AFTER);
-            tables.insert(request.table, (request.offset, Instant::now()));
-            (request.partition.clone(), tables.values().map(|(offset, _)| *offset).fold(request.offset, Offset::max))
+            tables.retain(|_, it| it.asked_at.elapsed() < FORGET_TABLE_AFTER);
+            let asked = (request.epoch, request.offset);
+            let (epoch, offset) = tables.get(&request.table).map_or(asked, |it| asked.max((it.epoch, it.offset)));
+            tables.insert(request.table, Wanted { epoch, offset, asked_at: Instant::now() });
+            (request.partition.clone(), tables.values().map(|it| it.offset).fold(request.offset, Offset::max))
         };
         requests.iter().map(highest).collect()
     }

@@ -31,7 +31,7 @@ mod watermarks;
 
 use crate::{FoundLandmarks, KafkaTopic, LogError, Place, Reader};
 use baton_catalog::{Digest, GroupOffset, LogIdentity};
-use baton_types::{Budget, Credentials, Offset, Offsets, Partition, Start, TableId};
+use baton_types::{Budget, Credentials, Epoch, Offset, Offsets, Partition, Start, TableId};
 use client::Connector;
 use cluster::Cluster;
 use parking_lot::Mutex;
@@ -155,10 +155,11 @@ impl Topics {
         topic: &KafkaTopic,
         partition: Partition,
         table: TableId,
+        epoch: Epoch,
         offset: Offset,
         patience: Duration,
     ) -> Option<GroupOffset> {
-        self.get(topic).cluster.groups.commit(table, (topic.name.clone(), partition), offset, patience).await
+        self.get(topic).cluster.groups.commit(table, (topic.name.clone(), partition), epoch, offset, patience).await
     }
 
     pub async fn committed_offset(
