@@ -12,7 +12,10 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         matches!(
             op,
             Op::CreateTable(_)
-                | Op::Table(_, FinishLoad { .. } | Delete { .. } | Forget { .. } | UpdateIfUnchanged { .. })
+                | Op::Table(
+                    _,
+                    FinishLoad { .. } | Delete { .. } | Forget { .. } | Rollback(_) | UpdateIfUnchanged { .. }
+                )
         )
     };
     if !draft.ops().iter().any(is_change) {
@@ -39,6 +42,7 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
                 None => ("load", &*saved, None),
             },
             Delete { .. } | Forget { .. } => ("deletion", &*saved, None),
+            Rollback(_) => ("rollback", &*saved, None),
             UpdateIfUnchanged { spec, .. } if *spec != table.spec => ("update", &*saved, Some(spec)),
             _ => continue,
         };

@@ -145,7 +145,7 @@ fn tables_that_pyiceberg_wrote_load_with_the_rows_that_it_reads() {
 
 #[test]
 fn generated_queries_give_the_answers_of_duckdb() {
-    let mut python = Command::new(install::python("duckdb", "duckdb==2.0.1\n"));
+    let mut python = Command::new(install::python("duckdb", "duckdb==2.0.1\npsycopg[binary]==3.3.9\n"));
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-queries");
     // The family `joins` has a step of its own in CI.
     run(python.args([
