@@ -8,6 +8,7 @@ values in another partition had ruled that out.
 **Cause.** The topic's findings could only make a deletion wait, since a rebuild does not have them.
 
 **Fix.** A partition without values that cannot tell by itself takes them for its own. Its checkpoint keeps them, as it keeps those of a first value.
+It still waits if the key is also plain text that names another row, since someone may have typed it.
 
 **Test.** The script of this name.
 

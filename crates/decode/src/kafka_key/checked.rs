@@ -143,9 +143,14 @@ impl Checked {
     fn reading_of(&mut self, record: &Record, read: impl Fn(KeyReading) -> ReadKey) -> Result<KeyReading> {
         kafka_key(record).ok_or_else(|| Rejection::new("the record has neither a value nor a key"))?;
         let KeysShown { mut findings, of_topic, .. } = self.evidence.last;
+        // A key that was typed by hand may mean another row than it would in the producers' format.
+        let may_be_typed = |theirs: KeyReading| {
+            let differs = |ours: ReadKey| ours.is_plain && ours.key.is_some() && ours.key != read(theirs).key;
+            theirs.format != KeyFormat::Text && KeyReading::all().map(&read).any(differs)
+        };
         // A partition that cannot tell by itself begins with the topic's findings. Its checkpoint keeps them for a rebuild.
         if findings.is_none()
-            && of_topic.fit_all.is_some_and(|it| !it.is_empty())
+            && of_topic.fit_all.is_some_and(|all| all.iter().any(|it| !may_be_typed(it)))
             && self.declared.choose(None, &read).is_err()
         {
             findings = Some(of_topic);

@@ -1,6 +1,6 @@
 //! What a table file leaves open about its records, and the table's own past has settled.
 
-use super::{DeclaredColumn, Decoding, Origin, PathStep, parse_path};
+use super::{DeclaredColumn, Decoding};
 use crate::{ColumnType, TableSpec};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,10 +38,7 @@ impl TableSpec {
             conventions.exact_times = self.identifying_times();
         }
         let Some(before) = before else { return conventions };
-        conventions.exact_names = match before.decoding < Decoding::V0_4 {
-            true => before.names_read(),
-            false => before.conventions.exact_names.clone(),
-        };
+        conventions.exact_names.clone_from(&before.conventions.exact_names);
         for column in before.columns.declared() {
             // SQL is written for the unit of one field.
             let is_only_stored = |it: &DeclaredColumn| it.stored && it.sql.is_none();
@@ -64,14 +61,5 @@ impl TableSpec {
     /// The `version`, if it is a timestamp.
     pub fn timestamp_version(&self) -> Option<&DeclaredColumn> {
         self.columns.owner_of(self.version.as_ref()?).filter(|it| it.kind == ColumnType::Timestamp)
-    }
-
-    /// The names on all paths into a record.
-    fn names_read(&self) -> BTreeSet<String> {
-        let path_of = |column| if let Ok(Origin::Value(path)) = self.origin_of(column) { Some(path) } else { None };
-        let arrays =
-            self.source.explode.iter().chain(&self.source.key_value_lists).filter_map(|it| parse_path(it).ok());
-        let steps = self.columns.declared().iter().filter_map(path_of).chain(arrays).flatten();
-        steps.filter_map(|step| if let PathStep::Member(name) = step { Some(name) } else { None }).collect()
     }
 }
