@@ -8,7 +8,7 @@
 
 **Fix.** A leader that has measured 1.25 times `within` and `--pack-lifetime` without a record commits `IdChange::Expire`, if the built-in
 log has nothing unread or the topic is no longer read. Moving the time by a wall clock was turned down, since a leap would empty the window.
-For a topic that is read, see `keys_quiet_topic_keeps_ids`.
+For a topic that is read it stays open: see `keys_quiet_partition_lets_delayed_repeat_through`.
 
 **Test.** The script of this name. The simulation checks that no such commit is early.
 

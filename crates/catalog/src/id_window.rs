@@ -42,12 +42,6 @@ pub struct IdWindow {
     /// The numbers of the ids that it has inherited, in order.
     #[serde(with = "Since0_4_1")]
     inherited: Vec<Range<u64>>,
-    /// In Kafka: the ids below this number may be of rows that have been deleted.
-    #[serde(with = "Since0_4_1")]
-    erased_below: u64,
-    /// A record with one of these stamps may repeat an id that has expired early for that reason, and so is rejected.
-    #[serde(with = "Since0_4_1")]
-    pub unknown_stamps: Range<Millis>,
     /// New partitions that have taken over some of this one's ids, and wait to be told of them.
     pub heirs: Vec<Partition>,
     /// Whether this partition is such an heir. No checkpoint commits meanwhile.
@@ -106,9 +100,6 @@ pub struct NewIds {
 pub struct CheckpointIds {
     pub stored: Option<NewIds>,
     pub dropped: DroppedRows,
-    /// How many of those are no repeats, but of records that were rejected for [`IdWindow::unknown_stamps`].
-    #[serde(with = "Since0_4_1")]
-    pub rejected_rows: u64,
     /// The [`LogClock`] after its last record.
     pub clock: Millis,
     #[serde(with = "Since0_4_1")]
@@ -148,8 +139,6 @@ impl IdWindow {
             files: Vec::new(),
             given_up: Vec::new(),
             inherited: Vec::new(),
-            erased_below: 0,
-            unknown_stamps: 0..0,
             heirs: Vec::new(),
             awaits_ids: false,
             shared: None,
@@ -176,25 +165,6 @@ impl IdWindow {
     /// Whether it has ids, and no other partition can ask for them.
     pub fn may_expire_whole(&self) -> bool {
         !self.files.is_empty() && self.heirs.is_empty() && self.shared.is_none()
-    }
-
-    /// Whether it may have the ids of deleted rows, which must not stay for as long as their topic is quiet.
-    pub fn has_erased_ids(&self) -> bool {
-        self.files.first().is_some_and(|first| first.numbers.start < self.erased_below)
-    }
-
-    /// Adds the stamps that a repeat of one of its ids could have to [`Self::unknown_stamps`].
-    fn give_up_stamps(&mut self) {
-        let oldest = self.files.iter().map(|it| it.oldest).min().unwrap_or(0).max(self.kept_from);
-        let newest = self.files.iter().map(|it| it.newest).max().unwrap_or(0);
-        let StampDoubts { read_at, very_late_at, .. } = self.doubts.unwrap_or_default();
-        let start = if very_late_at >= oldest { 1 } else { oldest.saturating_sub(self.within) };
-        // An id from the future must not have all records rejected until then.
-        let end = newest.min(read_at.max(self.clock).saturating_add(KEPT_AHEAD)).saturating_add(self.within + 1);
-        self.unknown_stamps = match &self.unknown_stamps {
-            before if before.end <= self.clock => start..end,
-            before => before.start.min(start)..before.end.max(end),
-        };
     }
 
     /// The numbers of some of the ids that it has stored itself, which are counted from the last one backwards.
@@ -319,7 +289,7 @@ impl Table {
         ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, step))?;
         (window.clock, window.doubts) = (window.clock.max(ids.clock), ids.doubts);
         window.expire(step);
-        self.duplicates = self.duplicates.saturating_add(ids.dropped.count().saturating_sub(ids.rejected_rows));
+        self.duplicates = self.duplicates.saturating_add(ids.dropped.count());
         Ok(())
     }
 
@@ -334,15 +304,6 @@ impl Table {
         if step.format >= Format::V0_4_1 {
             // A backup must have both even if it is from before `dedupe`, since the log keeps what was routed by them.
             self.id_routing.get_or_insert(drawn);
-        }
-        if step.format >= Format::V0_4_1
-            && self.spec.source.kafka.is_some()
-            && self.changes.deletions_since(step.version).next().is_some()
-        {
-            for window in self.tails.iter_mut().filter(|it| it.ids.is_some()).flat_map(|it| &mut Arc::make_mut(it).ids)
-            {
-                (window.erased_below, window.revision) = (window.end.ids, window.revision.saturating_add(1));
-            }
         }
         if self.tails.last().is_none_or(|last| last.ids.as_ref().map(|it| it.within) == wanted) {
             return;
@@ -397,9 +358,6 @@ impl Table {
             }
             IdChange::Expire { saved } => {
                 require!(window.may_expire_whole(), Stale, "other partitions need its ids");
-                if window.has_erased_ids() {
-                    window.give_up_stamps();
-                }
                 step.retired.extend(window.files.drain(..).map(|it| it.file));
                 let tail = self.tail_mut(partition)?;
                 require!(saved == tail.saved, Stale, "the partition has moved on to offset {}", tail.saved);

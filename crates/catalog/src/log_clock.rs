@@ -52,8 +52,6 @@ pub struct StampDoubts {
     leapt_to: Millis,
     /// Consecutive records with one stamp count as one.
     last: Millis,
-    /// [`LogClock::recent`] at the last record that was more than `within` older than that.
-    pub(crate) very_late_at: Millis,
     candidate: Option<Candidate>,
     /// The record whose stamp is the partition's time.
     pub(crate) set_by: Offset,
@@ -217,12 +215,7 @@ impl LogClock {
         // After a pause, the partition's time may be a whole window behind the records that a late one counts as logged with.
         let time = stamp.max(self.now);
         let is_late = stamp < self.now || self.now == 0;
-        let time = if is_late && time < doubts.surely_live - doubts.within { doubts.surely_live } else { time };
-        let recent = self.recent();
-        if let Some(doubts) = self.doubts.as_mut().filter(|it| stamp < recent - it.within) {
-            doubts.very_late_at = recent;
-        }
-        Some(time)
+        Some(if is_late && time < doubts.surely_live - doubts.within { doubts.surely_live } else { time })
     }
 }
 

@@ -13,11 +13,6 @@ pub trait RowGate {
     /// Announces the ids of the next rows, so that the cache misses of looking them up can overlap.
     fn prefetch(&self, _ids: &[Option<EventId>]) {}
 
-    /// Why it cannot judge the next record, which has ids. That is then rejected, though its rows are still put to [`Self::admits`].
-    fn refusal(&mut self, _offset: Offset) -> Option<&'static str> {
-        None
-    }
-
     /// Whether the next row is stored. It has no id if one of its id's values is null, or if the shaper computes none.
     fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool;
 }

@@ -589,8 +589,6 @@ impl Table {
             Cell::Text(text) => RowValue::Text(text.in_scratch(record_at)),
         };
         let (mut rows, mut too_old) = (0, 0);
-        let has_ids = || kept.clone().any(|row| self.ids.get(row).is_some_and(Option::is_some));
-        let refusal = gate.as_mut().filter(|_| has_ids()).and_then(|gate| gate.refusal(record.offset));
         for row in kept.filter(|row| checked.is_ok() || check(*row).is_ok()) {
             if is_too_old(row)? {
                 too_old += 1;
@@ -629,9 +627,7 @@ impl Table {
                 self.first_position + element,
             );
         }
-        refusal
-            .map_or(checked, |why| Err(Rejection::new(why)))
-            .map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
+        checked.map(|()| if rows + too_old == 0 { Outcome::Filtered } else { Outcome::Kept { rows, too_old } })
     }
 }
 

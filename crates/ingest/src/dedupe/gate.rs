@@ -16,9 +16,6 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A checkpoint ends with the fetch that gives it this many runs of dropped rows, since its commit lists them.
 const MOST_DROPPED_RUNS: usize = 200_000;
 
-const UNKNOWN_STAMP: &str =
-    "its timestamp is of a time whose ids of dedupe were deleted after an erasure; replay it unless it is a repeat";
-
 /// A partition's ids, which nobody else can change meanwhile.
 pub type LockedIds = OwnedMappedMutexGuard<Option<HeldIds>, HeldIds>;
 
@@ -28,8 +25,6 @@ struct RecordTimes {
     last: Option<Millis>,
     /// [`LogClock::keeps_from`] after that record.
     recent: Millis,
-    /// That record's own stamp.
-    stamp: Millis,
     /// The last record whose stamp has had an effect on an earlier one.
     looked_at: Option<Offset>,
     ahead: VecDeque<(Offset, Millis)>,
@@ -37,7 +32,7 @@ struct RecordTimes {
 
 impl RecordTimes {
     fn new(clock: LogClock, ahead: VecDeque<(Offset, Millis)>) -> Self {
-        Self { clock, last: None, recent: 0, stamp: 0, looked_at: None, ahead }
+        Self { clock, last: None, recent: 0, looked_at: None, ahead }
     }
 
     /// The time of the last record before `end`. The built-in log's records from before format 9 have none, so nothing shows that
@@ -45,7 +40,7 @@ impl RecordTimes {
     #[inline]
     fn advance_to(&mut self, end: Offset) -> Option<Millis> {
         while let Some((offset, stamp)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
-            (self.last, self.stamp) = (self.clock.pass(offset, stamp), stamp);
+            self.last = self.clock.pass(offset, stamp);
             let (recent, looked_at) = self.clock.keeps_from(self.ahead.iter().copied());
             self.last = self.last.map(|time| self.clock.logged_at(time, looked_at.is_some()));
             (self.recent, self.looked_at) = (recent, self.looked_at.max(looked_at));
@@ -86,10 +81,6 @@ pub struct Deduplicator {
     pub key: IdKey,
     within: Millis,
     horizon: Millis,
-    unknown_stamps: Range<Millis>,
-    /// The last record that was rejected for those, and how many rows all such records had.
-    rejected: Option<Offset>,
-    rejected_rows: u64,
     ids_in_window: u64,
     times: RecordTimes,
     stored: IdList,
@@ -120,21 +111,11 @@ impl Deduplicator {
             key,
             within,
             horizon,
-            unknown_stamps: window.unknown_stamps.clone(),
-            rejected: None,
-            rejected_rows: 0,
             ids_in_window,
             times,
             stored,
             rows: 0,
             dropped,
-        }
-    }
-
-    fn drop_last_row(&mut self) {
-        match self.dropped.last_mut() {
-            Some(run) if run.end == self.rows - 1 => run.end += 1,
-            _ => self.dropped.push(self.rows - 1..self.rows),
         }
     }
 
@@ -159,16 +140,7 @@ impl Deduplicator {
         self.times.advance_to(end);
         let (dropped, LogClock { now: clock, doubts }) = (DroppedRows::new(self.dropped), self.times.clock);
         let (log_partitions, compared) = (self.log_partitions, self.elsewhere.map(|it| it.comparison));
-        let ids = CheckpointIds {
-            stored,
-            dropped,
-            rejected_rows: self.rejected_rows,
-            clock,
-            doubts,
-            sample: sample.collect(),
-            log_partitions,
-            compared,
-        };
+        let ids = CheckpointIds { stored, dropped, clock, doubts, sample: sample.collect(), log_partitions, compared };
         (ids.into(), bytes.unwrap_or_default())
     }
 }
@@ -178,30 +150,19 @@ impl RowGate for Deduplicator {
         self.held.queue.prefetch(ids);
     }
 
-    fn refusal(&mut self, offset: Offset) -> Option<&'static str> {
-        if self.unknown_stamps.end <= self.times.clock.now {
-            return None;
-        }
-        let now = self.times.advance_to(offset.next())?;
-        self.rejected =
-            (self.unknown_stamps.contains(&self.times.stamp) && now < self.unknown_stamps.end).then_some(offset);
-        self.rejected.and(Some(UNKNOWN_STAMP))
-    }
-
     fn admits(&mut self, offset: Offset, id: Option<EventId>) -> bool {
+        let row = self.rows;
         self.rows += 1;
-        if self.rejected == Some(offset) {
-            self.rejected_rows += 1;
-            self.drop_last_row();
-            return false;
-        }
         let Some(id) = id else { return true };
         let Some(now) = self.times.advance_to(offset.next()) else { return true };
         let since = self.horizon.max(now - self.within);
         let kept_from = now.max(self.times.recent);
         let is_elsewhere = self.elsewhere.as_ref().is_some_and(|it| it.has(id, (now, kept_from), self.within));
         if is_elsewhere || self.held.queue.has(id, since) || self.spilled.has(id, since) {
-            self.drop_last_row();
+            match self.dropped.last_mut() {
+                Some(run) if run.end == row => run.end += 1,
+                _ => self.dropped.push(row..row + 1),
+            }
             return false;
         }
         self.held.queue.push(id, kept_from);

@@ -8,17 +8,11 @@ use super::{
     reader::{IdError, IdReader},
 };
 use crate::{
-    config::Config,
-    context::Context,
-    held::WriteKind,
-    pack::UnwrittenFile,
-    partition::PartitionState,
-    policy::Packing,
-    save::Saver,
-    source::{FETCH_TIMEOUT, LogSource},
+    config::Config, context::Context, held::WriteKind, pack::UnwrittenFile, partition::PartitionState, policy::Packing,
+    save::Saver, source::LogSource,
 };
 use baton_catalog::{IdChange, IdFile, IdWindow, LogPartition, NewIds, SharedWindow, TableOp, Tail};
-use baton_log::{AppendOptions, LogError, RoutedRecords, Stream};
+use baton_log::{AppendOptions, LogError, RoutedRecords};
 use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId, shaping::Decoding};
 use baton_wire::RoutedReply;
 use std::{error::Error, sync::Arc, time::Duration};
@@ -107,23 +101,12 @@ impl IdKeeper {
     }
 
     /// Whether every record that the partition may yet read after `saved` will be stamped from now on. That cannot be known of a topic
-    /// that is read, since a producer may send a batch again with its first stamps at any time. But the ids of erased rows must go, so such
-    /// a batch will be rejected: see [`IdWindow::unknown_stamps`].
+    /// that is read, since a producer may send a batch again with its first stamps at any time.
     async fn has_read_the_past(&self, state: &PartitionState, saved: Offset) -> bool {
         let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
         let log = tail.log_partition(&spec, state.partition);
-        if !log.is_read_by(&spec) {
-            return true;
-        } else if let LogPartition::Kafka { topic, partition } = log {
-            if tail.stop.is_some() || !tail.ids.as_ref().is_some_and(|it| it.has_erased_ids()) {
-                return false;
-            }
-            let Ok(Ok((_, ends))) =
-                timeout(FETCH_TIMEOUT, self.source.log.written_ends(&Stream::of_topic(&spec, &topic))).await
-            else {
-                return false;
-            };
-            return ends.get(partition.0 as usize) == Some(&tail.log_offset(saved));
+        if log != LogPartition::Builtin {
+            return !log.is_read_by(&spec);
         }
         tail.stop.is_none() && self.settled_end(state, &tail).await == Some(tail.log_offset(saved))
     }

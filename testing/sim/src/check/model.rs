@@ -97,11 +97,6 @@ impl Model {
                         model.repeats.declare(spec);
                     }
                     Op::Table(id, op) if table.is_some_and(|table| table.id == *id) => {
-                        if let TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } = op
-                            && let Some(window) = table.and_then(|it| it.tails[partition.0 as usize].ids.as_ref())
-                        {
-                            model.repeats.reject(*partition, window.unknown_stamps.clone());
-                        }
                         model.apply(history, kafka, commit.version, op)
                     }
                     _ => {}
@@ -148,10 +143,6 @@ impl Model {
                     let kept: Vec<_> =
                         rows.iter().zip(0..).filter(|(row, _)| Some(row.key) != self.left_out_key).collect();
                     self.filtered += u64::from(kept.is_empty());
-                    if self.repeats.rejects(checkpoint.partition) && kept.iter().any(|(row, _)| row.id.is_some()) {
-                        self.rejected += 1;
-                        continue;
-                    }
                     for (row, position) in kept {
                         let draw = drawer.draw_of_row(offset, position);
                         if row.time < checkpoint.accepted_from.min(self.accepted_from) {

@@ -5,7 +5,7 @@ use super::{Logged, stamps::Stamps};
 use crate::clients::events::Row;
 use baton_catalog::Checkpoint;
 use baton_types::{Millis, Partition, TableSpec, dedupe::Routing};
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::BTreeMap;
 
 pub type TenantAndId = (Option<i64>, i64);
 
@@ -30,8 +30,6 @@ struct PartitionTime {
     leapt_to: Millis,
     /// The time from which the last record's id is kept.
     kept_from: Millis,
-    /// Records with these stamps are rejected. The catalog says which, and no repeat may get past them.
-    unknown_stamps: Range<Millis>,
     /// What a short window has forgotten stays forgotten when it is lengthened.
     forgotten_before: Millis,
     /// The window under which its ids have expired since its last record. They stay forgotten only if the next is beyond that.
@@ -188,17 +186,6 @@ impl Repeats {
 
     pub fn expire(&mut self, partition: Partition) {
         self.times.entry(partition).and_modify(|time| time.expired_within = self.within);
-    }
-
-    pub fn reject(&mut self, partition: Partition, stamps: Range<Millis>) {
-        self.times.entry(partition).and_modify(|time| time.unknown_stamps = stamps);
-    }
-
-    /// Whether the record that was last passed is rejected, if it has an id.
-    pub fn rejects(&self, partition: Partition) -> bool {
-        self.times
-            .get(&partition)
-            .is_some_and(|it| it.unknown_stamps.contains(&it.last_stamp) && it.of_record < it.unknown_stamps.end)
     }
 
     /// `later` are the stamps of the rest of its checkpoint.
