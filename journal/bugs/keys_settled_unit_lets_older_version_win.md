@@ -1,0 +1,14 @@
+# Settled unit lets older version win
+
+**How it showed.** After a schema goes from milliseconds to microseconds, an older change replaces a newer one if the `version` is a `long`. It came with a fix.
+
+**Found by** an independent check of the fixes.
+
+**Cause.** By reading: the column's unit is settled as milliseconds, and finer digits are dropped. `Table::new` in crates/decode/src/shaper.rs gives only a
+timestamp its nanoseconds, and does not count the version as `identifying`.
+
+**Fix.** Open. None has been tried yet.
+
+**Test.** The script of this name, which is expected to fail.
+
+**Cost.** None so far.
