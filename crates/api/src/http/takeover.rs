@@ -48,8 +48,11 @@ fn with_credentials_of(mut catalog: Catalog, other: &Catalog) -> Arc<Catalog> {
     for (id, mut shared) in catalog.tables.clone().into_iter().filter(|(_, it)| it.spec.source.kafka.is_some()) {
         let table = Arc::make_mut(&mut shared);
         let source = other.tables.get(&id).map(|it| &it.spec.source).filter(|it| it.kafka == table.spec.source.kafka);
+        let credentials = source.map(|it| it.credentials.clone()).unwrap_or_default();
         for spec in [&mut table.spec, &mut Arc::make_mut(&mut table.physical).spec] {
-            Arc::make_mut(spec).source.credentials = source.map(|it| it.credentials.clone()).unwrap_or_default();
+            if spec.source.credentials != credentials {
+                Arc::make_mut(spec).source.credentials = credentials.clone();
+            }
         }
         (table.earlier_definitions, table.former_readings) = Default::default();
         catalog.tables.insert(id, shared);
@@ -60,11 +63,12 @@ fn with_credentials_of(mut catalog: Catalog, other: &Catalog) -> Arc<Catalog> {
 /// Stores what another broker needs to run a query that has just begun.
 pub(super) async fn save(by: &Known, lease: &Lease, request: Bytes) -> Result<StoredObject, ApiError> {
     let (id, credential) = (lease.id, by.credential.clone());
-    // Only the catalog itself stores a table's credentials.
-    let catalog = with_credentials_of(lease.catalog.without_requests(), &Catalog::default());
-    let saved = SavedQuery { credential, request, began_at: SystemEnv.now(), catalog };
+    let began_at = SystemEnv.now();
     // The turn moves into the work, which goes on even if this future is dropped.
     let turn = SAVING.lock().await;
+    // Only the catalog itself stores a table's credentials.
+    let catalog = with_credentials_of(lease.catalog.without_requests(), &Catalog::default());
+    let saved = SavedQuery { credential, request, began_at, catalog };
     let (encoded, turn) = SystemEnv.compute(move || (encode(&saved), turn)).await;
     let _turn = Some(turn).filter(|_| encoded.len() > SMALL_SAVED_BYTES);
     store(&by.service, id, encoded, |record, _| record.saved_path(id)).await
