@@ -32,29 +32,41 @@ Five checks of the merged fixes then found 44, of which 38 had come with a fix. 
 - **A text compiled to something new,** so rolled-up days no longer answered it. Such changes now wait for the finish.
 - **A rule for erasure met one for counting once,** as in the expiry of quiet partitions' ids. That was undone for Kafka, as was the freeing of corrected objects.
 
-Each kind was found by running the same input on the released binary. The repairs of the last seven, and the last change to `dedupe`, have had no check of their own.
+Each kind was found by running the same input on the released binary.
 
-The record of clients' requests under faults (`core_record_under_faults.py`) showed no loss and no wrong answer:
+Three more searches at 0574506e found 26 bugs, and three checks of the fixes after it found 28, of which 17 had come with a fix. Some of these are one bug twice.
+With those that turned up during the fixing, the list has 181 later bugs. Two fixes were undone, since they did more harm than their bugs: the expiry of
+a quiet Kafka partition's ids, again, and exact spellings for tables from 0.3.1.
+
+**No independent check** has tried the exact sums and the shares of ae617c29 and c2d19c75, the second design for compacted objects, the repairs from 5cf2ba96 on,
+the erasure fixes of b2e82044 and 418d1c27, or most fixes that the simulation led to. The record below has not been taken on the final code.
+
+The record of clients' requests under faults (`core_record_under_faults.py`) showed no wrong answer, and one loss that was probably Kafka's:
 
 | Build | Runs | Faults | Answers |
 |---|---|--:|--:|
 | 92073b48 | Five: plain, etcd, S3 and Kafka | 99 | 50,200 |
 | bf311d09 | Seeds 751903 (plain), 752817 (etcd) and 753641 (Kafka) | 71 | 23,196 |
+| 0574506e | Three. That of seed 91337 (Kafka, etcd) lacked one committed row after a pause of Kafka, and its data was not kept. In 16 further pauses Kafka itself lost such records, and Baton agreed with a plain consumer | 58 | 31,400 |
 
 ## Tests that were changed
 
 A second reader found these as strict as before: the transactions in `clients.py` and `statements.py`, the cases and `lowered.txt`, `reference.rs`, `families.rs`, `turns.rs`,
 `hostile.rs`, `samples.rs`, `lake.rs`, the simulation's tenants, and the scripts of the lost snapshot, the changelog's step and the two listed differences from Druid.
 
-These are not settled:
+Second readers also found the later changes to the audits, the generated queries, the restore's script and the loads' scripts as strict or stricter. These are not settled:
 
-- The simulation's checker of repeats at first accepted any expiry, and now ignores expiries. It copies the product's rule for the log's time, so it cannot check that rule.
-  All its rejected Kafka records are now stamped a century ahead, where only some should be.
-- `clients_abandoned_insert_is_listed_until_settled` follows a new step of the reference. It has had no second reader, so the script that it was to replace stays open.
-- `connect_compacted_objects_are_loaded_again` no longer passes on a sentence in the guide.
+- **Seeds 8017 and 849901 are expected to fail** by a deadline (K50). They passed until the runs with row filters changed. No second reader has seen that mark.
+- The simulation's new damage to files of ids spares Kafka's merged ones, since seed 8167759 found [an open bug](fresh-seeds.md) there. That bug has no test.
+- Its new floods of joins pass if all are refused, or half of the admitted ones are late. That rule was widened after seeds had failed.
+- Its excuse for a topic's unread start also covers an added partition. Its check of stamps allows more than the guide's 2.5 s, and beside wrong clocks stamps are only far ahead.
+- Four of its tests run more seeds, while the counts of what must happen stayed. That of estimates gained 133 seeds since none of its 200 had a masked leaf of a sample any more.
+- `core_record_under_faults` excuses any number of rows that Kafka itself has lost, and `life_sequences` repeats an append after any 503.
+- The export in `access_expired_token_reads_nothing_newer` was enlarged after one of 60 MB had once arrived whole after a `distrust`.
+- `durable_rehearsal_folder_stops_live_nodes` now covers only a backup like 0.4.0's, and the generated queries no longer imply the time of `LATEST` above a join.
 
-Four scripts object to what a second reader agreed is no bug: `keys_replacement_hides_insert_made_after_it_began`, `leads_join_rewrites_decide_whether_a_query_fails`,
-`sql_latest_above_join_takes_other_tables_time` and `connect_deleted_days_stay_loaded`. They stay in the README, since each can surprise a user.
+Two scripts object to what a second reader agreed is no bug: `keys_replacement_hides_insert_made_after_it_began` and `connect_deleted_days_stay_loaded`.
+They stay in the README, since each can surprise a user.
 
 ## What failed on the way
 
@@ -68,10 +80,17 @@ takes from such a query only what had been witnessed or acknowledged. The seed's
 named two gaps: a head that is witnessed while its query waits is demanded only if another query follows, and a query that ends just before the stale one can still
 raise a false alarm. Recording when each version was first witnessed would close both.
 
-In the third, `cluster_two_hung_servers` could not tell, since a thread ended while its set-up listed the threads. It now skips those. That has had no second reader.
+In the third, `cluster_two_hung_servers` could not tell, since a thread ended while its set-up listed the threads. It now skips those.
 
-## Not begun
+Three runs from e1c67f07 on were stopped for newer code. In them and beside them, these failed:
 
-The failing seeds and the 30,000 fresh ones; new attempts at K1 to K4, K9 and K13; the large runs' failures; an outcome for each item of `KNOWN.md`; `audit-ageing` and the
-other weak checks; the promises that the documents lost; and one list of promises in place of two. The scripts that need 0.2 or 0.3.0 were not run, though the samples
-of formats 6 to 9 open.
+- Fixes had broken a parameter's type in `LIMIT`, the API's description, the pace of retention without an undo period, a deletion's wait for its key's format, other spellings
+  after an upgrade, and the memory for saving asynchronous queries. Baton was mended in each case.
+- The test of generated queries lacked a Python package, and a case of CSV still expected the spaces after its commas.
+- `durable_readded_topic_skips_new_partitions` could not tell once, since Kafka did not list a new topic yet. The kit now waits for that.
+
+## Not done
+
+[The outcomes](../testing/bugs/0.4.0/OUTCOMES.md) say which known bugs and weak checks are still open, among them the large runs' failures. About 11,300 fresh seeds ran
+on three builds, where 30,000 on the final one were the aim. The scripts of `slow.txt` were not run on the final code, and those that need 0.2 or 0.3.0 not at all,
+though the samples of formats 6 to 9 open.
