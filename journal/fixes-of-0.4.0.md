@@ -4,19 +4,21 @@
 
 ## What they cost the main job
 
-92073b48 and 62618bfc ran in turn, three times each, on 32 cores of an AMD EPYC that ran nothing else: `scripts/soak BATON 60 full`, and `scripts/soak BATON 45 portal`.
+92073b48 and 4b85aed7 ran in turn, three times each, on 32 cores of an AMD EPYC: `scripts/soak BATON 60 full`, and `scripts/soak BATON 45 portal`.
 No checked answer was wrong (61 and 85 in each run), and no query failed. These are medians and ranges, in milliseconds.
 
 | | Full, before | Full, after | Portal, before | Portal, after |
 |---|---|---|---|---|
-| CPU a query | 2.50 (2.41–2.54) | 2.50 (2.41–2.57) | 4.37 (4.26–4.46) | 4.61 (4.52–4.83) |
-| Dashboards' p50 | 0.91 (0.80–0.97) | 0.94 (0.85–0.96) | 3.36 (3.26–3.47) | 3.64 (3.52–3.77) |
-| Dashboards' p99 | 5.00 (4.97–5.19) | 5.18 (4.91–5.24) | 8.58 (8.39–8.62) | 9.14 (8.97–9.31) |
-| Analysts' p99 | 27.4 (26.6–29.2) | 27.7 (26.0–29.9) | 30.3 (29.2–30.8) | 32.1 (30.1–34.3) |
-| Until visible, p99 | 1,177 (1,172–1,178) | 1,174 (1,171–1,175) | 1,188 (1,186–1,193) | 1,187 (1,185–1,189) |
+| CPU a query | 2.71 (2.38–2.91) | 3.06 (2.42–3.07) | 5.15 (4.26–5.27) | 5.12 (4.16–5.49) |
+| Dashboards' p50 | 1.02 (0.78–1.08) | 1.13 (0.87–1.19) | 4.37 (3.24–4.47) | 4.06 (3.06–4.78) |
+| Dashboards' p99 | 6.13 (5.03–6.20) | 6.24 (5.03–6.32) | 11.3 (7.9–19.4) | 10.6 (7.9–14.4) |
+| Analysts' p99 | 31.8 (31.0–35.8) | 33.1 (25.8–34.2) | 39.4 (29.3–48.4) | 35.3 (25.9–39.7) |
+| Until visible, p99 | 1,177 (1,172–1,182) | 1,178 (1,175–1,179) | 1,200 (1,194–1,200) | 1,196 (1,185–1,200) |
 
-The plain job costs the same. The portal takes 5.5% more CPU, and which fix causes that was not traced. One guess is that tenants' panels no longer skip commits.
-Neither load reads Kafka, so the check of each Kafka key is not measured. Nor are the few commits after 62618bfc.
+The plain job took more CPU in each pair, by 1.5, 12.9 and 5.4%. The host was not steady, least of all in the second pair, so the size of that cost is not settled.
+An earlier, quieter comparison with 62618bfc gave 2.50 against 2.50 for the plain job, and 4.37 against 4.61 for the portal.
+Neither load reads Kafka, so the checks of Kafka's keys and the committed offsets are not measured. Nor was it measured by itself what a tenant's sum of doubles
+costs now that it reads raw rows. That may be many times as much.
 
 ## The format
 
@@ -56,7 +58,7 @@ A second reader found these as strict as before: the transactions in `clients.py
 
 Second readers also found the later changes to the audits, the generated queries, the restore's script and the loads' scripts as strict or stricter. These are not settled:
 
-- **Seeds 8017 and 849901 are expected to fail** by a deadline (K50). They passed until the runs with row filters changed. No second reader has seen that mark.
+- **Seeds 8017, 849901 and 849997 are expected to fail** by a deadline (K50). They passed at 45233d44. No second reader has seen that mark.
 - The simulation's new damage to files of ids spares Kafka's merged ones, since seed 8167759 found [an open bug](fresh-seeds.md) there. That bug has no test.
 - Its new floods of joins pass if all are refused, or half of the admitted ones are late. That rule was widened after seeds had failed.
 - Its excuse for a topic's unread start also covers an added partition. Its check of stamps allows more than the guide's 2.5 s, and beside wrong clocks stamps are only far ahead.

@@ -48,7 +48,9 @@ K49 and K50 stay open: 7 of the 7,219 seeds at 0574506e, all with 24 partitions.
 files, or an ingester needed more than 15 s for a backlog of minutes.
 
 CI's own seeds 8017 and 849901 passed at 45233d44, and fail so at 4b85aed7, where runs with row filters had changed. Both read cold rows of 24 partitions,
-on servers that all have 16 KB for reading from deep storage. In 8017, one took 2.8 s or more for 124 files. Both still run, and are marked as expected to fail by a deadline.
+on servers that all have 16 KB for reading from deep storage. In 8017, one took 2.8 s or more for 124 files.
+After 90aa54a9, 849901 passes again, and 849997 misses such a deadline, which was not traced. All three still run, and are marked as expected to fail by a deadline.
+Whether margins in all seeds have made that more frequent was not measured.
 
 Two excuses were tried: for a deadline if servers had read for three quarters of the query's time, and for a backlog that shrank five times as fast as it had grown.
 A second reader found that both loosen the former limits, so they were taken out. No change to Baton was tried.

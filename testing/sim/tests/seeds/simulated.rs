@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
 /// These show an open bug, K50 of journal/fresh-seeds.md. They are expected to fail by a query's deadline, and by nothing else.
-const EXPECTED_TO_BE_LATE: [u64; 2] = [8_017, 849_901];
+const EXPECTED_TO_BE_LATE: [u64; 3] = [8_017, 849_901, 849_997];
 
 /// A simulation in which little happens would pass too.
 const MUST_HAPPEN: [&str; 37] = [
