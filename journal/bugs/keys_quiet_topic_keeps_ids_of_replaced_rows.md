@@ -4,7 +4,7 @@
 
 **Found by** an independent check of the fixes.
 
-**Cause.** By reading: `IdWindow::erased_below` (catalog/src/id_window.rs) is set only by `deletions_since`.
+**Cause.** That of [the same bug after a deletion](keys_quiet_topic_keeps_ids.md), whose fix was undone.
 
 **Fix.** Open. None has been tried yet.
 

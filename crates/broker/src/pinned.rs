@@ -114,7 +114,9 @@ impl Pinned {
     /// As [`Self::reader`], but with the intervals of the complete answer, even if this answer is to be partial.
     fn reader_of_all<'a>(&'a self, scan: &'a TableScan) -> Result<(Reader<'a>, Intervals), QueryError> {
         // SQL pushes nothing new down during an upgrade, unless there is no other way to compute it.
-        self.catalog.format.check(scan).map_err(|error| QueryError::Unsupported(error.to_string()))?;
+        // What was planned is only logged, and reaches no other node.
+        let sent = TableScan { planned: None, ..scan.clone() };
+        self.catalog.format.check(&sent).map_err(|error| QueryError::Unsupported(error.to_string()))?;
         let unknown = || QueryError::Invalid(format!("there is no table {:?}", scan.table));
         let table = self.find(&scan.table).ok_or_else(unknown)?;
         let intervals = scan.intervals.intersect(&table.retained().into());

@@ -2,8 +2,8 @@
 """A quiet Kafka partition still keeps the hashes of dedupe's ids for ever, if their rows were removed by a replacement.
 
 Promise: ER7, docs/guides/erasure.md: such a hash lives for 1.25 times `within` and `--pack-lifetime`.
-Cause: `IdWindow::erased_below` (catalog/src/id_window.rs) is set only by `deletions_since`.
-Right: the files of ids go, as they do after a deletion.
+Cause: that of keys_quiet_topic_keeps_ids.
+Right: the files of ids go, so that the table takes as little as one without `dedupe`.
 """
 from _keys_kit import SMALL, Kafka, has_saved, send, status_of
 from harness import Cluster, need, now_ms, promised, run, until
@@ -15,9 +15,9 @@ def main():
     hasty = ["--seal-lag", "1s", "--seal-rows", "1", "--pack-lifetime", "2s", "--garbage-grace", "5s", "--rollback-window", "2s"]
     with Cluster(*SMALL, "--servers", "1", "--ingesters", "1", *hasty) as c:
         kafka = Kafka(c)
-        for table in "control", "t":
+        for table, more in ("control", {}), ("t", {"dedupe": {"by": ["id"], "within": "2s"}}):
             kafka.create(table)
-            c.create(table, {"id": "long"}, replicas=1, dedupe={"by": ["id"], "within": "2s"}, source={"kafka": kafka.address})
+            c.create(table, {"id": "long"}, replicas=1, source={"kafka": kafka.address}, **more)
             send(kafka, table, [(id, {"__time": now_ms(), "id": id}) for id in range(EVENTS)])
             need(has_saved(c, table, EVENTS), "the events were not saved")
         c.load("t", [{"__time": now_ms(), "id": -1}], "--replace", "all", "--yes")
