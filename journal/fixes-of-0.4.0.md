@@ -91,7 +91,8 @@ Three runs from e1c67f07 on were stopped for newer code. In them and beside them
 - The test of generated queries lacked a Python package, and a case of CSV still expected the spaces after its commas.
 - `durable_readded_topic_skips_new_partitions` could not tell once, since Kafka did not list a new topic yet. The kit now waits for that.
 
-The last whole run failed in seed 849997 (above) and in two scripts. Before the finish, a join's narrowed scan was refused for a field that is only logged, which
+The last whole run failed in seed 849997 (above) and in three scripts. `known_large_kafka_batches_outgrow_memory` did not read its topic in time, and is open again.
+Before the finish, a join's narrowed scan was refused for a field that is only logged, which
 `sql_upgrade_breaks_views_with_loose_names` caught. Another script wrote to a partition that Kafka's broker did not know yet. After their repair, the nearest checks ran again, and not all.
 
 ## Not done
