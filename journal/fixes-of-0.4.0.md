@@ -94,6 +94,7 @@ Three runs from e1c67f07 on were stopped for newer code. In them and beside them
 The last whole run failed in seed 849997 (above) and in three scripts. `known_large_kafka_batches_outgrow_memory` did not read its topic in time, and is open again.
 Before the finish, a join's narrowed scan was refused for a field that is only logged, which
 `sql_upgrade_breaks_views_with_loose_names` caught. Another script wrote to a partition that Kafka's broker did not know yet. After their repair, the nearest checks ran again, and not all.
+In those, `core_new_nodes_need_a_word_for_their_cluster` could not tell once, since its set-up removed a folder that a node had not made yet. That is mended.
 
 ## Not done
 

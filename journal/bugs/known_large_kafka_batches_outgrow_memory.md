@@ -11,7 +11,7 @@ MiB.
 (`large_batches.rs`). One that finds none is fetched again. That alone gave 1,156 MiB, since glibc kept the freed buffers of each thread. With fixed thresholds for glibc it was 522 MiB,
 but the readers took the slots from each other, and read a tenth of the topic in 50 s. So a topic that has shown such a batch now takes turns of 256 MiB.
 
-**It stays open.** The memory is bounded, but in one run of CI, on one core, the topic was not read within the script's minute. Whether it was slow or stalled was not traced.
+**It stays open.** The memory is bounded, but in one run of CI, on four cores, the topic was not read within the script's minute. Whether it was slow or stalled was not traced.
 The script now counts that as the bug, where it had said that it could not tell, and is expected to fail.
 
 **Test.** The script of this name.

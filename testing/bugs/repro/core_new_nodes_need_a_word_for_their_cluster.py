@@ -6,7 +6,6 @@ Right: they start on the latest deep storage, and not on the old copy. With ever
 """
 import glob
 import os
-import shutil
 
 from _durable import SMALL, count, sh, start_all, stop_all
 from harness import Cluster, need, now_ms, promised, run, until
@@ -19,7 +18,7 @@ def main():
         def start_keeping(role):
             for node in c.nodes:
                 if node["role"] != role:
-                    shutil.rmtree(node["dir"])
+                    sh(f"rm -rf {node['dir']}")  # It may have been stopped before it had made one.
             start_all(c)
 
         def newest_note(pattern):
