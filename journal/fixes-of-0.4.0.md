@@ -36,7 +36,7 @@ Five checks of the merged fixes then found 44, of which 38 had come with a fix. 
 
 Each kind was found by running the same input on the released binary.
 
-Three more searches at 0574506e found 26 bugs, and three checks of the fixes after it found 28, of which 17 had come with a fix. Some of these are one bug twice.
+Three more searches at 0574506e found 26 bugs, and three checks of the fixes after it found 28, of which 16 had come with a fix. Some of these are one bug twice.
 With those that turned up during the fixing, the list has 181 later bugs. Two fixes were undone, since they did more harm than their bugs: the expiry of
 a quiet Kafka partition's ids, again, and exact spellings for tables from 0.3.1.
 
