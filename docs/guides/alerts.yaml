@@ -63,6 +63,11 @@ groups:
         for: 2m
         labels: {severity: warn}
         annotations: {summary: "{{ $labels.node }} reports a problem. See `baton status`."}
+      - alert: BatonTableTroubled
+        expr: max by (table) (baton_table_problem) > 0
+        for: 2m
+        labels: {severity: warn}
+        annotations: {summary: "{{ $labels.table }} has a problem, such as a lost file. See `baton status`."}
       - alert: BatonOverloaded
         expr: sum(rate(baton_queries_total{outcome=~"overloaded|deadline"}[5m])) / sum(rate(baton_queries_total[5m])) > 0.01
         for: 5m

@@ -6,8 +6,8 @@
 
 **Cause.** By reading: `wait_until_saved` (api/src/http/backlog.rs) takes a partition at its hold for read to its end, also for a topic's removal.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** A removal waits in `wait_for_removed_topics`, where a hold ends no wait. Other changes still stop at the hold, since the events behind it are read later.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** After a restore, repeating a removal needs `--yes` if the topic has events behind the hold.

@@ -67,19 +67,27 @@ enum Command {
         #[arg(long, value_name = "N")]
         queries: Option<std::num::NonZero<u32>>,
         /// The cores that its queries may use on average, such as 8 or 0.5
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "N", value_parser = finite)]
         cores: Option<f64>,
         /// As --queries, which holds for each subject of signed tokens apart, but for all of them together
         #[arg(long, value_name = "N")]
         total_queries: Option<std::num::NonZero<u32>>,
         /// As --cores, but for all subjects together
-        #[arg(long, value_name = "N")]
+        #[arg(long, value_name = "N", value_parser = finite)]
         total_cores: Option<f64>,
     },
     /// Removes a user
     Drop { user: String },
     /// Prints the users, their rights and their limits
     List,
+}
+
+/// JSON would turn any other number into null, which stands for no limit.
+fn finite(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|it: &f64| it.is_finite())
+        .ok_or("give a number such as 8 or 0.5, or leave it out for no limit")
 }
 
 pub async fn run(Args { command, connection }: Args) -> anyhow::Result<()> {

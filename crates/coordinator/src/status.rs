@@ -16,6 +16,8 @@ const FULL: &str = "it holds all that its --disk-capacity allows, and is given n
                     shorten a table's keep.local";
 const STUCK_DRAIN: &str = "its drain cannot end, since the servers that could take its segments are full or away; add \
                            servers or disk, bring those back, or run `baton node undrain`";
+const NO_SUCCESSOR: &str =
+    "its drain cannot end, since no other ingester can take its partitions; start one, or run `baton node undrain`";
 const DRAINED_UNSEEN: &str =
     "it is down, and its disk may still have rows; wipe its --dir, and run `baton node forget`";
 const UNREACHABLE: &str =
@@ -25,6 +27,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
     let term = &placer.term;
     placer.until_indexed().await?;
     let servers = term.members(Role::Server);
+    let has_free_ingester = term.members(Role::Ingester).iter().any(Member::is_available);
     let mut placement = placer.placement();
     placement.set_servers(&servers);
     let catalog = placement.catalog().clone();
@@ -53,6 +56,8 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
         let problem = problem.or_else(|| placement.is_drain_stuck(member.id).then(|| STUCK_DRAIN.into()));
+        let lacks_successor = state == NodeState::Draining && member.node.role == Role::Ingester && !has_free_ingester;
+        let problem = problem.or_else(|| lacks_successor.then(|| NO_SUCCESSOR.into()));
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));
         let is_unreachable = member.liveness == Liveness::Lost && members.beat(&member.node.name).is_some();
         let problem = problem.or_else(|| is_unreachable.then(|| UNREACHABLE.into()));

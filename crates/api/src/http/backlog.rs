@@ -4,7 +4,7 @@
 use crate::{ApiError, Code, Service};
 use baton_catalog::{LogPartition, Table, Tail};
 use baton_log::{LogError, Place, Stream};
-use baton_types::{Offset, Partition, TableId};
+use baton_types::{Offset, Partition, TableId, TableSpec};
 use futures::future::try_join_all;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -14,11 +14,26 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns once all the events that the log has now are saved, so that a change to how events are read spares them.
-/// Only the partitions that the change `concerns` count, and only up to a hold. `consequence` ends the error's message.
-pub async fn wait_until_saved(
+/// Events behind a hold do not count, since they are meant for what follows it. `consequence` ends the error's message.
+pub async fn wait_until_saved(service: &Service, table: &Table, consequence: &str) -> Result<(), ApiError> {
+    wait_for_partitions(service, table, |_| true, Tail::has_reached_hold, consequence).await
+}
+
+/// The same for the partitions that `next` does not read. Here a hold ends no wait, since nothing would read on from it.
+pub async fn wait_for_removed_topics(
+    service: &Service,
+    table: &Table,
+    next: &TableSpec,
+    consequence: &str,
+) -> Result<(), ApiError> {
+    wait_for_partitions(service, table, |log| !log.is_read_by(next), |_| false, consequence).await
+}
+
+async fn wait_for_partitions(
     service: &Service,
     table: &Table,
     concerns: impl Fn(&LogPartition) -> bool,
+    may_stay_behind: fn(&Tail) -> bool,
     consequence: &str,
 ) -> Result<(), ApiError> {
     let wait = async {
@@ -40,7 +55,7 @@ pub async fn wait_until_saved(
         });
         let ends = try_join_all(ends).await?;
         let is_saved = |table: &Table| {
-            table.tails.iter().zip(&ends).all(|(tail, end)| tail.saved >= *end || tail.has_reached_hold())
+            table.tails.iter().zip(&ends).all(|(tail, end)| tail.saved >= *end || may_stay_behind(tail))
         };
         until(service, table.id, is_saved).await.map(drop)
     };

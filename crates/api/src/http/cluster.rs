@@ -218,6 +218,7 @@ pub async fn gauges(service: Arc<Service>) -> String {
     let lag = |table: &Value| Some((format!("table={}", table["name"]), table["lag"].as_u64()?));
     gauge("table_lag", tables.iter().filter_map(lag).collect());
     gauge("table_lag_unknown", per_table(&|table| u64::from(table["lag"].is_null())));
+    gauge("table_problem", per_table(&|table| u64::from(!table["problem"].is_null())));
     for state in ["slowed", "stopped"] {
         let count = |table: &Value| list(table, "partitions").iter().filter(|it| it["state"] == state).count() as u64;
         gauge(&format!("table_partitions_{state}"), per_table(&count));

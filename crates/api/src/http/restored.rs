@@ -55,5 +55,5 @@ pub async fn allow_update(service: &Service, table: &Table, next: &TableSpec) ->
     }
     let consequence = "before the restore they may have been read by the former file; nothing was changed. First say where the new \
         one begins, with `baton table hold` (docs/guides/catalog.md)";
-    wait_until_saved(service, table, |_| true, consequence).await
+    wait_until_saved(service, table, consequence).await
 }

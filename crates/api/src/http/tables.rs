@@ -1,7 +1,7 @@
 //! The routes that create, show and update table definitions, and that show a table's offsets and tuning advice.
 
 use super::{
-    backlog::wait_until_saved,
+    backlog::{wait_for_removed_topics, wait_until_saved},
     changes,
     guard::{Admin, Known, TableAdmin, TableViewer},
     message::{IfMatch, Json, Options, Reply},
@@ -155,7 +155,7 @@ pub async fn update(
     if spec.reads_elsewhere(TIME, &access.table.spec) {
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
-        wait_until_saved(&access.service, &access.table, |_| true, consequence).await?;
+        wait_until_saved(&access.service, &access.table, consequence).await?;
     }
     let confirms_something_else = lasting.describe().is_some()
         || spec.retention_if_shorter_than(&access.table.spec).is_some()
@@ -163,7 +163,7 @@ pub async fn update(
     // An update that may leave events unread waits too, so that it leaves as few as it can.
     let consequence = "this change removes their topic; nothing was changed. Try again when `baton status` shows no \
         lag, or add ?leave_unread=true (--yes) to leave them unread";
-    let drained = wait_until_saved(&access.service, &access.table, |log| !log.is_read_by(&spec), consequence).await;
+    let drained = wait_for_removed_topics(&access.service, &access.table, &spec, consequence).await;
     if !mode.leave_unread && (!mode.confirm || confirms_something_else) {
         drained?;
     }

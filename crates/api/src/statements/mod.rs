@@ -130,7 +130,7 @@ impl Statement<'_> {
                     && table.spec.source.kafka.is_none()
                     && table.tails.iter().any(|tail| !tail.is_unidentified())
                 {
-                    wait_until_saved(self.service, table, |_| true, "such a table cannot be renamed").await?;
+                    wait_until_saved(self.service, table, "such a table cannot be renamed").await?;
                 }
                 Ok(RelationOp::Rename { relation, to: to.clone() }.into())
             }

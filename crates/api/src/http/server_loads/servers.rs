@@ -13,7 +13,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::RwLock,
+    time::{Instant, sleep},
+};
 
 /// How often a server is asked for its progress.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,12 +28,16 @@ const IDLE_PAUSE: Duration = Duration::from_millis(200);
 const RESTS_SECONDS: [u64; 6] = [1, 2, 4, 8, 15, 30];
 /// A load fails once no server has answered for this long.
 const NO_SERVER_TIMEOUT: Duration = Duration::from_secs(600);
+/// A load fails once all servers have been draining for this long, which leaves a new one the time to join.
+const ALL_DRAINING_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One server, as one load sees it.
 struct Server<'a> {
     driver: &'a Driver<'a>,
     id: NodeId,
     health: Mutex<Health>,
+    /// Each part that it is running holds this for reading.
+    running: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -58,20 +65,34 @@ impl Health {
     }
 }
 
-/// Runs parts until it is dropped. It fails if a part is refused, or if every server that answers keeps failing.
+/// Runs parts until it is dropped. It fails if a part is refused, if all servers drain, or if all that answer keep failing.
 pub async fn run_parts<'a>(driver: &'a Driver<'a>) -> Result<Infallible, ApiError> {
     let (mut servers, mut running, mut last_heard) = (BTreeMap::new(), FuturesUnordered::new(), Instant::now());
+    let mut last_willing = Instant::now();
     loop {
         let catalog = driver.broker().newest();
         for (&id, _) in catalog.nodes.iter().filter(|(_, node)| node.role == Role::Server) {
             if let Entry::Vacant(entry) = servers.entry(id) {
-                running
-                    .push(entry.insert(Arc::new(Server { driver, id, health: Mutex::default() })).clone().keep_busy());
+                running.push(
+                    entry
+                        .insert(Arc::new(Server { driver, id, health: Mutex::default(), running: RwLock::default() }))
+                        .clone()
+                        .keep_busy(),
+                );
             }
         }
         tokio::select! {
             Some(Err(error)) = running.next() => return Err(error),
             () = sleep(POLL_INTERVAL) => {}
+        }
+        // A draining server may still finish the last parts.
+        let is_out = |it: &Arc<Server>| !it.takes_work() && it.running.try_write().is_ok();
+        if servers.is_empty() || !servers.values().all(is_out) {
+            last_willing = Instant::now();
+        } else if last_willing.elapsed() >= ALL_DRAINING_TIMEOUT {
+            return Err(
+                Code::Conflict.because("all servers are draining; run `baton node undrain`, or add --on-client")
+            );
         }
         let usable: Vec<_> = servers.values().filter(|it| it.takes_work() && !it.health.lock().is_silent).collect();
         match usable.first() {
@@ -134,6 +155,7 @@ impl Server<'_> {
                 sleep(IDLE_PAUSE).await;
                 continue;
             };
+            let _running = self.running.read().await;
             match attempt.run(&node.address).await {
                 Ok(()) => self.health.lock().failures = 0,
                 Err(CallError::Refused(Refusal::Invalid(why))) => return Err(Code::BadRequest.because(why)),
