@@ -59,7 +59,7 @@ pub fn health() -> routing::MethodRouter {
 }
 
 /// Adds `/health`, `/ready` and `/metrics` to `others`, and an error for unknown routes. A broker passes its `service`,
-/// which checks the right to read its metrics.
+/// which checks the right to read its metrics, and tells only its users which routes there are.
 pub fn probes<F: Future<Output = String> + Send + 'static>(
     ready: impl Fn() -> bool + Clone + Send + Sync + 'static,
     metrics: impl Fn() -> F + Clone + Send + Sync + 'static,
@@ -67,6 +67,14 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
     others: Router,
 ) -> Router {
     let starting = || Code::Unavailable.because("this node is starting, catching up or stopping");
+    let unknown_path = {
+        let service = service.clone();
+        move |headers: HeaderMap, uri: Uri| unknown_path(service, headers, uri)
+    };
+    let wrong_method = {
+        let service = service.clone();
+        move |headers: HeaderMap, method: Method, uri: Uri| wrong_method(service, headers, method, uri)
+    };
     let metrics = async move |headers: HeaderMap| {
         if let Some(service) = &service {
             service.require_metrics_right(&guard::credential(&headers, service).await?).await?;
@@ -77,13 +85,29 @@ pub fn probes<F: Future<Output = String> + Send + 'static>(
         .route("/health", health())
         .route("/ready", routing::get(async move || if ready() { Ok("ready\n") } else { Err(starting()) }))
         .route("/metrics", routing::get(metrics))
-        .fallback(async |uri: Uri| -> ApiError {
-            Code::NotFound
-                .because(format!("this node has no route {}; brokers have those of docs/reference/api.md", uri.path()))
-        })
-        .method_not_allowed_fallback(async |method: Method, uri: Uri| -> ApiError {
-            Code::WrongMethod.because(format!("{} does not take {method}; see docs/reference/api.md", uri.path()))
-        })
+        .fallback(unknown_path)
+        .method_not_allowed_fallback(wrong_method)
+}
+
+async fn unknown_path(service: Option<Arc<Service>>, headers: HeaderMap, uri: Uri) -> Result<(), ApiError> {
+    require_user_on_broker(service, &headers).await?;
+    Err(Code::NotFound
+        .because(format!("this node has no route {}; brokers have those of docs/reference/api.md", uri.path())))
+}
+
+async fn wrong_method(
+    service: Option<Arc<Service>>,
+    headers: HeaderMap,
+    method: Method,
+    uri: Uri,
+) -> Result<(), ApiError> {
+    require_user_on_broker(service, &headers).await?;
+    Err(Code::WrongMethod.because(format!("{} does not take {method}; see docs/reference/api.md", uri.path())))
+}
+
+async fn require_user_on_broker(service: Option<Arc<Service>>, headers: &HeaderMap) -> Result<(), ApiError> {
+    let Some(service) = service else { return Ok(()) };
+    service.recognise(&guard::credential(headers, &service).await?).await
 }
 
 /// All routes of a broker. The type of each handler's first argument (see `guard`) says who may call it. A test calls

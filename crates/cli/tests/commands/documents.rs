@@ -66,10 +66,13 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     std::fs::write(&path, &token).unwrap();
     let cluster = Cluster::start(BATON, &["--admin-token-file", path.to_str().unwrap()]);
 
+    let admin = format!("Bearer {token}");
     let (mut served, mut described) = (BTreeSet::new(), BTreeSet::new());
     for path in baton_api::http::paths().into_iter().filter(|path| path.starts_with("/v1/")) {
-        let serves =
-            |method: &&str| cluster.request(&method.to_uppercase(), &path.replace(['{', '}'], ""), &[], b"").0 != 405;
+        let serves = |method: &&str| {
+            cluster.request(&method.to_uppercase(), &path.replace(['{', '}'], ""), &[("Authorization", &admin)], b"").0
+                != 405
+        };
         served.extend(
             ["get", "post", "put", "delete"].into_iter().filter(serves).map(|method| format!("{method} {path}")),
         );

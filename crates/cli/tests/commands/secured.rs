@@ -116,10 +116,13 @@ fn every_route_refuses_whoever_lacks_the_right() {
             let headers: Vec<_> = bearer.iter().map(|bearer| ("Authorization", bearer.as_str())).collect();
             it.cluster.request(method, &target, &headers, b"").0
         };
-        if OPEN.contains(&path) || status(None) == 405 {
+        if OPEN.contains(&path) {
             continue;
         }
         assert_eq!([None, Some(""), Some(&forged), Some(&it.admin[..40])].map(status), [401; 4], "{route}");
+        if status(Some(&other)) == 405 {
+            continue;
+        }
         let (for_all, looks) = (FOR_ANY_USER.contains(&route.as_str()), looks.contains(&route.as_str()));
         let writes = ["/events", "/loads"].iter().any(|part| path.contains(part));
         let allowed = [&other, &reader, &writer].map(|token| status(Some(token)) != 403);
