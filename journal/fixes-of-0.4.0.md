@@ -50,11 +50,17 @@ The record of clients' requests under faults (`core_record_under_faults.py`) sho
 | 92073b48 | Five: plain, etcd, S3 and Kafka | 99 | 50,200 |
 | bf311d09 | Seeds 751903 (plain), 752817 (etcd) and 753641 (Kafka) | 71 | 23,196 |
 | 0574506e | Three. That of seed 91337 (Kafka, etcd) lacked one committed row after a pause of Kafka, and its data was not kept. In 16 further pauses Kafka itself lost such records, and Baton agreed with a plain consumer | 58 | 31,400 |
+| 2311b43c | Seeds 235012 (Kafka, etcd, S3) and 362781 (plain). The second is no pass: it showed no broken promise, but the checker missed its own planted "mixed replacement" | 83 | 36,606 |
+
+The three searches of 2311b43c were thin. That of the clients and loads found four bugs, each seen once, of which two have scripts and two are in the known issues.
+That of the core only took the record above, and that of the operator's tools ran nothing. No independent check has tried 980d50fa or 70e104e0, and their cost to the main job was not timed.
 
 ## Tests that were changed
 
 A second reader found these as strict as before: the transactions in `clients.py` and `statements.py`, the cases and `lowered.txt`, `reference.rs`, `families.rs`, `turns.rs`,
 `hostile.rs`, `samples.rs`, `lake.rs`, the simulation's tenants, and the scripts of the lost snapshot, the changelog's step and the two listed differences from Druid.
+
+`secured.rs` and `documents.rs` now find wrong methods with a token, since those get 401 without one. A second reader found the first stricter, and the second as strict.
 
 Second readers also found the later changes to the audits, the generated queries, the restore's script and the loads' scripts as strict or stricter. These are not settled:
 
