@@ -7,8 +7,8 @@
 **Cause.** By reading: `INSERT` converts the text to milliseconds in crates/api/src/statements/columns.rs, before the table sees it. The change then counts as
 `Rank::is_rounded`, and ties with all of its millisecond.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** `INSERT` stores the nanoseconds of a version that is given as text, and refuses them in a key, as a load does.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A `TIMESTAMP` literal or a cast still has only milliseconds, as everywhere in SQL.

@@ -8,8 +8,8 @@ fix.
 **Cause.** By reading: `Selection::fields` in crates/decode/src/selection.rs notes a letter without its path, and before the record is accepted.
 `Conventions::exact_names` then holds at every depth, and nothing tells of it or takes it back.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** A letter is noted with its path, and counts once its record is accepted. A schema's counts at once, since its fields are resolved only once.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** `E` still fills a missing `e` until a record has had both. Until then, nothing tells such a feed from one that spells `e` as `E`.

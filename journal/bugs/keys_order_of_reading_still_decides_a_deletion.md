@@ -7,8 +7,9 @@
 **Cause.** By reading: `Winner::after` in crates/scan/src/winners/mod.rs keeps one rank. An equal version replaces a row that was logged later, and the deletion
 then takes both. A row that follows a deletion erases the memory of it.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** A `Rank` keeps the key's latest record without a value apart from the winner's own timestamp, and later rows inherit it. A base stores it as a deletion
+at the lowest version, beside the row. An equal version that Kafka logged earlier no longer replaces a row.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A replay reserves 408 bytes for a change instead of 304, and looks up a base's deletions for keys that have rows too. The time was not measured.

@@ -7,8 +7,9 @@
 **Cause.** By reading: the column's unit is settled as milliseconds, and finer digits are dropped. `Table::new` in crates/decode/src/shaper.rs gives only a
 timestamp its nanoseconds, and does not count the version as `identifying`.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** Once a unit is settled, a version that is a number gets a twin too, with the nanoseconds beyond its count. Counting it as `identifying` was turned
+down, since that rejects all finer changes.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Such a table reads its version twice, and its loads go row by row. Not measured.

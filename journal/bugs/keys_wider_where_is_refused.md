@@ -6,8 +6,9 @@
 
 **Cause.** By reading: `keeps_no_more_than` in crates/types/src/keyed.rs refuses whatever `Filter::implies` cannot prove from the compiled formulas.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** The check knows beginnings, ends and parts in `LIKE`, and takes the present text before or after an `OR`, however that was compiled. So any
+wider condition can be written, and the refusal says how. `Filter::implies` itself is unchanged.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Other wider conditions are refused until they are written in that way.

@@ -249,6 +249,15 @@ impl Input {
 
     /// The nanoseconds that [`Self::time`] drops. `None` if the value is no time, or is loaded and written in milliseconds.
     fn nanos<'a>(&self, value: Value, text: impl Fn() -> Cow<'a, str>) -> Option<i64> {
+        if self.kind.is_number() {
+            let (count, unit) = match value {
+                Value::Time(count, unit) | Value::ConnectTime(count, unit) => (count, unit),
+                Value::FarTime(count) => (count, TimeUnit::Micro),
+                _ => return None,
+            };
+            let settled = self.settled_unit.filter(|_| self.unit().is_none())?;
+            return (i128::from(count) * i128::from(unit.nanos())).checked_rem_euclid(settled.into())?.try_into().ok();
+        }
         let of_number =
             |unit: TimeUnit, number: &str| unit.read_nanos(number).filter(|it| *it != 0 || unit != TimeUnit::Milli);
         let nanos = match (value, &self.format) {

@@ -2,6 +2,7 @@
 //!
 //! Cells and SQL have only milliseconds. So such a column gets a *twin*, which reads the same field and has the nanoseconds. If its
 //! `as` chooses among times, the twin's makes the same choice among their twins. A time that is computed otherwise has none.
+//! The twin of a number has what a time is beyond a whole count of the column's settled unit.
 
 use baton_types::{
     Column, ColumnType, TableSpec, Value,
@@ -57,7 +58,7 @@ fn twin(name: &str) -> Column {
 fn nanos_of(time: &Expr, wanted: &mut BTreeSet<String>) -> Expr {
     let null = || Expr::Literal(Value::Null, ColumnType::Long);
     match time {
-        Expr::Column(column) if column.kind == ColumnType::Timestamp => {
+        Expr::Column(column) if column.kind == ColumnType::Timestamp || column.kind.is_number() => {
             wanted.insert(column.name.clone());
             Expr::Column(twin(&column.name))
         }

@@ -6,7 +6,7 @@ use baton_types::{
     shaping::{Decoding, FieldNames, Found, PathStep},
 };
 use hashbrown::HashMap;
-use std::{cell::Cell, collections::BTreeSet};
+use std::{cell::RefCell, collections::BTreeSet};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId(u32);
@@ -25,6 +25,8 @@ impl NodeId {
 /// A position in a record that some path leads to or through.
 #[derive(Default)]
 pub struct Node {
+    /// The steps that lead here, each with a dot after it.
+    path: String,
     members: FieldNames<NodeId>,
     elements: Vec<(u32, NodeId)>,
     /// The inputs that take the value here.
@@ -106,24 +108,21 @@ pub struct Selection {
     pub scalars_for: Option<ColumnType>,
     /// See [`baton_types::shaping::Conventions::exact_names`]. They must be set before any path is added.
     pub exact_names: BTreeSet<String>,
-    /// The names of one letter that an object had in both cases, and those for which the other case has stood in.
-    pub letters_in_both_cases: Letters,
-    pub letters_stood_in_for: Letters,
+    /// What schemas and accepted records have shown.
+    letters: RefCell<BTreeSet<Letter>>,
+    /// What the record that is being read has shown. It may yet be rejected.
+    pub letters_of_record: RefCell<BTreeSet<Letter>>,
 }
 
-/// A set of letters of ASCII.
-#[derive(Default)]
-pub struct Letters(Cell<u128>);
-
-impl Letters {
-    fn insert(&self, letter: u8) {
-        self.0.set(self.0.get() | 1 << letter);
-    }
-
-    pub fn names(&self) -> BTreeSet<String> {
-        (b'A'..=b'z').filter(|letter| self.0.get() & 1 << letter != 0).map(|it| char::from(it).into()).collect()
-    }
+/// How an object had the other case of a name of one letter.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OtherCase {
+    Beside,
+    Instead,
 }
+
+/// The object's node, the name as the table spells it, and what the object had.
+pub type Letter = (NodeId, u8, OtherCase);
 
 impl Selection {
     pub fn new(decoding: Decoding) -> Self {
@@ -135,8 +134,8 @@ impl Selection {
             is_for_inference: false,
             scalars_for: None,
             exact_names: BTreeSet::new(),
-            letters_in_both_cases: Letters::default(),
-            letters_stood_in_for: Letters::default(),
+            letters: RefCell::default(),
+            letters_of_record: RefCell::default(),
         }
     }
 
@@ -155,16 +154,20 @@ impl Selection {
     fn child(&mut self, parent: NodeId, step: &PathStep) -> NodeId {
         let new = NodeId(self.nodes.len() as u32);
         let parent = &mut self.nodes[parent.index()];
+        let path = match step {
+            PathStep::Member(name) => format!("{}{name}", parent.path),
+            PathStep::Element(index) => format!("{}[{index}]", parent.path),
+        };
         let child = match step {
             PathStep::Member(name) => {
-                parent.members.add(name, new, self.decoding < Decoding::V0_4 || self.exact_names.contains(name))
+                parent.members.add(name, new, self.decoding < Decoding::V0_4 || self.exact_names.contains(&path))
             }
             PathStep::Element(index) => parent.element(*index).unwrap_or_else(|| {
                 parent.elements.push((*index, new));
                 new
             }),
         };
-        self.nodes.extend((child == new).then(Node::default));
+        self.nodes.extend((child == new).then(|| Node { path: path + ".", ..Node::default() }));
         child
     }
 
@@ -247,6 +250,25 @@ impl Selection {
 
     /// The places of all of an object's fields.
     pub fn fields<'a>(&self, parent: NodeId, names: impl Iterator<Item = &'a [u8]>) -> Vec<Place> {
+        self.fields_noting(parent, names, &mut self.letters_of_record.borrow_mut())
+    }
+
+    pub fn accept_letter(&mut self, letter: Letter) {
+        self.letters.get_mut().insert(letter);
+    }
+
+    /// The paths of the names whose other case has been met in this way.
+    pub fn letters_with(&self, other: OtherCase) -> BTreeSet<String> {
+        let path = |&(node, letter, _): &Letter| format!("{}{}", self.node(node).path, char::from(letter));
+        self.letters.borrow().iter().filter(|it| it.2 == other).map(path).collect()
+    }
+
+    fn fields_noting<'a>(
+        &self,
+        parent: NodeId,
+        names: impl Iterator<Item = &'a [u8]>,
+        noted: &mut BTreeSet<Letter>,
+    ) -> Vec<Place> {
         let (members, names) = (&self.node(parent).members, Vec::from_iter(names));
         let ids = members.resolve(names.iter().copied());
         let letters = names.iter().filter_map(|name| if let [letter @ ..=b'z'] = **name { Some(letter) } else { None });
@@ -256,10 +278,10 @@ impl Selection {
                 && letter.is_ascii_alphabetic()
                 && let Some(Found::Folded(_)) = members.find(name, &mut Vec::new())
             {
-                let letters = if id.is_some() { &self.letters_stood_in_for } else { &self.letters_in_both_cases };
+                let other = if id.is_some() { OtherCase::Instead } else { OtherCase::Beside };
                 let own = letter ^ (b'a' - b'A');
                 if id.is_some() || has_letter & 1 << own != 0 {
-                    letters.insert(own);
+                    noted.insert((parent, own, other));
                 }
             }
         }
@@ -299,7 +321,11 @@ impl FieldPlaces {
     ) -> usize {
         *self.starts.entry((node, record)).or_insert_with(|| {
             let start = self.places.len();
-            self.places.extend(selection.fields(node, names.map(str::as_bytes)));
+            self.places.extend(selection.fields_noting(
+                node,
+                names.map(str::as_bytes),
+                &mut selection.letters.borrow_mut(),
+            ));
             start
         })
     }

@@ -11,7 +11,7 @@ use crate::{
     nanos::WithTwins,
     rejection::{Rejection, Result},
     schema,
-    selection::Selection,
+    selection::{OtherCase, Selection},
     stage::Stage,
     value::{Allowance, Text, Value},
     writer::Writer,
@@ -193,7 +193,7 @@ impl Shaper {
         let units = spec.columns.declared().iter().zip(inputs).filter_map(unit).collect();
         Conventions {
             units,
-            exact_names: &selection.letters_in_both_cases.names() - &spec.conventions.exact_names,
+            exact_names: &selection.letters_with(OtherCase::Beside) - &spec.conventions.exact_names,
             ..Conventions::default()
         }
     }
@@ -201,7 +201,11 @@ impl Shaper {
     /// A name that has been given the value of a field which other records show to be another.
     pub fn mistaken_name(&self) -> Option<String> {
         let selection = &self.table.selection;
-        selection.letters_in_both_cases.names().intersection(&selection.letters_stood_in_for.names()).next().cloned()
+        selection
+            .letters_with(OtherCase::Beside)
+            .intersection(&selection.letters_with(OtherCase::Instead))
+            .next()
+            .cloned()
     }
 
     /// Goes on after records whose [`KeyEvidence::last`] was this.
@@ -319,7 +323,7 @@ impl Table {
         let decoding = if provenance == Provenance::Load { Decoding::NEWEST } else { spec.decoding };
         let positions: hashbrown::HashMap<_, _> = rows.fields().iter().map(|it| it.name.as_str()).zip(0..).collect();
         let field_of = |column: &DeclaredColumn| positions.get(column.stored_name()).copied().filter(|_| column.stored);
-        let version = spec.timestamp_version().filter(|_| zones >= Decoding::V0_4_1).map(|it| &it.name);
+        let version = spec.rounded_version().filter(|_| zones >= Decoding::V0_4_1).map(|it| &it.name);
         let all = WithTwins::new(spec, spec.conventions.exact_times.iter().chain(version).cloned().collect());
         let (columns, declared) = (&all.columns, spec.columns.declared());
         let formulas = Formulas::bind(&all.formulas, columns, field_of)?;
@@ -447,13 +451,16 @@ impl Table {
         let mut first = 0;
         while first < records.len() {
             self.stage.clear();
-            let mut bytes = 0;
+            let (mut bytes, mut letters) = (0, Vec::new());
             for (position, record) in records.iter().enumerate().skip(first) {
                 // The records were fetched up to a second ago, by another thread.
                 let later = records.get(position + 2).map_or(&[][..], |it| it.payload);
                 (0..later.len().min(PREFETCHED_BYTES)).step_by(64).for_each(|at| baton_segment::prefetch(later, at));
                 let allowance = Allowance::of(record_bytes.unwrap_or(record.payload.len()), self.inputs.len());
                 self.stage_record(record, allowance, |to| decode(position, to));
+                while let Some(letter) = self.selection.letters_of_record.get_mut().pop_first() {
+                    letters.push((position - first, letter));
+                }
                 bytes += record.payload.len();
                 if self.stage.records.len().max(self.stage.rows.len()) >= BATCH_ROWS
                     || bytes + self.stage.scratch.len() >= BATCH_BYTES
@@ -472,8 +479,14 @@ impl Table {
                 self.identify(staged);
                 gate.prefetch(&self.ids);
             }
+            let mut letters = letters.into_iter().peekable();
             for (position, record) in staged.iter().enumerate() {
                 let accepted = self.accept(rows, position, record, gate.as_deref_mut());
+                while let Some((_, letter)) = letters.next_if(|it| it.0 == position) {
+                    if accepted.is_ok() {
+                        self.selection.accept_letter(letter);
+                    }
+                }
                 report(first + position, accepted.unwrap_or_else(Outcome::Rejected));
             }
             self.note_keys(staged, first);

@@ -11,9 +11,14 @@ pub fn is_hidden(name: &str) -> bool {
 const UNFINISHED_ENDINGS: [&str; 7] =
     ["._COPYING_", ".tmp", ".inprogress", ".part", ".partial", ".filepart", ".crdownload"];
 
-/// Whether a folder's load leaves this out as still being written. A partition's value may end in any way.
+/// Whether a folder's load leaves this out as still being written. A partition's value may end in any way, unless
+/// it is a date or a number before that, as in `dt=2026-01-01.tmp`.
 pub fn is_unfinished(name: &str, is_folder: bool) -> bool {
-    !(is_folder && name.contains('=')) && UNFINISHED_ENDINGS.iter().any(|ending| name.ends_with(ending))
+    let Some(stem) = UNFINISHED_ENDINGS.iter().find_map(|ending| name.strip_suffix(ending)) else { return false };
+    stem.split_once('=').filter(|_| is_folder).is_none_or(|(_, value)| {
+        let may_be_meant = name.ends_with(".part") || name.ends_with(".partial");
+        !may_be_meant && !value.is_empty() && value.bytes().all(|it| it.is_ascii_digit() || it == b'-')
+    })
 }
 
 /// The note for a file that a folder's load leaves out as [unfinished](is_unfinished).

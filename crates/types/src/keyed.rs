@@ -312,7 +312,7 @@ impl TableSpec {
         require!(
             self.keeps_no_more_than(next),
             "source.where: once a table with a key has rows, it can only be widened or removed, since the rows of the keys that it \
-             left out would stay outdated; make a new table"
+             left out would stay outdated; write a wider one as \"(the present condition) OR ...\", or make a new table"
         );
         Ok(())
     }
@@ -326,8 +326,10 @@ impl TableSpec {
             column.and_then(|it| next.columns.successor_of(it)).is_some_and(|it| it.name == theirs)
                 && self.computes_like(ours, next, theirs)
         };
-        let is_wider = f.value.as_condition().zip(g.value.as_condition()).is_some_and(|(f, g)| f.implies(g));
-        match is_wider || self.source.condition == next.source.condition {
+        let is_wider =
+            f.value.as_condition().zip(g.value.as_condition()).is_some_and(|(f, g)| f.implies_by_patterns(g));
+        let texts = self.source.condition.as_deref().zip(next.source.condition.as_deref());
+        match is_wider || texts.is_some_and(|(ours, theirs)| is_alternative_in(ours, theirs)) {
             true => f.operands().into_iter().all(|name| is_continued((name, name))),
             false => {
                 unnamed(&f.value) == unnamed(&g.value) && f.operands().into_iter().zip(g.operands()).all(is_continued)
@@ -371,6 +373,19 @@ impl TableSpec {
         );
         Ok(())
     }
+}
+
+/// Whether a condition's text is all of a `wider` one, or what that has before or after an `OR`. This holds however a release compiles them.
+fn is_alternative_in(condition: &str, wider: &str) -> bool {
+    let is_or = |word: Option<&str>| word.is_some_and(|it| it.eq_ignore_ascii_case("or"));
+    let is_at_an_end = |part: &str| {
+        let after = wider.trim().strip_prefix(part).filter(|it| it.starts_with(char::is_whitespace));
+        let before = wider.trim().strip_suffix(part).filter(|it| it.ends_with(char::is_whitespace));
+        // A comment could hide the `OR`.
+        after.is_some_and(|it| !part.contains("--") && is_or(it.split_whitespace().next()))
+            || before.is_some_and(|it| !it.contains("--") && is_or(it.split_whitespace().next_back()))
+    };
+    condition == wider || is_at_an_end(condition.trim()) || is_at_an_end(&format!("({})", condition.trim()))
 }
 
 /// The expression without the names of its columns.

@@ -3,7 +3,7 @@
 use super::{invalid, syntax::plain_values};
 use crate::{ApiError, postgres::tokens::Token};
 use arrow_array::{
-    ArrayRef, RecordBatch, TimestampMillisecondArray,
+    ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
     types::{Float64Type, Int64Type},
 };
@@ -11,10 +11,11 @@ use arrow_schema::Schema;
 use baton_sql::repeated;
 use baton_types::{
     Column, ColumnType, TIME, TableSpec, Value, Zone, json,
+    keyed::RANK_COLUMNS,
     scan::{Expr, Filter},
-    shaping::DeclaredColumn,
+    shaping::{DeclaredColumn, Decoding},
     time::DAY,
-    time_text::{day_with_foreign_offset, parse_time},
+    time_text::{day_with_foreign_offset, parse_time, read_nanos},
 };
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc};
@@ -99,6 +100,9 @@ pub struct Mapping {
     constants: Vec<(DeclaredColumn, Value)>,
     /// The zone of a time that is given as text without an offset.
     zone: Option<Zone>,
+    /// The names of the key's timestamps that reject digits below a millisecond, and of a version that is ranked by them.
+    exact_keys: BTreeSet<String>,
+    exact_version: Option<String>,
 }
 
 impl Mapping {
@@ -121,13 +125,25 @@ impl Mapping {
                 }
             }
         }
-        Ok(Self { targets, constants, zone })
+        let exact_keys = if table.has_key() { table.conventions.exact_times.clone() } else { BTreeSet::new() };
+        let version = table.rounded_version().filter(|_| table.decoding >= Decoding::V0_4_1);
+        Ok(Self { targets, constants, zone, exact_keys, exact_version: version.map(|it| it.name.clone()) })
     }
 
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
         let mut stored = Vec::new();
         for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {
             stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to, self.zone)?));
+            let Some(texts) = values.as_string_opt::<i32>() else { continue };
+            let mut nanos = texts.iter().map(|text| read_nanos(text?));
+            if self.exact_version.as_ref() == Some(&to.name) {
+                stored.push((RANK_COLUMNS[0], Arc::new(nanos.collect::<Int64Array>())));
+            } else if self.exact_keys.contains(&to.name) && nanos.any(|it| it > Some(0)) {
+                return Err(invalid(format!(
+                    "a key keeps only milliseconds, and a time for {} is finer; drop the digits, or make the key a string or a long",
+                    to.name
+                )));
+            }
         }
         for (to, value) in &self.constants {
             stored.push((to.stored_name(), repeated(value, to.kind, rows.num_rows())?));

@@ -63,7 +63,7 @@ fn direct_columns(spec: &TableSpec, fields: &Binding, schema: &Schema) -> Option
         let is_top_level = matches!(spec.origin_of(it), Ok(Origin::Value(path)) if path.len() == 1);
         is_top_level && it.stored && it.format.is_none() && it.sql.is_none()
     };
-    let needs_nanos = spec.timestamp_version().is_some() || spec.has_key() && !spec.conventions.exact_times.is_empty();
+    let needs_nanos = spec.rounded_version().is_some() || spec.has_key() && !spec.conventions.exact_times.is_empty();
     if needs_nanos || spec.source.shapes_records() || !spec.columns.mapped().all(is_only_renamed) {
         return None;
     }

@@ -48,16 +48,20 @@ impl<'a> BaseKeys<'a> {
         change: &Change,
         key: impl Iterator<Item = KeyPart<'k>> + Clone,
     ) -> Option<(Rank, Place)> {
-        let id = change.id;
+        let deletion = self.deletion(change);
         for (file, keys) in (0..).zip(&mut self.rows) {
             if let Some((row, rank)) = keys.find(key.clone()) {
-                return Some((Rank::of(rank), Place { file, row }));
+                return Some((Rank::of(rank).with_deletion_of(deletion.unwrap_or_default()), Place { file, row }));
             }
         }
-        let parts = [id.high, id.low].map(|half| KeyPart::Number(half as i64));
+        Some((deletion?, Place::NONE))
+    }
+
+    fn deletion(&mut self, change: &Change) -> Option<Rank> {
+        let parts = [change.id.high, change.id.low].map(|half| KeyPart::Number(half as i64));
         let (_, [rank @ .., time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
         let is_forgotten = time < self.base.forgets_before && change.saved > self.base.committed_at;
-        (!is_forgotten).then_some((Rank::of(rank).of_deletion(), Place::NONE))
+        (!is_forgotten).then_some(Rank::of(rank).of_deletion())
     }
 
     /// Fails if any bytes that have been read have rotted.

@@ -99,10 +99,7 @@ impl Changes {
                     position,
                     place: Place { file, row },
                     id: id_of(rules.secret, keys.get(i)),
-                    rank: Rank {
-                        is_without_value: position == WITHOUT_VALUE,
-                        ..ranks.as_ref().map_or_else(Rank::default, |ranks| ranks[i])
-                    },
+                    rank: ranks.as_ref().map_or_else(Rank::default, |ranks| ranks[i]),
                     effect: match position {
                         WITHOUT_VALUE => Effect::DeletesNewest,
                         _ if deleted.contains(row) => Effect::Deletes,

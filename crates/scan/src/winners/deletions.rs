@@ -18,6 +18,7 @@ use baton_types::{
     },
     scan::Filter,
 };
+use std::collections::BTreeMap;
 
 impl Replay {
     /// The deletions of a base that has this replay's winners within `kept`. Those that are new get the time `now`.
@@ -39,7 +40,32 @@ impl Replay {
             }
         };
 
-        self.changed_keys.iter().flatten().filter(|it| !self.has_row(it.place)).for_each(|it| add(it.id, it.rank, now));
+        // A key with a row has an entry too, at the lowest version, if it had a record without a value. If that row goes now, the two become one.
+        let mut beside_rows = BTreeMap::new();
+        for it in self.changed_keys.iter().flatten() {
+            if !self.has_row(it.place) {
+                add(it.id, it.rank, now);
+            } else if it.rank.deleted_at != 0 {
+                beside_rows.insert((it.id.high, it.id.low), (Rank::lowest().with_deletion_of(it.rank), now));
+            }
+        }
+        for file in &self.base.deletions {
+            let (section, rows) = (section_of(open, file), rows_in_buckets(&open[file], &self.base.buckets)?);
+            let read = |name| section.read_numbers(name, &rows);
+            let (highs, lows, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(TIME)?);
+            let ranks = Rank::read(section, VERSION, &rows, false)?;
+            for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
+                let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
+                if self.has_changed(id) {
+                    continue;
+                }
+                if ranks[i].version == Rank::lowest().version {
+                    beside_rows.insert((id.high, id.low), (ranks[i].of_deletion(), times[i]));
+                } else {
+                    add(id, ranks[i].of_deletion(), times[i]);
+                }
+            }
+        }
         for (file, position) in &self.current {
             let (section, winners) = (section_of(open, file), &self.files[*position as usize].1);
             let intervals = Intervals::all().subtract(&kept.into());
@@ -54,23 +80,15 @@ impl Replay {
                     let deleted = ids
                         .zip(Rank::read(section, version, rows, false)?)
                         .filter(|(id, _)| still_win || !self.has_changed(*id));
-                    deleted.for_each(|(id, rank)| add(id, rank, now));
+                    for (id, rank) in deleted {
+                        let (earlier, _) = beside_rows.remove(&(id.high, id.low)).unwrap_or_default();
+                        add(id, rank.with_deletion_of(earlier), now);
+                    }
                     Ok(())
                 })?;
             }
         }
-        for file in &self.base.deletions {
-            let (section, rows) = (section_of(open, file), rows_in_buckets(&open[file], &self.base.buckets)?);
-            let read = |name| section.read_numbers(name, &rows);
-            let (highs, lows, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(TIME)?);
-            let ranks = Rank::read(section, VERSION, &rows, false)?;
-            for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
-                let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
-                if !self.has_changed(id) {
-                    add(id, ranks[i].of_deletion(), times[i]);
-                }
-            }
-        }
+        beside_rows.into_iter().for_each(|((high, low), (rank, time))| add(EventId { high, low }, rank, time));
         all.append(&mut buffer, &[]);
         Ok(all)
     }

@@ -63,31 +63,28 @@ struct Winner {
 }
 
 impl Winner {
-    /// The winner after one more `change`, or `None` if that has no effect. The `former` comes with whether it has a row.
+    /// The winner after one more `change`, or `None` if that has no effect. Each winner comes with whether it has a row.
     ///
     /// Partitions are saved in any order, so a record without a value meets the changes of other partitions as if in the order of their timestamps.
     #[inline]
-    fn after(former: Option<(Self, bool)>, change: &Change) -> Option<Self> {
-        let &Change { id, rank, place, .. } = change;
-        let Some((former, has_row)) = former else {
-            return match change.effect {
-                Effect::DeletesNewest if rank.logged_at == 0 => None,
-                Effect::DeletesNewest => {
-                    Some(Self { id, rank: Rank { version: i64::MIN, ..rank }, place: Place::NONE })
-                }
-                _ => Some(Self { id, rank, place }),
-            };
-        };
-        let is_overtaken = rank.was_overtaken_by(former.rank);
-        match change.effect {
-            Effect::DeletesNewest if is_overtaken && (has_row || former.rank.is_without_value) => None,
-            Effect::DeletesNewest => Some(Self { rank: rank.at_version_of(former.rank), ..former }),
-            _ if former.rank.outranks(rank) => None,
-            _ if is_overtaken && former.rank.is_without_value => {
-                Some(Self { id, rank: former.rank.at_version_of(rank), place: Place::NONE })
-            }
-            _ => Some(Self { id, rank, place }),
+    fn after(former: Option<(Self, bool)>, change: &Change) -> Option<(Self, bool)> {
+        let &Change { id, rank, place, effect, .. } = change;
+        if former.is_none() && effect == Effect::DeletesNewest && rank.logged_at == 0 {
+            return None;
         }
+        let (former, has_row) = former.unwrap_or((Self { id, rank: Rank::lowest(), place: Place::NONE }, false));
+        let precedes_row = has_row && rank.was_overtaken_by(former.rank);
+        if effect == Effect::DeletesNewest {
+            return Some((Self { rank: former.rank.deleted_by(rank), ..former }, precedes_row));
+        }
+        // What follows a row in its partition also follows the deletion that the row has outlived, whatever its timestamp.
+        let follows_row = has_row && former.rank.logged_at != 0 && former.rank.partition == rank.partition;
+        let is_deleted = !follows_row && rank.precedes_deletion_of(former.rank);
+        let loses_tie = (precedes_row || is_deleted) && former.rank.exact_version() == rank.exact_version();
+        if former.rank.outranks(rank) || loses_tie {
+            return None;
+        }
+        Some((Self { id, rank: rank.with_deletion_of(former.rank), place }, effect == Effect::Sets && !is_deleted))
     }
 }
 
@@ -173,7 +170,7 @@ pub struct Replay {
 
 impl Replay {
     /// The most that applying a change takes.
-    pub const BYTES_PER_CHANGE: u64 = 304;
+    pub const BYTES_PER_CHANGE: u64 = 408;
 
     pub fn new(base: &Base, rules: &KeyRules, open: &OpenFiles) -> Result<Self> {
         let ((files, current, flips), changed_keys) = (Default::default(), vec![HashTable::new(); base.buckets.len()]);
@@ -245,7 +242,7 @@ impl Replay {
     }
 
     /// Finds the winners of `replaced` files again, among the `known` changes of the files that have taken their place.
-    /// A winner is the last of its key's changes that has its version.
+    /// A winner is the last of its key's changes that has its version, timestamp and partition.
     fn move_winners<'a>(
         &mut self,
         known: impl DoubleEndedIterator<Item = &'a Change>,
@@ -256,7 +253,8 @@ impl Replay {
             let Some(winner) = self.changed_keys[table].find_mut(change.id.low, |it| it.id == change.id) else {
                 continue;
             };
-            if winner.rank.exact_version() == change.rank.exact_version() && replaced.contains(&winner.place.file) {
+            let [ours, theirs] = [winner.rank, change.rank].map(|it| (it.exact_version(), it.logged_at, it.partition));
+            if ours == theirs && replaced.contains(&winner.place.file) {
                 let former = std::mem::replace(&mut winner.place, change.place);
                 if self.has_row(former) {
                     self.flip(former);
@@ -282,11 +280,10 @@ impl Replay {
             Entry::Vacant(_) => change.in_base.map(|(rank, place)| Winner { id: change.id, rank, place }),
         };
         let former = former.map(|it| (it, it.place.is_in(&self.files)));
-        let Some(winner) = Winner::after(former, change) else { return };
+        let Some((winner, has_row)) = Winner::after(former, change) else { return };
         entry.insert(winner);
         let beaten = former.filter(|(_, has_row)| *has_row).map(|(it, _)| it.place);
-        let has_row = change.effect == Effect::Sets && winner.place == change.place;
-        for place in beaten.into_iter().chain(has_row.then_some(change.place)) {
+        for place in beaten.into_iter().chain(has_row.then_some(winner.place)) {
             self.flip(place);
             self.flips.push((change.saved, place));
         }

@@ -12,8 +12,9 @@ pub(super) struct Rank {
     /// It is 0 if it is unknown.
     pub logged_at: Millis,
     pub partition: u16,
-    /// Whether those two are of a record without a value.
-    pub is_without_value: bool,
+    /// The same two of the key's latest record without a value. They outlast later rows, since an earlier one may still be read.
+    pub deleted_at: Millis,
+    pub deleted_in: u16,
     /// Whether it is a loaded change whose version was written with only milliseconds, as those of queries and exports are.
     pub is_rounded: bool,
 }
@@ -32,14 +33,33 @@ impl Rank {
 
     /// The same, in a file of deletions.
     pub fn of_deletion(self) -> Self {
-        Self { is_without_value: self.logged_at != 0, ..self }
+        self.deleted_by(self)
+    }
+
+    /// With a record without a value, unless it knows of a later one.
+    #[inline]
+    pub fn deleted_by(self, record: Self) -> Self {
+        match record.precedes_deletion_of(self) {
+            true => self,
+            false => Self { deleted_at: record.logged_at, deleted_in: record.partition, ..self },
+        }
+    }
+
+    #[inline]
+    pub fn with_deletion_of(self, other: Self) -> Self {
+        Self { deleted_at: other.deleted_at, deleted_in: other.deleted_in, ..self }
+    }
+
+    /// It outranks nothing.
+    pub fn lowest() -> Self {
+        Self { version: i64::MIN, ..Self::default() }
     }
 
     /// The values of [`Self::columns`] in a file of deletions.
     pub fn as_deletion(self) -> [Option<i64>; 4] {
-        let if_logged = |value| (self.is_without_value && self.logged_at != 0).then_some(value);
+        let if_logged = |value| (self.deleted_at != 0).then_some(value);
         let nanos = Some(self.nanos.into()).filter(|nanos| *nanos != 0);
-        [Some(self.version), nanos, if_logged(self.logged_at), if_logged(self.partition.into())]
+        [Some(self.version), nanos, if_logged(self.deleted_at), if_logged(self.deleted_in.into())]
     }
 
     /// Those of `rows`, which must ascend.
@@ -70,9 +90,9 @@ impl Rank {
         self.partition != other.partition && (1..other.logged_at).contains(&self.logged_at)
     }
 
-    /// With the version of `other`.
+    /// Whether it was overtaken by the record without a value that `other` knows of.
     #[inline]
-    pub fn at_version_of(self, other: Self) -> Self {
-        Self { version: other.version, nanos: other.nanos, ..self }
+    pub fn precedes_deletion_of(self, other: Self) -> bool {
+        self.was_overtaken_by(Self { logged_at: other.deleted_at, partition: other.deleted_in, ..other })
     }
 }

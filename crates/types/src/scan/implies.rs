@@ -8,14 +8,43 @@ impl Filter {
     /// Whether `other` holds for every row for which this holds. It may miss an implication, but never invents one.
     /// The time that it takes is at most the product of the two sizes.
     pub fn implies(&self, other: &Self) -> bool {
+        self.implies_given(other, |_, _| false)
+    }
+
+    /// The same, but it also looks into patterns of `LIKE`, which nodes of 0.4.0 do not.
+    pub(crate) fn implies_by_patterns(&self, other: &Self) -> bool {
+        self.implies_given(other, Self::is_within_pattern)
+    }
+
+    /// Whether `other` asks for a beginning, an end or a part that every text has for which this holds.
+    fn is_within_pattern(&self, other: &Self) -> bool {
+        let Self::Like { value, pattern, ignore_case } = other else { return false };
+        let part = pattern.trim_matches('%');
+        let has_part = |text: &str| match (pattern.starts_with('%'), pattern.ends_with('%')) {
+            (true, true) => text.contains(part),
+            (true, false) => text.ends_with(part),
+            (false, true) => text.starts_with(part),
+            (false, false) => text == part,
+        };
+        match self {
+            _ if self.compared_value() != Some(value) || part.contains(['%', '_', '\\']) => false,
+            Self::In(_, list) => list.iter().all(|it| matches!(it, Value::String(text) if has_part(text))),
+            Self::Like { pattern, ignore_case: ours, .. } => (*ignore_case || !ours) && has_part(pattern),
+            _ => false,
+        }
+    }
+
+    fn implies_given(&self, other: &Self, known: fn(&Self, &Self) -> bool) -> bool {
         match (self, other) {
-            _ if self == other => true,
-            (_, Self::All(parts)) => parts.iter().all(|part| self.implies(part)),
-            (Self::Restricted { .. }, _) => Self::All(self.conjuncts().into_iter().cloned().collect()).implies(other),
-            (Self::Any(parts), _) => parts.iter().all(|part| part.implies(other)),
+            _ if self == other || known(self, other) => true,
+            (_, Self::All(parts)) => parts.iter().all(|part| self.implies_given(part, known)),
+            (Self::Restricted { .. }, _) => {
+                Self::All(self.conjuncts().into_iter().cloned().collect()).implies_given(other, known)
+            }
+            (Self::Any(parts), _) => parts.iter().all(|part| part.implies_given(other, known)),
             (Self::All(_), Self::Any(options)) if options.contains(self) => true,
-            (Self::All(parts), _) => parts.iter().any(|part| part.implies(other)),
-            (_, Self::Any(options)) => options.iter().any(|option| self.implies(option)),
+            (Self::All(parts), _) => parts.iter().any(|part| part.implies_given(other, known)),
+            (_, Self::Any(options)) => options.iter().any(|option| self.implies_given(option, known)),
             (_, Self::Not(excluded)) => self.excludes(excluded),
             (Self::In(value, few), Self::In(same, many)) => {
                 value == same && few.iter().all(|it| many.binary_search(it).is_ok())

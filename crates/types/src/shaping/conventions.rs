@@ -11,7 +11,7 @@ pub struct Conventions {
     /// The timestamps of the key or of `dedupe`'s id whose digits below a millisecond count. Keys and ids from before 0.4.1 drop
     /// those, or their records would miss what is stored.
     pub exact_times: BTreeSet<String>,
-    /// The names for which no field of another spelling stands in.
+    /// The names for which no field of another spelling stands in. A nested one has its path before it, as in `k.t`.
     pub exact_names: BTreeSet<String>,
     /// For a number without a `format` that a schema has given times: the nanoseconds in the unit of the first.
     pub units: BTreeMap<String, u64>,
@@ -58,8 +58,10 @@ impl TableSpec {
         columns.filter(|it| it.kind == ColumnType::Timestamp).map(|it| it.name.clone()).collect()
     }
 
-    /// The `version`, if it is a timestamp.
-    pub fn timestamp_version(&self) -> Option<&DeclaredColumn> {
-        self.columns.owner_of(self.version.as_ref()?).filter(|it| it.kind == ColumnType::Timestamp)
+    /// The `version`, if it may store less of a time than a record has: a timestamp, or a number once a unit is settled.
+    pub fn rounded_version(&self) -> Option<&DeclaredColumn> {
+        let rounds =
+            |kind: ColumnType| kind == ColumnType::Timestamp || kind.is_number() && !self.conventions.units.is_empty();
+        self.columns.owner_of(self.version.as_ref()?).filter(|it| rounds(it.kind))
     }
 }
