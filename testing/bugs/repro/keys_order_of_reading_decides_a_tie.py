@@ -16,7 +16,7 @@ CASES = [(versions, order, stays) for versions, stays in HISTORIES for order in 
 
 
 def main():
-    with Cluster(*ONE_OF_EACH) as c:
+    with Cluster(*ONE_OF_EACH, "--seal-rows", "1", "--seal-lag", "1s") as c:
         kafka, start = Kafka(c), now_ms() - 60_000
         for name in ["plain", "folded"]:
             kafka.create(name, partitions=3)
