@@ -36,11 +36,7 @@ The last two had [excuses for lateness](#late-answers-and-events) that have sinc
 | 1007139, 1747266, 8537421 | A join in a flood is late or refused | The new check's fault. The first check of floods allowed no late join without a fault, and no refusal beside three others |
 | 9278497, 9278862, 9648889, 9649619 | Queries of a table with a key and 24 partitions are late. In 9649619, a server with 16 KB for fetching took the files of changes one by one | The new workload's fault. Those partitions now share the load of three |
 | 7673611 | A stamp a few seconds ahead agreed with its reader's wrong clock, so later ids were kept from it on, until their file expired | The answer was right, and the model cannot tell when a file expires. Beside wrong clocks, wrong stamps are now a century ahead |
-| 8167759 | Three events were dropped as repeats 15 s or more after their originals, with a window of 10 s | **Open.** See below |
-
-In 8167759 a merged file of Kafka's ids was damaged and rebuilt. The catalog keeps one range of its readers' clocks for all its checkpoints. A wrong stamp fell into that range,
-though it had been in the future when it was read, so the ids after it were kept for too long. An exact rebuild needs each checkpoint's clock in the catalog, which was not tried.
-The simulation now spares such files.
+| 8167759 | Three events were dropped as repeats 15 s or more after their originals, with a window of 10 s | [Fixed](bugs/sim_rebuilt_ids_drop_true_events.md) |
 
 ## Late answers and events
 

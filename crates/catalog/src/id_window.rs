@@ -4,7 +4,7 @@
 //! from `saved` knows the same ids, whatever has happened to the rows or to earlier leaders.
 
 use crate::{
-    Comparison, DroppedRows, LogClock, Refusal, SharedWindow, StampDoubts, Table, Tail, TailEntry,
+    Comparison, DroppedRows, LogClock, ReaderClock, Refusal, SharedWindow, StampDoubts, Table, Tail, TailEntry,
     commit::{Step, require},
 };
 use baton_types::{
@@ -84,6 +84,16 @@ pub struct IdFile {
     /// The clock before its `offsets`, if that had doubts. A rebuild goes on from it.
     #[serde(with = "Since0_4_1")]
     pub clock_before: Option<LogClock>,
+    /// The readers' clocks of the checkpoints after its first, up to the next file. They are kept while it can be rebuilt.
+    #[serde(with = "Since0_4_1")]
+    pub later_readers: Vec<ReaderClock>,
+}
+
+impl IdFile {
+    fn readers(&self) -> impl Iterator<Item = ReaderClock> {
+        let first = self.clock_before.and_then(|it| it.doubts).map(|it| it.reader_from(self.offsets.start));
+        first.into_iter().chain(self.later_readers.iter().copied())
+    }
 }
 
 /// A file of ids that is to be added to a window.
@@ -157,7 +167,17 @@ impl IdWindow {
         step.admit_ref(&file)?;
         let end = self.end.after(ids, file.checksum);
         let numbers = self.end.ids..end.ids;
-        self.files.push(IdFile { file, numbers, oldest, newest, offsets, checkpoints: 1, at: step.at, clock_before });
+        self.files.push(IdFile {
+            file,
+            numbers,
+            oldest,
+            newest,
+            offsets,
+            checkpoints: 1,
+            at: step.at,
+            clock_before,
+            later_readers: Vec::new(),
+        });
         self.end = end;
         Ok(())
     }
@@ -205,10 +225,7 @@ impl IdWindow {
         step.retired.extend(merged.iter().map(|it| it.file));
         let (first, last) = (&merged[0], &merged[merged.len() - 1]);
         let has_inherited = first.offsets.is_empty();
-        let mut clock_before = first.clock_before;
-        if let Some(LogClock { doubts: Some(doubts), .. }) = &mut clock_before {
-            doubts.read_at = last.clock_before.and_then(|it| it.doubts).unwrap_or(*doubts).read_at;
-        }
+        let later_readers = first.later_readers.iter().copied().chain(merged[1..].iter().flat_map(IdFile::readers));
         let output = IdFile {
             file,
             numbers: first.numbers.start..last.numbers.end,
@@ -217,7 +234,8 @@ impl IdWindow {
             offsets: if has_inherited { Offsets::default() } else { first.offsets.start..last.offsets.end },
             checkpoints: merged.iter().fold(0, |sum, it| it.checkpoints.saturating_add(sum)),
             at: first.at,
-            clock_before,
+            clock_before: first.clock_before,
+            later_readers: later_readers.collect(),
         };
         self.files.insert(start, output);
         Ok(())
@@ -287,6 +305,13 @@ impl Table {
         let doubts = ids.doubts.map(|it| window.doubts.unwrap_or_default().reading(it.read_at, window.within));
         let before = doubts.map(|_| LogClock { now: window.clock, doubts });
         ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, step))?;
+        if let (None, Some(last)) = (&ids.stored, window.files.last_mut()) {
+            last.later_readers.extend(doubts.map(|it| it.reader_from(offsets.start)));
+        }
+        // Only the tail's entries say which rows were dropped, so no file from before them can be rebuilt.
+        for file in window.files.iter_mut().filter(|it| it.offsets.start < tail.cut) {
+            file.later_readers = Vec::new();
+        }
         (window.clock, window.doubts) = (window.clock.max(ids.clock), ids.doubts);
         window.expire(step);
         self.duplicates = self.duplicates.saturating_add(ids.dropped.count());

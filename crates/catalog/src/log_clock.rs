@@ -33,6 +33,15 @@ pub struct LogClock {
     pub doubts: Option<StampDoubts>,
 }
 
+/// What the stamps of one checkpoint were held against. See [`StampDoubts::reading`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReaderClock {
+    /// The checkpoint's first offset.
+    pub from: Offset,
+    pub read_at: Millis,
+    pub within: Millis,
+}
+
 /// What is known of a Kafka partition's stamps beyond its time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StampDoubts {
@@ -78,6 +87,10 @@ impl StampDoubts {
     /// For records that are read when the wall clock shows `read_at`.
     pub fn reading(self, read_at: Millis, within: Millis) -> Self {
         Self { read_at, within, live_from: read_at.saturating_sub(within.min(LIVE_FOR)), ..self }
+    }
+
+    pub(crate) fn reader_from(&self, from: Offset) -> ReaderClock {
+        ReaderClock { from, read_at: self.read_at, within: self.within }
     }
 
     fn disorder(&self) -> Millis {

@@ -220,7 +220,7 @@ impl Repairer {
                 return Err(gap.unwrap_or(RepairError::OtherRows));
             }
         }
-        // The times of Kafka's late or unstamped records depend on when they were read, which a merged file knows only roughly.
+        // The span of Kafka's ids proves nothing, since the catalog lowers one that ends in the future.
         let is_whole = |ids: &IdList| {
             ids.count() == file.numbers.end - file.numbers.start
                 && (file.clock_before.is_some() || ids.span() == Some((file.oldest, file.newest)))

@@ -167,11 +167,7 @@ impl Cluster {
     async fn damage_ids(&self, length: Duration) {
         let table = self.table();
         let files = table.tails.iter().filter_map(|tail| tail.ids.as_ref()).flat_map(|window| &window.files);
-        let Some(id) = self.world.dice.any(files.clone()).map(|it| it.file.object()) else { return };
-        // Kafka's ids get only about their former times when a merged file is rebuilt. See journal/fresh-seeds.md.
-        if self.scenario.kafka && files.filter(|it| it.file.object() == id).any(|it| it.checkpoints > 1) {
-            return;
-        }
+        let Some(id) = self.world.dice.any(files).map(|it| it.file.object()) else { return };
         let (path, original) = (id.path(), self.deep.state.lock().files.get(&id.path()).map(|it| it.0.clone()));
         if self.deep.state.lock().spoilt.contains(&path) {
             return;

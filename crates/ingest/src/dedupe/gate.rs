@@ -1,7 +1,9 @@
 //! Decides which rows are repeats when they are first read, and takes the same decisions when they are read again.
 
 use super::{list::IdList, queue::IdQueue, window::HeldIds};
-use baton_catalog::{CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, LogClock, NewIds, RoutingCheck};
+use baton_catalog::{
+    CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, LogClock, NewIds, ReaderClock, RoutingCheck,
+};
 use baton_decode::RowGate;
 use baton_log::Fetched;
 use baton_types::{
@@ -28,11 +30,13 @@ struct RecordTimes {
     /// The last record whose stamp has had an effect on an earlier one.
     looked_at: Option<Offset>,
     ahead: VecDeque<(Offset, Millis)>,
+    /// Those of the checkpoints to come, if several are read again as one.
+    later_readers: VecDeque<ReaderClock>,
 }
 
 impl RecordTimes {
     fn new(clock: LogClock, ahead: VecDeque<(Offset, Millis)>) -> Self {
-        Self { clock, last: None, recent: 0, looked_at: None, ahead }
+        Self { clock, last: None, recent: 0, looked_at: None, ahead, later_readers: VecDeque::new() }
     }
 
     /// The time of the last record before `end`. The built-in log's records from before format 9 have none, so nothing shows that
@@ -40,8 +44,13 @@ impl RecordTimes {
     #[inline]
     fn advance_to(&mut self, end: Offset) -> Option<Millis> {
         while let Some((offset, stamp)) = self.ahead.pop_front_if(|(offset, _)| *offset < end) {
+            while let Some(reader) = self.later_readers.pop_front_if(|it| it.from <= offset) {
+                self.clock.doubts = self.clock.doubts.map(|it| it.reading(reader.read_at, reader.within));
+            }
+            let next_checkpoint = self.later_readers.front().map_or(Offset(u64::MAX), |it| it.from);
             self.last = self.clock.pass(offset, stamp);
-            let (recent, looked_at) = self.clock.keeps_from(self.ahead.iter().copied());
+            let in_checkpoint = self.ahead.iter().copied().take_while(|(at, _)| *at < next_checkpoint);
+            let (recent, looked_at) = self.clock.keeps_from(in_checkpoint);
             self.last = self.last.map(|time| self.clock.logged_at(time, looked_at.is_some()));
             (self.recent, self.looked_at) = (recent, self.looked_at.max(looked_at));
         }
@@ -189,8 +198,22 @@ pub struct LostIds {
 impl LostIds {
     pub fn of(file: &IdFile, key: IdKey) -> Self {
         let clock = file.clock_before.unwrap_or(LogClock { now: file.oldest, doubts: None });
-        let times = RecordTimes::new(clock, VecDeque::new());
+        let later_readers = file.later_readers.clone().into();
+        let times = RecordTimes { later_readers, ..RecordTimes::new(clock, VecDeque::new()) };
         Self { key, offsets: file.offsets.clone(), times, found: IdList::default() }
+    }
+
+    /// Takes note of the stamps of these `records`. A run of equal ones begins anew with each checkpoint, as it did at first.
+    fn expect(&mut self, runs: &[(Offset, Millis)], records: impl Iterator<Item = Offset>) {
+        let RecordTimes { ahead, later_readers, .. } = &mut self.times;
+        let mut last = None;
+        for offset in records.filter(|it| self.offsets.contains(it)) {
+            let Some(run) = runs.partition_point(|(start, _)| *start <= offset).checked_sub(1) else { continue };
+            let place = (run, later_readers.partition_point(|it| it.from <= offset));
+            if last.replace(place) != Some(place) {
+                ahead.push_back((offset, runs[run].1));
+            }
+        }
     }
 }
 
@@ -202,8 +225,7 @@ impl RecordedGate {
     /// Announces the next records. Only those in `offsets` will be parsed.
     pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets) {
         if let Some(lost) = &mut self.lost {
-            let times = fetched.times.iter().filter(|(at, _)| offsets.contains(at) && lost.offsets.contains(at));
-            lost.times.ahead.extend(times);
+            lost.expect(&fetched.times, fetched.records.iter().map(|(at, _)| *at).filter(|at| offsets.contains(at)));
         }
     }
 }
@@ -220,5 +242,65 @@ impl RowGate for RecordedGate {
             lost.found.push(id, time.max(lost.times.recent));
         }
         was_stored
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use baton_catalog::StampDoubts;
+    use baton_types::time::{DAY, SECOND};
+
+    const WITHIN: Millis = 10 * SECOND;
+
+    /// Each checkpoint is when it was read, and its records' stamps, all in seconds. A stamp of 0 is none.
+    fn assert_rebuilt_alike(checkpoints: &[(Millis, &[Millis])]) {
+        let millis = |seconds| if seconds == 0 { 0 } else { DAY + seconds * SECOND };
+        let runs =
+            |records: &[(Offset, Millis)]| records.chunk_by(|a, b| a.1 == b.1).map(|it| it[0]).collect::<Vec<_>>();
+        let kept_from =
+            |times: &mut RecordTimes, at: Offset| times.advance_to(at.next()).map(|it| it.max(times.recent));
+        let mut clock = LogClock { now: 0, doubts: Some(StampDoubts::default()) };
+        let (mut records, mut readers, mut original, mut clock_before) = (Vec::new(), Vec::new(), Vec::new(), None);
+        for &(read_at, stamps) in checkpoints {
+            let (first, read_at) = (records.len(), millis(read_at));
+            records.extend((first as u64..).map(Offset).zip(stamps.iter().map(|it| millis(*it))));
+            readers.push(ReaderClock { from: Offset(first as u64), read_at, within: WITHIN });
+            clock.doubts = clock.doubts.map(|it| it.reading(read_at, WITHIN));
+            clock_before.get_or_insert(clock);
+            let mut times = RecordTimes::new(clock, runs(&records[first..]).into());
+            original.extend(records[first..].iter().map(|(at, _)| kept_from(&mut times, *at)));
+            clock = times.clock;
+        }
+        let file = IdFile {
+            file: FileRef { id: Default::default(), bytes: 0, checksum: 0, packed: None },
+            numbers: 0..records.len() as u64,
+            oldest: 0,
+            newest: 0,
+            offsets: Offset(0)..Offset(records.len() as u64),
+            checkpoints: readers.len() as u64,
+            at: 0,
+            clock_before,
+            later_readers: readers.split_off(1),
+        };
+        let mut lost = LostIds::of(&file, IdKey(0, 0));
+        lost.expect(&runs(&records), records.iter().map(|(at, _)| *at));
+        let rebuilt: Vec<_> = records.iter().map(|(at, _)| kept_from(&mut lost.times, *at)).collect();
+        assert_eq!(rebuilt, original);
+    }
+
+    #[test]
+    fn a_rebuild_doubts_a_stamp_that_was_in_the_future_when_it_was_read() {
+        assert_rebuilt_alike(&[(4, &[1, 2, 9, 3, 4]), (10, &[8, 10])]);
+    }
+
+    #[test]
+    fn a_rebuild_gives_records_without_stamps_the_times_of_their_own_checkpoints() {
+        assert_rebuilt_alike(&[(1, &[0, 0]), (5, &[0, 0]), (9, &[0])]);
+    }
+
+    #[test]
+    fn a_rebuild_looks_no_further_ahead_than_each_checkpoint_did() {
+        assert_rebuilt_alike(&[(900, &[1, 2, 3, 50, 51, 4]), (900, &[5, 6, 7, 8])]);
     }
 }

@@ -214,7 +214,8 @@ impl IdReader {
             }
             sleep(RETRY_PAUSE).await;
         };
-        let is_listed = || state.held.borrow().tail.ids.iter().any(|window| window.files.contains(file));
+        let is_listed =
+            || state.held.borrow().tail.ids.iter().any(|window| window.files.iter().any(|it| it.file == file.file));
         let rebuilt = self.repairer.rebuild_ids(state, key, file).await;
         let list = rebuilt.map_err(|why| if is_listed() { IdError::Lost(damage, why) } else { IdError::Changed })?;
         Ok((list, memory))

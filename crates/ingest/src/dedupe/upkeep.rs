@@ -162,7 +162,7 @@ impl IdKeeper {
         // Without any ids, the inputs have just expired.
         let Some(output) = self.store(state, list, packing).await else { return Ok(()) };
         let change = IdChange::Merge { inputs: inputs.iter().map(|it| it.file.id).collect(), output: output.file };
-        self.commit(state, epoch, change, |now| !now.files.contains(&inputs[0])).await
+        self.commit(state, epoch, change, |now| now.files.iter().all(|it| it.file != inputs[0].file)).await
     }
 
     async fn serve_heirs(&self, state: &PartitionState, epoch: Epoch) {
