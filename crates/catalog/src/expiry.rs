@@ -207,12 +207,15 @@ impl Table {
 
     /// Keeps `visible_from` from moving back over rows that have expired by measured time since the clock's start. If rows
     /// would come back that were too old at that start already, it may be the start that was wrong, so all come back.
+    /// Rows in the wall clock's future do not count for that, since they do not bear it out.
     fn keeping_expired_rows_hidden(&self, next: Expiry) -> Expiry {
         let Some(clock) = next.clock.filter(|_| self.spec.decoding >= Decoding::V0_4_1) else { return next };
         let (rules, measured) = (self.expiry_rules(), clock.measured_time());
         let held = rules.retained_from(measured.end).min(self.expiry.visible_from);
-        let has_rows_before = |border| self.may_have_rows_between(next.visible_from, border);
-        if has_rows_before(held) && !has_rows_before(rules.retained_from(measured.start)) {
+        let retained_at_start = rules.retained_from(measured.start);
+        let shows_expired_rows = self.may_have_rows_between(next.visible_from.max(retained_at_start), held);
+        let is_borne_out = || self.may_have_rows_between(next.visible_from, retained_at_start.min(clock.wall()));
+        if shows_expired_rows && !is_borne_out() {
             return Expiry { visible_from: held, ..next };
         }
         next
