@@ -8,9 +8,9 @@ use crate::{
     pushdown::template::{self, Comparison, all, any, not, not_null},
 };
 use baton_types::{
-    ColumnType, QueryError, TableSpec, Value, convert,
+    ColumnType, Millis, QueryError, TableSpec, Value, convert,
     scan::{Claim, Expr, Filter},
-    time_text::day_with_foreign_offset,
+    time_text::{day_with_foreign_offset, read_nanos},
 };
 use datafusion::{
     error::Result,
@@ -112,8 +112,17 @@ impl Compiler<'_> {
             return Err(unsupported("a claim cannot be compared with a whole array or JSON value"));
         }
         let claim = Claim { name, is_list }.to_expr(if is_date { ColumnType::Date } else { value.kind() });
-        Ok((value, claim))
+        Ok((if is_date { value } else { as_instant(value) }, claim))
     }
+}
+
+/// The cast of a date to a timestamp compiles to the bare column, beside which [`Claims::bind`] would read a claim as a day.
+fn as_instant(value: Expr) -> Expr {
+    if value.as_column().is_none_or(|column| column.kind != ColumnType::Date) {
+        return value;
+    }
+    let null = Expr::Literal(Value::Null, ColumnType::Timestamp);
+    Expr::Case(vec![(Filter::IsNull(value.clone()), null)], value.into())
 }
 
 /// Holds where `value` is not null, and the `test` of it has this `outcome`.
@@ -149,7 +158,8 @@ impl Claims<'_> {
         // In a grant that 0.4.0 stored, only the column says that it is a date.
         let kind = value.as_column().map_or(claim.kind(), |column| column.kind);
         let Some(claim) = claim.as_claim() else { return Ok(filter.clone()) };
-        let mut claimed = self.values(claim, kind)?;
+        let claimed = self.values(claim, kind)?.into_iter().filter_map(|it| it.for_comparison(comparison));
+        let mut claimed = Vec::from_iter(claimed);
         Ok(match (value, comparison) {
             (Expr::Literal(Value::Null, _), _) => template::constant(false),
             (Expr::Literal(constant, _), None) => template::constant(claimed.contains(constant)),
@@ -161,7 +171,7 @@ impl Claims<'_> {
     }
 
     /// The claim's one value, or those of its list. A single value passes for a list, as it does in a token's `aud`.
-    fn values(&self, Claim { name, is_list }: Claim, kind: ColumnType) -> Result<Vec<Value>, String> {
+    fn values(&self, Claim { name, is_list }: Claim, kind: ColumnType) -> Result<Vec<Claimed>, String> {
         let lacking = || format!("your grant on this table needs a signed token with the claim {name:?}");
         let claim = *self.0.get(name).ok_or_else(lacking)?;
         let list = is_list.then(|| serde_json::from_str::<Vec<&RawValue>>(claim.get()).ok()).flatten();
@@ -172,26 +182,47 @@ impl Claims<'_> {
     }
 }
 
+/// A claim's value in the type of the other side.
+enum Claimed {
+    Exact(Value),
+    /// A time between this millisecond and the next.
+    JustAfter(Millis),
+}
+
+impl Claimed {
+    /// A value with which the comparison, or else an equality, has the same outcome. `None` if nothing equals the claim.
+    fn for_comparison(self, comparison: Option<Comparison>) -> Option<Value> {
+        match self {
+            Self::Exact(value) => Some(value),
+            Self::JustAfter(time) => comparison.map(|it| Value::Long(time + Millis::from(it == Comparison::Less))),
+        }
+    }
+}
+
 /// Converts a JSON scalar, unless it is null or something would be lost.
-fn without_loss(json: &str, kind: ColumnType) -> Option<Value> {
+fn without_loss(json: &str, kind: ColumnType) -> Option<Claimed> {
     let is_string = json.starts_with('"');
     let text: String = if is_string { serde_json::from_str(json).ok()? } else { json.into() };
-    Some(match kind {
+    let is_finer = || read_nanos(&text).is_some_and(|nanos| nanos > 0);
+    Some(Claimed::Exact(match kind {
         ColumnType::String if !json.starts_with(['[', '{']) && json != "null" => Value::String(text),
         ColumnType::Long => Value::Long(convert::long(&text).ok()?),
         ColumnType::Boolean => Value::Boolean(convert::boolean(&text).ok()?),
         // As in a query, a midnight that is compared with a date is the day that is written, whatever its offset.
-        ColumnType::Date => match day_with_foreign_offset(&text, None).filter(|it| it.is_midnight) {
+        ColumnType::Date => match day_with_foreign_offset(&text, None).filter(|it| it.is_midnight && !is_finer()) {
             Some(written) => Value::Long(convert::time_of_text(&written.day.to_string()).ok()?),
-            None => without_loss(json, ColumnType::Timestamp)?,
+            None => return without_loss(json, ColumnType::Timestamp),
         },
         // A number could count seconds, as a token's own times do, or milliseconds.
-        ColumnType::Timestamp if convert::double(&text).is_err() => Value::Long(convert::time_of_text(&text).ok()?),
+        ColumnType::Timestamp if convert::double(&text).is_err() => match convert::time_of_text(&text).ok()? {
+            time if is_finer() => return Some(Claimed::JustAfter(time)),
+            time => Value::Long(time),
+        },
         ColumnType::Double => {
             let double = convert::double(&text).ok()?;
             let whole = text.parse::<i128>().ok().or(convert::long(&text).ok().map(i128::from));
             whole.is_none_or(|whole| double as i128 == whole).then_some(Value::Double(double))?
         }
         _ => return None,
-    })
+    }))
 }

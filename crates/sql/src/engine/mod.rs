@@ -102,7 +102,7 @@ impl Engine {
     pub fn forget(&self) {
         self.plans.forget();
         self.indexes.forget();
-        self.processes.iter().for_each(process::Pool::end_idle);
+        self.processes.iter().for_each(process::Pool::retire_workers);
     }
 
     pub(crate) fn with_plan_cache(limits: Limits, bytes: usize) -> Self {

@@ -9,6 +9,7 @@
 
 mod child;
 mod fragments;
+mod idle;
 mod lane;
 mod protocol;
 #[cfg(target_os = "linux")]
@@ -35,6 +36,7 @@ use baton_types::{
 };
 use child::{Child, CpuMeter, Failure, MemoryGauge, PAUSE_CHECK_INTERVAL, Paused, Pipes};
 use datafusion::arrow::array::RecordBatch;
+use idle::IdleWorkers;
 use lane::{Applicant, Lane, Slot};
 use parking_lot::Mutex;
 use protocol::{Job, Outcome, Request, RowsAnswer, Task};
@@ -96,7 +98,7 @@ pub(crate) struct Pool {
     light: JobClass,
     heavy: JobClass,
     /// A worker is started only when none is idle, so there are never more of them than slots.
-    idle: Mutex<Vec<Child>>,
+    idle: Mutex<IdleWorkers<Child>>,
     /// The resident memory of each worker that has a job, by its process id, as it was last read.
     busy_bytes: Mutex<BTreeMap<Option<u32>, usize>>,
     /// The workers that have lent their slots, by their process ids.
@@ -328,6 +330,7 @@ impl Pool {
     /// Runs the job once, in one worker. The worker is kept for the next job only if it finished and holds little
     /// memory.
     async fn attempt(&self, job: &Job<'_>, host: Host<'_>, slot: &Slot<'_>) -> Result<Attempt, QueryError> {
+        let era = self.idle.lock().era();
         let mut child = self.idle_or_new()?;
         let mut cpu = child.cpu_meter();
         let pid = child.pid();
@@ -348,11 +351,11 @@ impl Pool {
         };
         drop((cpu, busy));
         let is_small = || child.memory.private_bytes().is_none_or(|bytes| bytes <= MAX_IDLE_BYTES);
-        let had_run_out = if matches!(ended, Ok(Attempt::Finished(_))) && is_small() {
-            self.idle.lock().push(child);
-            false
-        } else {
-            child.kill().await
+        let is_reusable = matches!(ended, Ok(Attempt::Finished(_))) && is_small();
+        let unwanted = if is_reusable { self.idle.lock().keep(child, era) } else { Some(child) };
+        let had_run_out = match unwanted {
+            Some(child) => child.kill().await,
+            None => false,
         };
         match ended {
             Ok(attempt) => Ok(attempt),
@@ -450,9 +453,9 @@ impl Pool {
         idle + self.busy_bytes.lock().values().sum::<usize>()
     }
 
-    /// Ends the idle workers, and with them the plans that they have cached.
-    pub fn end_idle(&self) {
-        let idle = std::mem::take(&mut *self.idle.lock());
+    /// Ends the workers, and with them the plans that they have cached. A busy one first finishes its job.
+    pub fn retire_workers(&self) {
+        let idle = self.idle.lock().end_era();
         drop(idle);
     }
 
