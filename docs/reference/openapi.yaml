@@ -332,7 +332,7 @@ paths:
                       name: *string
                       etag: *string
                       marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}
-                      first_row: &row_mark {type: object, description: Hashes that `baton load` computes, properties: {columns: *integer, time: *integer, row: *integer}}
+                      first_row: &row_mark {type: object, description: Hashes that `baton load` computes, properties: {shaping: *integer, columns: *integer, row: *integer, record: *integer}}
                 folder: &folder
                   type: object
                   required: [name, whole_loads, allows_repeats]

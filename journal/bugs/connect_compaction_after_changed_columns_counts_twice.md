@@ -7,8 +7,8 @@
 **Cause.** A row's hash covers the table's present columns.
 
 **Fix.** A mark says which columns it covers. Under others, a row at exactly its millisecond is enough for the refusal. A digest for each column was turned
-down, since its few bits would match by chance.
+down, since its few bits would match by chance. Times alone [refused new rows](connect_new_rows_are_refused_after_added_column.md), so records are compared now.
 
 **Test.** The script of this name.
 
-**Cost.** An inbox whose times are whole days may need `--allow-repeats` on the day of such a change.
+**Cost.** See [the later fix](connect_compaction_after_changed_expression_counts_twice.md).

@@ -1,11 +1,18 @@
-# Compacted objects count twice after a changed expression (open)
+# Compacted objects counted twice after a changed expression
 
 **How it showed.** Two objects of 100 rows were loaded, a column's `as` or `from` was changed, and the two were compacted into one. The next load gave 400 rows.
 
 **Found by** an independent test of the check for compacted objects.
 
-**Cause.** `GoneRows::new` in `import/src/load/repeats.rs` takes rows as comparable if the columns' names and types agree, however they are filled.
+**Cause.** Stored rows were taken as comparable if the columns' names and types agreed, however they were filled.
 
-**What was tried.** Nothing yet. Hashing the records as the source has them, and not the stored rows, would make the check independent of the table's definition.
+**Fix.** A mark also has a hash of the record as its file has it (`import/src/input/record_hash.rs`), and one of all that shaped it: columns, `where`, `explode`, decoding
+and null markers. Records are compared with the marks that were shaped otherwise. The hash is the same for JSON, CSV and Parquet.
 
-**Test.** `testing/bugs/repro/connect_compaction_after_changed_expression_counts_twice.py`, which is expected to fail.
+Hashing only records was turned down. It would parse every record twice in each load of an inbox, and miss a rewrite that adds a field. So stored rows are still compared, on as many
+columns as the mark's table had, which also sees a rewrite that fills a new last column. Still unseen is a rewrite that changes the records after another kind of change to the table.
+
+**Test.** The script of this name, and `connect_compaction_across_formats_after_a_change`.
+
+**Cost.** While a folder has lost objects that were loaded under another definition, its loads read and hash every field, which was not timed. Every load from a bucket
+decodes one row of each Parquet object with all its columns. A mark is as large as before.

@@ -1,11 +1,13 @@
-# New rows are refused as repeats after an added column (open)
+# New rows were refused as repeats after an added column
 
 **How it showed.** A loaded object left its folder, and the table got a column. An object with other ids of the same date was then refused. 0.4.0 loads it.
 
 **Found by** an independent test of the check for compacted objects.
 
-**Cause.** Once the columns differ, `Watch::look_at` in `import/src/load/repeats.rs` compares only the rows' times.
+**Cause.** Once the columns differed, only the rows' times were compared.
 
-**What was tried.** Nothing yet. Hashing the records as the source has them, and not the stored rows, would make the check independent of the table's definition.
+**Fix.** [The files' own records are compared](connect_compaction_after_changed_expression_counts_twice.md), and times alone never are.
 
-**Test.** `testing/bugs/repro/connect_new_rows_are_refused_after_added_column.py`, which is expected to fail.
+**Test.** The script of this name.
+
+**Cost.** See there.

@@ -10,4 +10,4 @@
 
 **Test.** The script of this name.
 
-**Cost.** `country=DE.tmp` is still loaded, since it cannot be told from a value.
+**Cost.** `country=DE.tmp` cannot be told from a value, and [is refused](connect_staging_folder_of_text_counts_twice.md).

@@ -64,16 +64,28 @@ pub(crate) struct LoadedObjects {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Loaded {
     Same,
+    /// It is another version, or a replacement from an older snapshot of its Iceberg table has taken some of its rows.
     Changed,
 }
 
+/// What the loads so far say about one object.
+struct Finding<'a> {
+    verdict: Loaded,
+    /// The time that may still have rows of it.
+    time: Intervals,
+    last_load: &'a LoadedObjects,
+}
+
 impl LoadedObjects {
+    fn tag_of(&self, name: &ObjectName) -> Option<ObjectTag> {
+        Some(self.objects[self.objects.binary_search_by_key(name, |it| it.0).ok()?].1)
+    }
+
     fn shared_with(&self, asked: &ObjectTags) -> Vec<(ObjectName, ObjectTag)> {
         if self.objects.len() < asked.0.len() {
             return self.objects.iter().filter(|(name, _)| asked.0.contains_key(name)).copied().collect();
         }
-        let find = |name| Some(self.objects[self.objects.binary_search_by_key(name, |it| it.0).ok()?]);
-        asked.0.keys().filter_map(find).collect()
+        asked.0.keys().filter_map(|name| Some((*name, self.tag_of(name)?))).collect()
     }
 }
 
@@ -116,24 +128,36 @@ impl Table {
     pub fn loaded_among(&self, asked: &ObjectTags) -> BTreeMap<ObjectName, Loaded> {
         let mut found = BTreeMap::new();
         for load in &self.loaded_objects {
+            Self::withdraw_files_left_out_of(load, asked, &mut found);
             let shared = load.shared_with(asked);
             if shared.is_empty() {
                 continue;
             }
             let (own, replaced) = (self.time_in_force(load), Intervals::from_iter(load.replaced));
             for (name, tag) in shared {
-                let (verdict, time) = found.entry(name).or_insert((Loaded::Same, Intervals::default()));
+                let first = Finding { verdict: Loaded::Same, time: Intervals::default(), last_load: load };
+                let Finding { verdict, time, last_load } = found.entry(name).or_insert(first);
+                *last_load = load;
                 *time = time.subtract(&replaced).union(&own).coarsen(MAX_SPANS);
                 if !own.is_empty() {
                     *verdict = if asked.0[&name].is_same_version(&tag) { Loaded::Same } else { Loaded::Changed };
                 }
             }
         }
-        found
-            .into_iter()
-            .filter(|(_, (_, time))| !time.is_empty())
-            .map(|(name, (verdict, _))| (name, verdict))
-            .collect()
+        found.into_iter().filter(|(_, it)| !it.time.is_empty()).map(|(name, it)| (name, it.verdict)).collect()
+    }
+
+    /// A replacement from an Iceberg table is no correction of the files that its snapshot lacks, and a later snapshot must bring
+    /// their rows back. That takes another replacement if some of the rows may be left.
+    fn withdraw_files_left_out_of(load: &LoadedObjects, asked: &ObjectTags, found: &mut BTreeMap<ObjectName, Finding>) {
+        let Some(replaced) = load.replaced else { return };
+        let markers = Vec::from_iter(load.objects.iter().filter(|(_, tag)| tag.is_marker).map(|(name, _)| name));
+        for (name, Finding { verdict, time, last_load }) in found {
+            let is_left_out = !asked.0[name].is_marker && load.tag_of(name).is_none();
+            if is_left_out && time.overlaps(replaced) && markers.iter().any(|it| last_load.tag_of(it).is_some()) {
+                (*verdict, *time) = (Loaded::Changed, time.subtract(&replaced.into()));
+            }
+        }
     }
 
     /// Refuses to finish a load that would append objects which another load has brought since this one began.

@@ -16,9 +16,15 @@ const UNFINISHED_ENDINGS: [&str; 7] =
 pub fn is_unfinished(name: &str, is_folder: bool) -> bool {
     let Some(stem) = UNFINISHED_ENDINGS.iter().find_map(|ending| name.strip_suffix(ending)) else { return false };
     stem.split_once('=').filter(|_| is_folder).is_none_or(|(_, value)| {
-        let may_be_meant = name.ends_with(".part") || name.ends_with(".partial");
-        !may_be_meant && !value.is_empty() && value.bytes().all(|it| it.is_ascii_digit() || it == b'-')
+        unclear_ending(name).is_some() && !value.is_empty() && value.bytes().all(|it| it.is_ascii_digit() || it == b'-')
     })
+}
+
+/// The field and the ending of a partition's folder that ends like an unfinished one, as `country=DE.tmp` does. Only files are
+/// marked by `.part` and `.partial`, which are ordinary words in a value.
+pub fn unclear_ending(folder: &str) -> Option<(&str, &'static str)> {
+    let ending = UNFINISHED_ENDINGS.into_iter().find(|it| folder.ends_with(it) && !it.starts_with(".part"))?;
+    Some((folder.split_once('=')?.0, ending))
 }
 
 /// The note for a file that a folder's load leaves out as [unfinished](is_unfinished).

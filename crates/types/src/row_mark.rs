@@ -5,10 +5,13 @@ use serde::{Deserialize, Serialize};
 /// The hashes of an object's first row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RowMark {
-    /// Of the names and types of the table's columns. Rows can be compared only where these agree, and otherwise only their times.
+    /// Of the parts of the table's definition, and of the load's options, that made the row of its record.
+    pub shaping: u32,
+    /// How many columns the table had.
     pub columns: u32,
-    pub time: u64,
     pub row: u64,
+    /// Of the record as the object has it. 0 if it could not be read whole.
+    pub record: u64,
 }
 
 /// An object that has been read.

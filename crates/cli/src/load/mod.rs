@@ -146,6 +146,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
 
+    listing.refuse_unclear_folders(&run.args.files).map_err(nothing_loaded)?;
     let objects = objects::of(&listing);
     let inputs = run.prepare(input::open_all(listing.files, &run.args.reading)).await?;
     if run.args.replace.is_some() {

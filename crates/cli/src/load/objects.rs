@@ -29,23 +29,25 @@ pub struct ListedObject {
     etag: String,
     /// Whether it stands for an Iceberg table, and has no rows of its own.
     marker: bool,
-    /// For a marker: what it means if its ETag has changed.
+    /// For a part of an Iceberg table: what it means if the table says that it has changed.
     #[serde(skip)]
-    change: String,
+    change: Option<String>,
 }
 
 /// Markers for each Iceberg table, and the files that are remembered: objects in buckets, and all files of Iceberg tables.
 pub fn of(listing: &Listing) -> Vec<ListedObject> {
     let of_file = |file: &Found| {
         let (version, etag) = (file.source.object_version(), file.source.tag());
-        let object = ListedObject { name: file.name.clone(), etag, marker: false, change: String::new() };
+        let change =
+            file.iceberg.as_ref().map(|_| "has changed a file, or an older snapshot of it has replaced rows".into());
+        let object = ListedObject { name: file.name.clone(), etag, marker: false, change };
         (version.is_some() || file.iceberg.is_some()).then_some(object)
     };
     let markers = listing.snapshots.iter().flat_map(|it| &it.facts).map(|fact| ListedObject {
         name: fact.name.clone(),
         etag: fact.value.clone(),
         marker: true,
-        change: fact.change.clone(),
+        change: Some(fact.change.clone()),
     });
     markers.chain(listing.files.iter().filter_map(of_file)).collect()
 }
@@ -86,11 +88,12 @@ pub async fn leave_out_loaded(
         }
         for (ListedObject { name, marker, change, .. }, state) in objects.iter().zip(items(&reply["objects"])) {
             if state == "changed" {
-                ensure!(
-                    !marker,
-                    "since it was loaded, the Iceberg table {change}, so its files may not fit the loaded rows; load it \
-                     with --replace"
-                );
+                if let Some(change) = change {
+                    bail!(
+                        "since it was loaded, the Iceberg table {change}, so its files may not fit the loaded rows; load \
+                         it with --replace"
+                    );
+                }
                 bail!(
                     "{name} has changed since it was loaded; put its rows in the place of the old ones with --replace"
                 );

@@ -20,6 +20,35 @@ pub enum Quoting {
     Backslash,
 }
 
+/// Which spaces only lay a file out, and belong to no cell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub enum Padding {
+    #[default]
+    None,
+    /// Those around a quoted cell.
+    AroundQuotes,
+    /// Those at both ends of every cell.
+    AroundCells,
+}
+
+impl Padding {
+    /// Cells are padded if the header has a space after each of its delimiters, as in `id, city`. Otherwise quoted ones are, if
+    /// it has a space before a quoted name.
+    pub fn of_header(start: &[u8], delimiter: u8) -> Self {
+        let split = |padding| {
+            let mut text = start;
+            let mut splitter = Splitter { padding, ..Splitter::new(&mut text, delimiter, Some(Quoting::On)) };
+            let names = splitter.header().map_or(0, |it| it.len());
+            (names, splitter.has_tight_delimiter, splitter.has_padded_quote)
+        };
+        match (split(Self::AroundCells), split(Self::AroundQuotes)) {
+            ((2.., false, _), _) => Self::AroundCells,
+            (_, (1.., _, true)) => Self::AroundQuotes,
+            _ => Self::None,
+        }
+    }
+}
+
 /// How a file writes a quote within a quoted cell.
 #[derive(Clone, Copy, PartialEq)]
 enum Escape {
@@ -142,8 +171,9 @@ pub struct Splitter<'a> {
     escape: Option<Escape>,
     /// Which cell of a record has its time, if that is known.
     pub time_place: Option<usize>,
-    /// Whether the spaces around a delimiter belong to it.
-    pub is_spaced: bool,
+    pub padding: Padding,
+    /// Whether an opening quote has had a space before it.
+    has_padded_quote: bool,
     /// Whether a delimiter has had no space after it.
     has_tight_delimiter: bool,
     lines: u64,
@@ -160,17 +190,12 @@ impl<'a> Splitter<'a> {
             quoting,
             escape,
             time_place: None,
-            is_spaced: false,
+            padding: Padding::None,
+            has_padded_quote: false,
             has_tight_delimiter: false,
             lines: 0,
             raw: Vec::new(),
         }
-    }
-
-    /// Whether the header has a space after each of its delimiters, as in `id, city`.
-    pub fn has_spaced_header(mut self) -> bool {
-        self.is_spaced = true;
-        self.header().is_ok_and(|header| header.len() > 1) && !self.has_tight_delimiter
     }
 
     /// Reads the first record that is not empty. Quotes count there in any case.
@@ -211,10 +236,13 @@ impl<'a> Splitter<'a> {
         let mut at = if self.lines == 1 && self.raw.starts_with(mark) { mark.len() } else { 0 };
         let delimiter = self.delimiter;
         let ends_cell = |byte: &u8| *byte == delimiter || matches!(byte, b'\n' | b'\r');
+        let pads_cells = self.padding == Padding::AroundCells;
         loop {
-            let is_quoted = self.raw.get(at) == Some(&b'"') && self.quoting != Some(Quoting::Off);
+            let spaces = self.spaces_at(at);
+            let is_quoted = self.raw.get(at + spaces) == Some(&b'"') && self.quoting != Some(Quoting::Off);
             if is_quoted {
-                at = self.unquote(at + 1, &mut text)?;
+                self.has_padded_quote |= spaces > 0;
+                at = self.unquote(at + spaces + 1, &mut text)?;
                 at += self.spaces_at(at);
                 ensure!(
                     self.raw.get(at).is_none_or(ends_cell),
@@ -222,9 +250,10 @@ impl<'a> Splitter<'a> {
                     self.lines
                 );
             } else {
+                at += if pads_cells { spaces } else { 0 };
                 let rest = &self.raw[at..];
                 let cell = &rest[..rest.iter().position(ends_cell).unwrap_or(rest.len())];
-                let spaces = cell.iter().rev().take_while(|it| self.is_spaced && **it == b' ').count();
+                let spaces = cell.iter().rev().take_while(|it| pads_cells && **it == b' ').count();
                 text.extend_from_slice(&cell[..cell.len() - spaces]);
                 at += cell.len();
             }
@@ -234,11 +263,8 @@ impl<'a> Splitter<'a> {
                 break;
             }
             at += 1;
-            if self.is_spaced {
-                let spaces = self.spaces_at(at);
-                self.has_tight_delimiter |= spaces == 0 && !self.raw[at..].trim_ascii_start().is_empty();
-                at += spaces;
-            }
+            self.has_tight_delimiter |=
+                pads_cells && self.spaces_at(at) == 0 && !self.raw[at..].trim_ascii_start().is_empty();
         }
         // The cells are joined without their delimiters, so the halves of a character could meet there.
         let is_whole = |text: &String| record.ends.iter().all(|(end, _)| text.is_char_boundary(*end));
@@ -246,9 +272,9 @@ impl<'a> Splitter<'a> {
         Ok(true)
     }
 
-    /// How many spaces of a delimiter start at `at`.
+    /// How many spaces that may be padding start at `at`.
     fn spaces_at(&self, at: usize) -> usize {
-        self.raw[at..].iter().take_while(|it| self.is_spaced && **it == b' ').count()
+        self.raw[at..].iter().take_while(|it| self.padding != Padding::None && **it == b' ').count()
     }
 
     /// Appends the content of the quoted cell that starts at `at`, and returns the position after its closing quote.

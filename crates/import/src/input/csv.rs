@@ -1,8 +1,8 @@
 //! CSV and its relatives: which character separates the cells, and which cells are null.
 
 use super::{
-    Input, Layout, OnRecord,
-    cells::{Cell, Cells, Quoting, Splitter},
+    Input, Layout,
+    cells::{Cell, Cells, Padding, Quoting, Splitter},
     fields::{Binding, field_of, path_of, time_field},
     pg_array,
 };
@@ -31,9 +31,8 @@ const ESCAPED_NULL: &str = "\\N";
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Csv {
     pub delimiter: u8,
-    /// Its header has a space after each delimiter, so the spaces around one are no part of a cell.
     #[serde(default)]
-    is_spaced: bool,
+    padding: Padding,
     pub quoting: Option<Quoting>,
     pub names: Vec<String>,
     /// Its first record has its time as `baton export` writes it, or its header has an export's mark.
@@ -99,8 +98,8 @@ impl Csv {
     pub fn of(start: &[u8], is_named_tsv: bool, text: &mut dyn BufRead) -> anyhow::Result<Self> {
         let delimiter = delimiter(start, is_named_tsv).unwrap_or(DELIMITERS[0]);
         let mut splitter = Splitter::new(text, delimiter, Some(Quoting::On));
-        let is_spaced = Splitter::new(&mut &*start, delimiter, Some(Quoting::On)).has_spaced_header();
-        splitter.is_spaced = is_spaced;
+        let padding = Padding::of_header(start, delimiter);
+        splitter.padding = padding;
         let (mut names, mut seen) = (Vec::new(), BTreeSet::new());
         let header = splitter.header()?;
         for (number, Cell { text: name, .. }) in (1..).zip(header.iter()) {
@@ -119,7 +118,7 @@ impl Csv {
         let is_like_an_export =
             splitter.next(&mut first).is_ok() && (is_marked || names.iter().zip(first.iter()).any(is_the_time));
         let quotes_all_text = header.iter().all(|name| name.is_quoted) && quotes_all_text(first, &mut splitter);
-        Ok(Self { delimiter, is_spaced, quoting: None, names, is_like_an_export, quotes_all_text })
+        Ok(Self { delimiter, padding, quoting: None, names, is_like_an_export, quotes_all_text })
     }
 
     /// Reads the records after the header. An empty one counts only if it has as many cells as the header.
@@ -131,7 +130,7 @@ impl Csv {
         mut each: impl FnMut(&Cells) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<()> {
         let (mut splitter, mut record) = (Splitter::new(text, self.delimiter, self.quoting), Cells::default());
-        splitter.is_spaced = self.is_spaced;
+        splitter.padding = self.padding;
         splitter.header()?;
         let first = |is_it: fn(&str) -> bool| self.names.iter().position(|name| is_it(name));
         splitter.time_place = match spec {
@@ -156,7 +155,9 @@ impl Csv {
 
     /// Fails if a column would be null since the table takes a name's space and quotes for a part of it.
     pub fn refuse_names_with_quotes(&self, spec: &TableSpec) -> anyhow::Result<()> {
-        for field in spec.columns.declared().iter().filter(|_| self.is_spaced).filter_map(|it| field_of(spec, it)) {
+        for field in
+            spec.columns.declared().iter().filter(|_| self.padding != Padding::None).filter_map(|it| field_of(spec, it))
+        {
             let name = field.trim().strip_prefix('"').and_then(|it| it.strip_suffix('"'));
             if let Some(name) = self.names.iter().find(|it| Some(it.as_str()) == name) {
                 bail!("the table reads the field {field:?}, which is {name:?} in this file; change that column's from");
@@ -235,7 +236,7 @@ impl Csv {
         text: &mut dyn BufRead,
         spec: &TableSpec,
         nulls: &NullMarkers,
-        each: OnRecord,
+        mut each: impl FnMut(&[u8], &Cells) -> anyhow::Result<ControlFlow<()>>,
     ) -> anyhow::Result<()> {
         let (uses, mut event) = (self.uses(spec), Vec::new());
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
@@ -294,7 +295,7 @@ impl Csv {
                 }
             }
             event.push(b'}');
-            each(&event)
+            each(&event, record)
         })
     }
 }

@@ -109,26 +109,36 @@ impl Input {
         }
         RecordBatch::try_new(Schema::new(fields).into(), columns)
     }
+}
 
-    /// Gives `each` its events with the fields of the file's folders. They come first, so that an event's own field of such
-    /// a name counts.
-    pub(super) fn with_folder_members<T>(&self, mut each: impl FnMut(&[u8]) -> T) -> impl FnMut(&[u8]) -> T {
+/// Gives a file's events the fields of its folders. They come first, so that an event's own field of such a name counts.
+pub(super) struct FolderMembers {
+    /// Each field's name, and its text in an object.
+    members: Vec<(String, String)>,
+    has_header: bool,
+    extended: Vec<u8>,
+}
+
+impl FolderMembers {
+    pub fn of(input: &Input) -> Self {
         let member = |(name, value): (&String, &Option<String>)| {
             (name.clone(), format!("{}:{},", serde_json::json!(name), serde_json::json!(value)))
         };
-        let (members, mut extended) = (Vec::from_iter(self.folder_fields.iter().map(member)), vec![b'{']);
-        let has_header = self.format() != super::Format::Ndjson;
-        move |event| match event.trim_ascii_start().strip_prefix(b"{").filter(|_| !members.is_empty()) {
-            Some(own) => {
-                extended.truncate(1);
-                for (_, member) in members.iter().filter(|(name, _)| has_header || !spells_otherwise(event, name)) {
-                    extended.extend_from_slice(member.as_bytes());
-                }
-                extended.pop_if(|last| *last == b',' && own.trim_ascii_start().starts_with(b"}"));
-                extended.extend_from_slice(own);
-                each(&extended)
-            }
-            None => each(event),
+        let members = input.folder_fields.iter().map(member).collect();
+        Self { members, has_header: input.format() != super::Format::Ndjson, extended: vec![b'{'] }
+    }
+
+    pub fn add_to<'a>(&'a mut self, event: &'a [u8]) -> &'a [u8] {
+        let Self { members, has_header, extended } = self;
+        let Some(own) = event.trim_ascii_start().strip_prefix(b"{").filter(|_| !members.is_empty()) else {
+            return event;
+        };
+        extended.truncate(1);
+        for (_, member) in members.iter().filter(|(name, _)| *has_header || !spells_otherwise(event, name)) {
+            extended.extend_from_slice(member.as_bytes());
         }
+        extended.pop_if(|last| *last == b',' && own.trim_ascii_start().starts_with(b"}"));
+        extended.extend_from_slice(own);
+        extended
     }
 }

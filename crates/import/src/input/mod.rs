@@ -10,6 +10,7 @@ mod parquet_rows;
 mod parquet_types;
 mod pg_array;
 mod read_ahead;
+pub(crate) mod record_hash;
 mod source;
 
 pub use self::csv::NullMarkers;
@@ -18,22 +19,24 @@ pub(crate) use fields::folded;
 pub use fields::{Binding, field_of, time_field};
 pub(crate) use folders::local_names_in;
 pub use json::OnRecord;
+pub(crate) use record_hash::SourceRecord;
 pub use source::Source;
 
 use self::csv::Csv;
 use crate::iceberg::{self, IcebergFile, IcebergSnapshot};
 use anyhow::{Context, bail, ensure};
 use baton_decode::MAX_RECORD_BYTES;
-use baton_storage::{ForeignBuckets, ForeignObject, ObjectVersion};
+use baton_storage::{ForeignBuckets, ForeignObject, ObjectVersion, lake};
 use baton_types::TableSpec;
 use compression::Compression;
+use folders::FolderMembers;
 use indexmap::IndexMap;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use serde::{Deserialize, Serialize};
 use std::{
     io::{BufRead, Read},
-    ops::Range,
-    path::Path,
+    ops::{ControlFlow, Range},
+    path::{Path, PathBuf},
 };
 use tokio::runtime::Handle;
 
@@ -41,6 +44,8 @@ use tokio::runtime::Handle;
 const RANGE_BYTES: u64 = 32 << 20;
 /// This much of a text's start tells how it is laid out.
 const START_BYTES: u64 = 64 << 10;
+
+type OnSourceRecord<'a> = &'a mut dyn FnMut(&[u8], SourceRecord) -> anyhow::Result<ControlFlow<()>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -123,6 +128,25 @@ impl Listing {
     /// Only the snapshot of an Iceberg table can be without files.
     pub fn require_files(&self) -> anyhow::Result<()> {
         ensure!(!self.files.is_empty(), "the Iceberg table: it has no rows");
+        Ok(())
+    }
+
+    /// Fails if a file is in a folder that [may be unfinished](lake::unclear_ending), unless one of the `places` that were
+    /// listed names a folder with that field and that ending.
+    pub fn refuse_unclear_folders(&self, places: &[PathBuf]) -> anyhow::Result<()> {
+        let named = Vec::from_iter(places.iter().flatten().filter_map(|it| lake::unclear_ending(it.to_str()?)));
+        for file in self.files.iter().filter(|it| it.iceberg.is_none()) {
+            let mut folders = Path::new(&file.name).ancestors().skip(1);
+            let ending_of = |folder: &Path| {
+                lake::unclear_ending(folder.file_name()?.to_str()?).filter(|it| !named.contains(it)).map(|it| it.1)
+            };
+            if let Some((folder, ending)) = folders.find_map(|it| Some((it.display(), ending_of(it)?))) {
+                bail!(
+                    "{folder} may still be written to; load again once it has been renamed, or, if {ending} is a part of the \
+                     value, also name that folder in the command"
+                );
+            }
+        }
         Ok(())
     }
 }
@@ -323,10 +347,29 @@ impl Input {
         nulls: &NullMarkers,
         each: OnRecord,
     ) -> anyhow::Result<()> {
-        let each = &mut self.with_folder_members(each);
+        self.read_records(range, spec, nulls, &mut |event, _| each(event))
+    }
+
+    /// [`Self::read_events`], with the record that each event was made of.
+    pub(crate) fn read_records(
+        &self,
+        range: Range<u64>,
+        spec: &TableSpec,
+        nulls: &NullMarkers,
+        each: OnSourceRecord,
+    ) -> anyhow::Result<()> {
+        let mut folders = FolderMembers::of(self);
         match &self.layout {
-            Layout::Csv(csv) => self.with_text(|text| csv.read_events(text, spec, nulls, each)),
-            _ => self.read_json(range, each),
+            Layout::Csv(csv) => self.with_text(|text| {
+                csv.read_events(text, spec, nulls, |event, cells| {
+                    let record = SourceRecord::Csv { names: &csv.names, cells, folder_fields: &self.folder_fields };
+                    each(folders.add_to(event), record)
+                })
+            }),
+            _ => self.read_json(range, &mut |event| {
+                let event = folders.add_to(event);
+                each(event, SourceRecord::Json(event))
+            }),
         }
     }
 

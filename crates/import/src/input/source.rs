@@ -172,7 +172,8 @@ impl ChunkReader for Source {
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        Ok(self.read(start..start.saturating_add(length as u64))?)
+        let read = self.read(start..start.saturating_add(length as u64));
+        Ok(read.inspect_err(|error| _ = self.failure.set(error.to_string()))?)
     }
 }
 

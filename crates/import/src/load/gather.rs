@@ -4,7 +4,7 @@ use super::{
     plan::LoadPlan,
     repeats::{GoneRows, Watch},
 };
-use crate::input::Input;
+use crate::input::{Input, NullMarkers};
 use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
@@ -40,12 +40,14 @@ pub struct LoadContext {
 }
 
 impl LoadContext {
-    /// Counts a record that was filtered out. A rejected record is an error, which fails the load.
-    fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
+    /// Returns whether a record gave a row, and counts it if not. A rejected record is an error, which fails the load.
+    fn count(&self, outcome: Outcome) -> anyhow::Result<bool> {
         if outcome == Outcome::Filtered {
             self.filtered.fetch_add(1, Ordering::Relaxed);
+            return Ok(false);
         }
-        Ok(outcome.into_result()?)
+        outcome.into_result()?;
+        Ok(true)
     }
 }
 
@@ -63,7 +65,7 @@ pub struct Gatherer<'a> {
     shaper: Shaper,
     /// How many rows there were when their memory was last measured.
     measured: usize,
-    pub watch: Watch,
+    pub watch: Watch<'a>,
 }
 
 impl<'a> Gatherer<'a> {
@@ -91,35 +93,40 @@ impl<'a> Gatherer<'a> {
     pub(super) fn read_from(
         &mut self,
         input: &Input,
+        nulls: &NullMarkers,
         read: impl FnOnce(&mut Self) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        self.watch.begin(input, &self.context.spec);
+        let LoadContext { spec, gone, .. } = self.context;
+        self.watch.begin(input, spec, nulls, gone.as_ref());
         read(self)?;
-        self.flush()
+        self.flush()?;
+        self.watch.end(input, spec);
+        Ok(())
     }
 
     fn flush(&mut self) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
-        let LoadContext { spec, gone, .. } = self.context;
-        gone.as_ref().map_or(Ok(()), |gone| self.watch.look_at(&self.rows, spec, gone))
+        self.watch.look_at_rows(&self.rows, &self.context.spec)
     }
 
-    pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
+    /// Returns whether the event gave a row.
+    pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<bool> {
         let mut outcome = Outcome::Filtered;
         self.shaper.push_buffered(&mut self.rows, &[Record::of(event)], |_, only| outcome = only);
         self.context.count(outcome)
     }
 
     /// Shapes each of the batch's rows as a record. `first_row` is the number of the file's rows before this batch, for
-    /// error messages.
-    pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<()> {
-        let mut failure = None;
-        self.shaper.push_batch(&mut self.rows, batch, |position, outcome| {
-            if let Err(error) = self.context.count(outcome) {
+    /// error messages. Returns the position of the first that gave a row.
+    pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<Option<usize>> {
+        let (mut failure, mut first_kept) = (None, None);
+        self.shaper.push_batch(&mut self.rows, batch, |position, outcome| match self.context.count(outcome) {
+            Ok(gave_a_row) => first_kept = first_kept.or(gave_a_row.then_some(position)),
+            Err(error) => {
                 failure.get_or_insert_with(|| error.context(format!("row {}", first_row + position as u64 + 1)));
             }
         })?;
-        failure.map_or(Ok(()), Err)
+        failure.map_or(Ok(first_kept), Err)
     }
 
     pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {

@@ -79,12 +79,13 @@ fn text_slices(input: &Input, position: usize, spec: &TableSpec) -> Vec<Slice> {
 }
 
 pub fn read(input: &Input, slice: &Slice, nulls: &NullMarkers, into: &mut Gatherer) -> anyhow::Result<()> {
-    into.read_from(input, |into| {
+    into.read_from(input, nulls, |into| {
         if input.format() == Format::Parquet {
             return columnar::read(input, slice, into);
         }
-        input.read_events(slice.range.clone(), &into.spec().clone(), nulls, &mut |event| {
-            into.push_json(event)?;
+        input.read_records(slice.range.clone(), &into.spec().clone(), nulls, &mut |event, record| {
+            let gave_a_row = into.push_json(event)?;
+            into.watch.look_at_record(record, gave_a_row)?;
             into.write_if_full()?;
             Ok(ControlFlow::Continue(()))
         })

@@ -1,0 +1,169 @@
+//! A hash of a record as its file has it, which no table's definition changes.
+//!
+//! A compaction may write another format. So the order of fields, nulls and absent fields, and the way in which a number
+//! or a time is written make no difference. Tables store these hashes, so they must never change.
+
+use super::{cells::Cells, csv::USUAL_MARKERS, folded};
+use arrow_array::{Array, RecordBatch, cast::AsArray, types::Int64Type};
+use arrow_cast::{cast, display::array_value_to_string};
+use arrow_schema::{DataType, TimeUnit};
+use baton_types::{convert, time::SECOND};
+use indexmap::IndexMap;
+use serde_json::value::RawValue;
+use std::collections::BTreeMap;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The hash of null, and of an object or array with nothing else in it.
+pub const NOTHING: u64 = 0;
+/// JSON that is nested deeper counts as text.
+const MAX_DEPTH: usize = 32;
+
+/// One record of a file, with all its fields.
+#[derive(Clone, Copy)]
+pub(crate) enum SourceRecord<'a> {
+    /// It has the fields of its folders in it.
+    Json(&'a [u8]),
+    Csv {
+        names: &'a [String],
+        cells: &'a Cells,
+        folder_fields: &'a IndexMap<String, Option<String>>,
+    },
+    Parquet(&'a RecordBatch, usize),
+}
+
+impl SourceRecord<'_> {
+    pub fn hash(self) -> u64 {
+        match self {
+            Self::Json(record) => of_text(&String::from_utf8_lossy(record), 0),
+            Self::Csv { names, cells, folder_fields } => {
+                let of_folders = folder_fields.iter().map(|(name, it)| (name, it.as_deref().unwrap_or_default()));
+                let fields = names.iter().zip(cells.iter().map(|it| it.text)).chain(of_folders);
+                of_members(fields.map(|(name, text)| (name, of_text(text, 1))))
+            }
+            Self::Parquet(batch, row) => {
+                let fields = batch.schema_ref().fields().iter().zip(batch.columns());
+                of_members(fields.map(|(field, values)| (field.name(), of_arrow(values, row))))
+            }
+        }
+    }
+}
+
+fn of_members(members: impl Iterator<Item = (impl AsRef<str>, u64)>) -> u64 {
+    let present = members.filter(|(_, value)| *value != NOTHING);
+    present.map(|(name, value)| xxh3_64_with_seed(&folded(name.as_ref()), value)).fold(NOTHING, u64::wrapping_add)
+}
+
+fn of_elements(elements: impl Iterator<Item = u64>) -> u64 {
+    elements.fold(NOTHING, |before, element| xxh3_64_with_seed(&element.to_le_bytes(), before))
+}
+
+/// A time counts as its milliseconds, and so does a number that looks like one in seconds.
+fn of_whole(number: i128) -> u64 {
+    let millis = i64::try_from(number).ok().and_then(|it| it.checked_mul(SECOND));
+    let millis = millis.filter(|it| convert::LIKELY_TIMES.contains(it));
+    xxh3_64(&millis.map_or(number, i128::from).to_le_bytes())
+}
+
+fn of_json(value: &RawValue, depth: usize) -> u64 {
+    let text = value.get().starts_with('"').then(|| serde_json::from_str::<String>(value.get()).ok()).flatten();
+    of_text(text.as_deref().unwrap_or(value.get()), depth)
+}
+
+/// CSV has no types, so text counts as whatever it can be read as.
+fn of_text(text: &str, depth: usize) -> u64 {
+    let (text, inner) = (text.trim(), |value: &RawValue| of_json(value, depth + 1));
+    let read = match text.as_bytes() {
+        _ if text.is_empty() || USUAL_MARKERS.contains(&text) => Some(NOTHING),
+        [b'{', ..] if depth < MAX_DEPTH => serde_json::from_str::<BTreeMap<String, &RawValue>>(text)
+            .ok()
+            .map(|members| of_members(members.into_iter().map(|(name, value)| (name, inner(value))))),
+        [b'[', ..] if depth < MAX_DEPTH => {
+            serde_json::from_str::<Vec<&RawValue>>(text).ok().map(|it| of_elements(it.into_iter().map(inner)))
+        }
+        [b'0'..=b'9' | b'-' | b'+' | b'.', ..] => of_number_or_time(text),
+        _ => convert::boolean(text).ok().map(|it| of_whole(it.into())),
+    };
+    read.unwrap_or_else(|| xxh3_64(text.as_bytes()))
+}
+
+fn of_number_or_time(text: &str) -> Option<u64> {
+    if let Some(whole) = text.parse().ok().or_else(|| convert::long(text).ok().map(i128::from)) {
+        return Some(of_whole(whole));
+    }
+    match convert::double(text) {
+        Ok(double) => Some(xxh3_64(&double.to_le_bytes())),
+        Err(_) => convert::time_of_text(text).ok().map(|it| of_whole(it.into())),
+    }
+}
+
+fn of_arrow(values: &dyn Array, row: usize) -> u64 {
+    if values.is_null(row) {
+        return NOTHING;
+    }
+    let of_all = |items: &dyn Array| of_elements((0..items.len()).map(|item| of_arrow(items, item)));
+    let cast_to = |kind: &DataType| cast(&values.slice(row, 1), kind).ok();
+    let of_time = |millis_of: fn(i64) -> i64| {
+        cast_to(&DataType::Int64).map(|it| of_whole(millis_of(it.as_primitive::<Int64Type>().value(0)).into()))
+    };
+    let hash = match values.data_type() {
+        DataType::Struct(fields) => {
+            let members = fields.iter().zip(values.as_struct().columns());
+            Some(of_members(members.map(|(field, values)| (field.name(), of_arrow(values, row)))))
+        }
+        DataType::Map(..) => {
+            let entries = values.as_map().value(row);
+            let name = |entry| array_value_to_string(entries.column(0), entry).unwrap_or_default();
+            Some(of_members((0..entries.len()).map(|entry| (name(entry), of_arrow(entries.column(1), entry)))))
+        }
+        DataType::List(_) => Some(of_all(&values.as_list::<i32>().value(row))),
+        DataType::LargeList(_) => Some(of_all(&values.as_list::<i64>().value(row))),
+        DataType::FixedSizeList(..) => Some(of_all(&values.as_fixed_size_list().value(row))),
+        DataType::Dictionary(_, kind) => cast_to(kind).map(|it| of_arrow(&it, 0)),
+        DataType::Timestamp(TimeUnit::Second, _) => of_time(|it| it.saturating_mul(SECOND)),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => of_time(|it| it),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => of_time(|it| it.div_euclid(1_000)),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => of_time(|it| it.div_euclid(1_000_000)),
+        _ => array_value_to_string(values, row).ok().map(|text| of_text(&text, 1)),
+    };
+    hash.unwrap_or(NOTHING)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use arrow_array::{ArrayRef, Float32Array, ListArray, NullArray, StringArray, TimestampMicrosecondArray};
+    use std::sync::Arc;
+
+    fn json(record: &str) -> u64 {
+        SourceRecord::Json(record.as_bytes()).hash()
+    }
+
+    #[test]
+    fn a_records_hash_survives_a_change_of_format() {
+        let columns: [(_, ArrayRef); _] = [
+            ("tags", Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>([Some([Some(1), None])]))),
+            ("at", Arc::new(TimestampMicrosecondArray::from(vec![1_767_225_600_000_000]).with_timezone("UTC"))),
+            ("price", Arc::new(Float32Array::from(vec![19.99]))),
+            ("id", Arc::new(StringArray::from(vec!["7"]))),
+            ("none", Arc::new(NullArray::new(1))),
+        ];
+        let hash = SourceRecord::Parquet(&RecordBatch::try_from_iter(columns).unwrap(), 0).hash();
+        assert_eq!(json(r#"{"at": "2026-01-01", "id": 7, "price": 19.99, "tags": [1, null]}"#), hash);
+        assert_eq!(json(r#"{"ID":7.0,"at":1767225600,"price":"19.990","tags":"[1,null]","more":null}"#), hash);
+    }
+
+    #[test]
+    fn other_values_give_other_hashes() {
+        let records = [
+            r#"{"a": 1, "b": 2}"#,
+            r#"{"a": 2, "b": 1}"#,
+            r#"{"a": [1, 2]}"#,
+            r#"{"a": [2, 1]}"#,
+            r#"{"a": {"b": 2}}"#,
+            r#"{"a": 123456789012345678901234}"#,
+            r#"{"a": 123456789012345678901235}"#,
+            &format!(r#"{{"a": {}{}}}"#, "[".repeat(100_000), "]".repeat(100_000)),
+        ];
+        assert_eq!(std::collections::BTreeSet::from(records.map(json)).len(), records.len());
+    }
+}
