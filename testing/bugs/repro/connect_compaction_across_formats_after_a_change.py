@@ -25,7 +25,7 @@ def as_csv(ids):
 
 
 def as_parquet(ids, **more):
-    ids, time = [0, *ids], datetime.datetime(2026, 1, 1, tzinfo=datetime.timezone.utc)
+    ids, time = [0, *ids], datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC)
     more = {name: [value] * len(ids) for name, value in more.items()}
     return parquet(id=ids, __time=[time] * len(ids), price=[it + 0.5 for it in ids], **more)
 
