@@ -4,11 +4,12 @@
 
 **Found by** an independent check of the fixes.
 
-**Cause.** By reading: `stop_above_subquery` in crates/sql/src/optimizer/guards.rs sees only a filter that is directly above the subquery when the rule comes to
-it. One that has just passed a projection or an aggregate seems to go on unseen. `drops_rows_late` also overlooks a bare `UNNEST`.
+**Cause.** Four. A condition on a column was not known to stand for the cast that computes it, so there was no guarded attempt. `HAVING` was never held
+above its grouping. A bare `UNNEST` did not count as dropping rows. And a cast that was moved to a constant failed in planning, which was not tried again.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** `may_fail_below` follows a column to the expression that gives it. The guarded plan keeps such a condition above the outermost subquery or grouping.
+A first plan that fails is made again with guards.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** A query that cannot be planned is planned twice. An export, which starts guarded, computes such conditions after its join.

@@ -4,10 +4,11 @@
 
 **Found by** an independent check of the fixes.
 
-**Cause.** By reading: `guard` in crates/sql/src/typing/stored.rs wraps each operand that might be passed on, and so fails before one has been chosen.
+**Cause.** `guard` in crates/sql/src/typing/stored.rs wrapped each operand that might be passed on, and so failed before one had been chosen.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** A further column takes the long along, through choices, unions, filters, joins, sorts and limits, and is checked at the top. Two simpler ways
+were turned down. Refusing any stored value beyond 2^53 would refuse true doubles. A second attempt cannot follow rows that have been streamed.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name, which also tries the same forms with a long that is stored.
 
-**Cost.** None so far.
+**Cost.** One more column for such values. A long is still checked before a grouping, a `DISTINCT`, a window, an array or a volatile choice, and in `VALUES`, even if it is dropped later.

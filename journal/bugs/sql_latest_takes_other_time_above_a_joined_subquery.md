@@ -4,10 +4,12 @@
 
 **Found by** an independent check of the fixes.
 
-**Cause.** By reading: `refuse_hidden_time` in crates/sql/src/resolve/implied_time.rs compares the names of relations, and above the alias both have the same.
+**Cause.** The check ran only in a `SELECT` that has the join itself, and compared the names of relations. Above an alias both have the same.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** Every `SELECT` with such a call is checked. `joins_other_time` follows the value and the time down to the join at which they met, and refuses
+if the value's side has left out a time of its own. Refusing every value from another table than the time was turned down: a subquery that sees both
+times and selects one has chosen, as views of enriched events do.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** Such a query over a subquery or a view is now refused, as it is directly above the join. `LATEST_BY(x, __time)` gives its old answer.

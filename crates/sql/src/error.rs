@@ -79,12 +79,8 @@ pub fn missing_column(error: &DataFusionError) -> Option<&str> {
 
 /// Recovers an error of ours that was [carried](carry) through DataFusion, or else translates DataFusion's own.
 pub fn classify(error: DataFusionError) -> QueryError {
-    let mut cause: Option<&(dyn std::error::Error + 'static)> = Some(&error);
-    while let Some(error) = cause {
-        if let Some(ours) = error.downcast_ref::<QueryError>() {
-            return ours.clone();
-        }
-        cause = error.source();
+    if let Some(ours) = ours_in(&error) {
+        return ours.clone();
     }
     match error.find_root() {
         DataFusionError::SQL(error, _) => match &**error {
@@ -140,6 +136,12 @@ pub fn classify(error: DataFusionError) -> QueryError {
             )
         }
     }
+}
+
+/// The error of ours that caused this one.
+pub fn ours_in(error: &DataFusionError) -> Option<&QueryError> {
+    let first: &(dyn std::error::Error + 'static) = error;
+    std::iter::successors(Some(first), |it| it.source()).find_map(|it| it.downcast_ref())
 }
 
 /// DataFusion suggests the nearest name, however far that is. This keeps the suggestion only for what may be a slip of the finger.

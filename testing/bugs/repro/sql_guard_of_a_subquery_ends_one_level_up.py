@@ -23,6 +23,11 @@ def main():
         right(c, f"{NUMBERS}, typed AS (SELECT CAST(v AS BIGINT) AS n FROM numbers) SELECT n FROM typed WHERE n > 5", [[7]])
         right(c, "SELECT v FROM (SELECT v FROM settings EXCEPT SELECT 'x') z GROUP BY v HAVING CAST(v AS BIGINT) > 5", [["7"]])
         right(c, "SELECT v FROM (SELECT v FROM settings, UNNEST(CASE WHEN k = 'n' THEN ARRAY[1] END) u(x)) z WHERE CAST(v AS BIGINT) > 5", [["7"]])
+        for rows in "settings JOIN numeric_kinds USING (k)", "settings WHERE k IN (SELECT k FROM numeric_kinds)":
+            right(c, f"SELECT n FROM (SELECT CAST(v AS BIGINT) AS n FROM {rows}) z WHERE n > 5", [[7]])
+            right(c, f"SELECT n FROM (SELECT CAST(v AS BIGINT) AS n FROM {rows}) z JOIN (VALUES (7), (8)) w(m) ON n = m WHERE m = 7", [[7]])
+            right(c, f"SELECT v FROM {rows} GROUP BY v HAVING CAST(v AS BIGINT) > 5 AND v <> '9' AND COUNT(*) > 0", [["7"]])
+            right(c, f"SELECT CAST(v AS BIGINT) AS n FROM {rows} GROUP BY 1 HAVING n > 5", [[7]])
 
 
 run(main)

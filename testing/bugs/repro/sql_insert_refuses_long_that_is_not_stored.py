@@ -14,7 +14,23 @@ QUERIES = {
     "SELECT __time, NULLIF(x, n) AS v FROM t": 0.5,
     "SELECT __time, CASE WHEN x < 0 THEN 9223372036854775807 ELSE x END AS v FROM t": 0.5,
     "SELECT * FROM (SELECT __time, n AS v FROM t UNION ALL SELECT __time, x FROM t) WHERE v < 1000": 0.5,
+    "SELECT __time, n AS v FROM t UNION ALL SELECT __time, x FROM t ORDER BY 2 LIMIT 1": 0.5,
+    "SELECT __time, LEAST(v, 7) AS v FROM (SELECT __time, COALESCE(n, x) AS v FROM t)": 7.0,
+    "SELECT __time, v FROM (SELECT n AS v FROM t UNION ALL SELECT x FROM t) u JOIN t ON v = x": 0.5,
+    "SELECT __time, LEAST(n, 1e17) AS v FROM t": 1e17,
 }
+ROUNDING = [
+    "SELECT __time, GREATEST(n, 1e6) FROM t",
+    "SELECT __time, NULLIF(n, x) FROM t",
+    "SELECT __time, CASE WHEN x > 0 THEN 9223372036854775807 ELSE x END FROM t",
+    "SELECT * FROM (SELECT __time, n AS v FROM t UNION ALL SELECT __time, x FROM t) WHERE v > 1000",
+    "SELECT __time, n FROM t UNION ALL SELECT __time, x FROM t ORDER BY 2 DESC LIMIT 1",
+    "SELECT __time, n FROM t UNION SELECT __time, x FROM t",
+    "SELECT __time, GREATEST(v, 7) FROM (SELECT __time, COALESCE(n, x) AS v FROM t)",
+    "SELECT __time, v FROM t LEFT JOIN (SELECT n AS v FROM t UNION ALL SELECT x FROM t) u ON v <> x",
+    "SELECT __time, COALESCE(n, x) FROM t EXCEPT SELECT __time, COALESCE(x, n) FROM t",
+    "SELECT __time, COALESCE((SELECT MAX(COALESCE(n, x)) FROM t), x) FROM t",
+]
 
 
 def main():
@@ -26,6 +42,11 @@ def main():
             control(c, f"SELECT v FROM ({query})", [[value]])
             status, reply = c.sql(f"INSERT INTO capped (__time, v) {query}")
             promised(status == 200, f"{query} gives only {value}, but its INSERT got {reply}")
+        for query in ROUNDING:
+            status, reply = c.sql(f"INSERT INTO capped (__time, v) {query}")
+            promised(status == 400 and "would round" in reply["message"], f"the INSERT of {query} got {status} {reply}")
+        stored = sorted(v for v, in c.rows("SELECT v FROM capped"))
+        promised(stored == sorted(QUERIES.values()), f"the table has {stored}")
 
 
 run(main)

@@ -11,7 +11,12 @@ use axum::{
 };
 use baton_broker::Stale;
 use baton_catalog::Table;
-use baton_types::{Budget, Interval, Millis, Missing, QueryError, Version, in_flight::Reservation, time};
+use baton_types::{
+    Budget, Interval, Millis, Missing, QueryError, Version,
+    convert::{LIKELY_TIMES, PLAUSIBLE_TIMES},
+    in_flight::Reservation,
+    time,
+};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
@@ -305,16 +310,16 @@ pub fn interval(text: &str) -> Result<Interval, ApiError> {
     })
 }
 
-/// Whether a number is far likelier to be a year, a date without hyphens or epoch seconds than a moment in January 1970.
+/// Whether this is a number that could mean anything but milliseconds: a year, a date without hyphens, or a count of another unit.
 fn is_easily_misread(text: &str) -> bool {
     let Ok(number) = text.parse::<Millis>() else { return false };
-    let part = |at: usize, length: usize| text.get(at..at + length).map_or(1, |it| it.parse().unwrap_or(0));
-    let is_date = [4, 6, 8, 10, 12, 14].contains(&text.len())
-        && (1900..2200).contains(&part(0, 4))
-        && (1..=12).contains(&part(4, 2))
-        && (1..=31).contains(&part(6, 2));
-    let is_in_seconds = (1_000_000_000..4_102_444_800).contains(&number) && number % time::HOUR != 0;
-    is_date || is_in_seconds
+    let Interval { from, to } = Interval::ALL;
+    let is_open_end = [Millis::MIN, from, to - 1, to, Millis::MAX].contains(&number);
+    // From 1990 on, and from 1800 to 1961. Dates with a time of day have 14 digits, or are smaller.
+    let is_epoch = [LIKELY_TIMES.start..10_000_000_000_000, PLAUSIBLE_TIMES.start..-to / time::SECOND];
+    // For tables whose times are counters.
+    let is_small = (-1900..1900).contains(&number) || (0..1_000_000_000).contains(&number) && number % time::HOUR == 0;
+    !(is_open_end || is_small || is_epoch.iter().any(|it| it.contains(&number)))
 }
 
 pub fn missing(missing: &[Missing]) -> Value {

@@ -132,7 +132,7 @@ fn a_bad_file_is_named_with_its_place_and_nothing_is_loaded() {
     refused(cluster.command(), &["load", "t", "absent.csv"], &["absent.csv", "check the path"]);
     refused(cluster.command(), &["load", "u", &good, "--replace", "0/1000"], &["no table"]);
     refused(cluster.command(), &["load", "t", &good, "--replace", "0/1000"], &["outside", "nothing was loaded"]);
-    refused(cluster.command(), &["load", "t", &good, "--replace", "0/9999"], &["whole chunks"]);
+    refused(cluster.command(), &["load", "t", &good, "--replace", "0/1970-01-01T00:00:09.999Z"], &["whole chunks"]);
     refused(cluster.command(), &["load", "t", &good, "--replace", "yesterday"], &["FROM/TO"]);
     assert_eq!(rows(cluster.command(), "SELECT COUNT(*) FROM t"), json!([[0]]));
     assert_eq!(cluster.get("/v1/status").1["tables"][0]["loads"], 0);

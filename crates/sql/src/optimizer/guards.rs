@@ -9,7 +9,8 @@ use super::{
     decorrelate::{as_outer, has_subquery, needs_join},
     detach::is_correlated,
     filtered, is_fallible_cast,
-    needed::column_at,
+    needed::{Places, column_at, sources_in, values_at},
+    push_down_filter,
 };
 use crate::{error::spend, functions::kernel, parse::bounds};
 use baton_types::TIME;
@@ -28,6 +29,7 @@ use datafusion::{
         lit,
         utils::{conjunction, merge_schema, split_binary_owned, split_conjunction_owned},
     },
+    optimizer::OptimizerConfig,
 };
 use std::{cell::RefCell, mem, sync::Arc};
 
@@ -43,20 +45,61 @@ pub(super) fn may_fail_in_some_row(value: &Expr, schema: &DFSchema) -> Result<bo
     value.exists(|term| Ok(may_fail(term, schema) && has_varying_operand(term, schema)?))
 }
 
-/// Keeps the conditions that may fail out of a subquery or a view, if they could pass a join or a `HAVING` there, and so meet rows
-/// that it does not have. `None` for any other plan.
-pub(super) fn stop_above_subquery(plan: &LogicalPlan) -> Result<Option<Transformed<LogicalPlan>>> {
-    let (conditions, LogicalPlan::SubqueryAlias(subquery)) = chained_conditions(plan) else { return Ok(None) };
-    let (kept, moved): (Vec<_>, Vec<_>) =
-        conditions.into_iter().cloned().partition(|it| may_fail_in_some_row(it, &subquery.schema).unwrap_or(true));
-    let drops_rows_late = |node: &LogicalPlan| match node {
-        LogicalPlan::Filter(_) => node
-            .exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::Unnest(_)))),
-        _ => Ok(matches!(node, LogicalPlan::Join(_))),
+/// Whether the plan leaves out rows at a place that a condition from above could pass.
+fn drops_rows_late(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| match node {
+        LogicalPlan::Filter(_) => {
+            node.exists(|it| Ok(matches!(it, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_))))
+        }
+        _ => Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Unnest(_))),
+    })
+}
+
+/// Whether one of these columns stands for an expression that may fail, which a condition on it would take to rows that are left out.
+fn may_fail_below(rows: &LogicalPlan, places: &Places) -> Result<bool> {
+    for input in rows.inputs().into_iter().filter(|_| !places.is_empty()) {
+        for value in values_at(rows, places).unwrap_or_default() {
+            if may_fail_in_some_row(value, input.schema())? {
+                return Ok(drops_rows_late(input)? || has_any_subquery(input)?);
+            }
+        }
+        if may_fail_below(input, &sources_in(input, rows, places))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn has_any_subquery(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| Ok(matches!(node, LogicalPlan::Filter(it) if has_subquery(&it.predicate))))
+}
+
+fn reads_what_may_fail(condition: &Expr, rows: &LogicalPlan) -> Result<bool> {
+    let read = condition.column_refs().into_iter().filter_map(|it| rows.schema().maybe_index_of_column(it));
+    may_fail_below(rows, &read.collect())
+}
+
+/// Keeps the conditions that may fail out of a subquery, a view or a grouping, if they could pass a join or a `HAVING` there, and so
+/// meet rows that it does not have. `None` for any other plan.
+pub(super) fn stop_above_subquery(
+    plan: &LogicalPlan,
+    config: &dyn OptimizerConfig,
+) -> Result<Option<Transformed<LogicalPlan>>> {
+    let (conditions, rows @ (LogicalPlan::SubqueryAlias(_) | LogicalPlan::Aggregate(_))) = chained_conditions(plan)
+    else {
+        return Ok(None);
     };
-    if kept.is_empty() || !subquery.input.exists(drops_rows_late)? {
+    let may_fail =
+        |it: &Expr| -> Result<_> { Ok(may_fail_in_some_row(it, rows.schema())? || reads_what_may_fail(it, rows)?) };
+    let (kept, moved): (Vec<_>, Vec<_>) = conditions.into_iter().cloned().partition(|it| may_fail(it).unwrap_or(true));
+    if kept.is_empty() || !drops_rows_late(rows)? {
         return Ok(None);
     }
+    let LogicalPlan::SubqueryAlias(subquery) = rows else {
+        // DataFusion moves those of the others that read only keys.
+        let below = push_down_filter(filtered(rows.clone(), moved)?, config)?;
+        return below.map_data(|rows| filtered(rows, kept)).map(Some);
+    };
     let inside = |term: Expr| match term.try_as_col() {
         Some(column) => Ok(Transformed::yes(column_at(&subquery.input, subquery.schema.index_of_column(column)?))),
         None => Ok(Transformed::no(term)),
@@ -82,7 +125,8 @@ pub fn may_be_needed(plan: &LogicalPlan) -> Result<bool> {
             _ => Vec::new(),
         };
         for place in places {
-            if may_fail_in_some_row(place, &merge_schema(&node.inputs()))? {
+            let reads = |rows| reads_what_may_fail(place, rows).unwrap_or(true);
+            if may_fail_in_some_row(place, &merge_schema(&node.inputs()))? || node.inputs().into_iter().any(reads) {
                 return Ok(TreeNodeRecursion::Stop);
             }
         }

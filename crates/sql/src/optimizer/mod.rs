@@ -5,7 +5,7 @@
 //! are sorted, which columns are constant, and their extremes. Each of these has been wrong, and the scans do the heavy
 //! work anyway. So we hide the first from the rules here, and the others from the operators in [`physical`].
 
-mod decorrelate;
+pub mod decorrelate;
 mod detach;
 pub mod exact;
 pub mod first_rows;
@@ -240,7 +240,7 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
 }
 
 fn push_down_guarded_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    guards::stop_above_subquery(&plan)?.map_or_else(|| push_down_filter(plan, config), Ok)
+    guards::stop_above_subquery(&plan, config)?.map_or_else(|| push_down_filter(plan, config), Ok)
 }
 
 /// The conditions of a chain of filters, from the innermost on, and the rows below it.

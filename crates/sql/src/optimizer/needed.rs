@@ -7,7 +7,7 @@ use datafusion::{
         tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion},
     },
     error::Result,
-    logical_expr::{Expr, LogicalPlan, lit},
+    logical_expr::{Distinct, Expr, LogicalPlan, lit},
 };
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -52,6 +52,30 @@ pub fn needed_of(input: &LogicalPlan, reader: &LogicalPlan, needed: &Places) -> 
 
 pub fn column_at(plan: &LogicalPlan, place: usize) -> Expr {
     Expr::Column(Column::from(plan.schema().qualified_field(place)))
+}
+
+/// The expressions that give these columns of `node`, if it computes any of its own from single rows.
+pub fn values_at<'a>(node: &'a LogicalPlan, places: &Places) -> Option<Vec<&'a Expr>> {
+    let values = match node {
+        LogicalPlan::Projection(it) => &it.expr,
+        LogicalPlan::Aggregate(it) => &it.group_expr,
+        LogicalPlan::Distinct(Distinct::On(it)) => &it.select_expr,
+        _ => return None,
+    };
+    Some(places.iter().filter_map(|place| values.get(*place)).collect())
+}
+
+/// The columns of `input` from which these columns of its `reader` are computed row by row.
+pub fn sources_in(input: &LogicalPlan, reader: &LogicalPlan, places: &Places) -> Places {
+    let place_of = |column: &Column| input.schema().maybe_index_of_column(column);
+    match (reader, values_at(reader, places)) {
+        (LogicalPlan::Subquery(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_), _) => places.clone(),
+        (LogicalPlan::Unnest(it), _) => places.iter().map(|place| it.dependency_indices[*place]).collect(),
+        (_, Some(values)) => values.into_iter().flat_map(Expr::column_refs).filter_map(place_of).collect(),
+        (_, None) => {
+            places.iter().filter_map(|place| place_of(&reader.schema().qualified_field(*place).into())).collect()
+        }
+    }
 }
 
 /// An operator that a plan has several times, as it has those of a `WITH` query that is used twice.

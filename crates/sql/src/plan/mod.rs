@@ -197,7 +197,17 @@ impl Planner {
     /// Plans a client's own text, in which all literals, all parameters and the current time are known.
     pub fn plan(&self, query: &Shape, attempt: Attempt, snapshot: &dyn Snapshot) -> Result<QueryPlan> {
         let _format = FormatGuard::new(snapshot.format());
-        let plan = self.finish(self.resolve(query, Some(snapshot.now()), snapshot)?, query, attempt)?;
+        let resolve = || self.resolve(query, Some(snapshot.now()), snapshot);
+        let plan = match self.finish(resolve()?, query, attempt) {
+            // A condition that has passed its guard can meet a constant, and then fails while it is planned.
+            Err(error)
+                if attempt == Attempt::Shortcuts
+                    && matches!(error::ours_in(&error), None | Some(baton_types::QueryError::Invalid(_))) =>
+            {
+                resolve().and_then(|it| self.finish(it, query, Attempt::Guarded)).or(Err(error))?
+            }
+            planned => planned?,
+        };
         if has_placeholders(&plan.logical)? { Err(invalid("a parameter has no value")) } else { Ok(plan) }
     }
 

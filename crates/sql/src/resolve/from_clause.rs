@@ -119,7 +119,11 @@ impl VisitorMut for Bracketer {
         let is_join =
             |from: &TableWithJoins| !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. });
         // In a subquery, an ambiguous name would be looked for in the query around.
-        if self.depth > 0 || select.from.len() > 1 || select.from.iter().any(is_join) {
+        if self.depth > 0
+            || select.from.len() > 1
+            || select.from.iter().any(is_join)
+            || super::implied_time::is_in(select)
+        {
             self.bracket(select);
         }
         ControlFlow::Continue(())

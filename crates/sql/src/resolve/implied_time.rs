@@ -2,7 +2,7 @@
 
 use crate::{
     error::{flow, invalid},
-    optimizer::needed::Places,
+    optimizer::needed::{Places, sources_in},
     parse::walk,
     resolve::{
         catalog::{PlanSource, SourceKind},
@@ -16,7 +16,7 @@ use datafusion::{
     error::{DataFusionError, Result},
     logical_expr::{Distinct, LogicalPlan},
     sql::sqlparser::ast::{
-        Expr, FunctionArgumentClause, FunctionArguments, Query, TableWithJoins, Visit, VisitMut, VisitorMut,
+        Expr, FunctionArgumentClause, FunctionArguments, Query, Select, TableWithJoins, Visit, VisitMut, VisitorMut,
     },
 };
 use std::ops::ControlFlow;
@@ -54,31 +54,47 @@ fn is_implied(time: &Expr) -> bool {
     matches!(&**once, Expr::Nested(twice) if matches!(&**twice, Expr::Identifier(name) if name.value == TIME))
 }
 
+/// Whether a `SELECT` has such a call, and so [`qualify`] must look at its rows.
+pub fn is_in(select: &Select) -> bool {
+    let find = |it: &Expr| if is_implied(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    walk::visit_expressions(&select.projection, find).is_break()
+        || walk::visit_expressions(&select.having, find).is_break()
+        || walk::visit_expressions(&select.qualify, find).is_break()
+}
+
 /// Whether any of these columns is computed from single rows of a table whose rows have times of their own.
 fn has_own_time(rows: &LogicalPlan, places: &Places) -> bool {
-    let own: Vec<_> = places.iter().map(|place| Column::from(rows.schema().qualified_field(*place))).collect();
-    let read: Vec<_> = match rows {
-        _ if places.is_empty() => return false,
+    match rows {
+        _ if places.is_empty() => false,
         LogicalPlan::TableScan(scan) => {
             let Some(source) = PlanSource::of(scan) else { return false };
             let SourceKind::Table(table) = &source.origin else { return false };
             let is_fixed = |it: &Formula| it.column.as_deref() == Some(TIME) && it.operands().is_empty();
-            return table.has_time() && !table.formulas.iter().any(is_fixed);
+            table.has_time() && !table.formulas.iter().any(is_fixed)
         }
-        LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)) => return false,
-        LogicalPlan::Subquery(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-            return rows.inputs().into_iter().any(|input| has_own_time(input, places));
-        }
-        LogicalPlan::Unnest(it) => {
-            return has_own_time(&it.input, &places.iter().map(|place| it.dependency_indices[*place]).collect());
-        }
-        LogicalPlan::Projection(it) => places.iter().flat_map(|place| it.expr[*place].column_refs()).collect(),
-        LogicalPlan::Distinct(Distinct::On(it)) => {
-            places.iter().flat_map(|place| it.select_expr[*place].column_refs()).collect()
-        }
-        _ => own.iter().collect(),
-    };
-    rows.inputs().into_iter().any(|input| has_own_time(input, &places_in(input, &read)))
+        _ if is_grouping(rows) => false,
+        _ => rows.inputs().into_iter().any(|input| has_own_time(input, &sources_in(input, rows, places))),
+    }
+}
+
+fn is_grouping(rows: &LogicalPlan) -> bool {
+    matches!(rows, LogicalPlan::Aggregate(_) | LogicalPlan::Distinct(Distinct::All(_)))
+}
+
+/// Whether the `values` met the `time` in a join at any depth, and came to it without a time of their own that they have. Where
+/// both times were there, the query has chosen between them. So it has where it gives the name to another column.
+fn joins_other_time(rows: &LogicalPlan, values: &Places, time: &Places) -> bool {
+    let is_time = |place: &usize| rows.schema().field(*place).name() == TIME;
+    if values.is_empty() || !time.iter().any(is_time) || is_grouping(rows) {
+        return false;
+    }
+    let sides = rows.inputs().into_iter().map(|it| (it, sources_in(it, rows, values), sources_in(it, rows, time)));
+    let (shared, apart): (Vec<_>, Vec<_>) = sides.filter(|it| !it.1.is_empty()).partition(|it| !it.2.is_empty());
+    if shared.is_empty() && matches!(rows, LogicalPlan::Join(_)) {
+        let hides_time = |side: &LogicalPlan| !side.schema().has_column_with_unqualified_name(TIME);
+        return apart.iter().any(|(side, values, _)| hides_time(side) && has_own_time(side, values));
+    }
+    shared.iter().any(|(side, values, time)| joins_other_time(side, values, time))
 }
 
 fn places_in(rows: &LogicalPlan, columns: &[&Column]) -> Places {
@@ -98,7 +114,7 @@ impl Calls<'_> {
         self.inputs.iter().map(|merged| &merged[0]).filter(move |column| column.name == name)
     }
 
-    /// Refuses a value that owes nothing to the relation of the only visible `time`, and has a hidden time.
+    /// Refuses a value that owes nothing to the table of the `time` that it would go by, and has a hidden time.
     fn refuse_hidden_time(&self, value: &impl Visit, time: &Column) -> Result<()> {
         let mut read = Vec::new();
         _ = walk::visit_expressions(value, |term| {
@@ -113,9 +129,12 @@ impl Calls<'_> {
             }
             ControlFlow::<()>::Continue(())
         });
-        if read.iter().all(|it| it.relation != time.relation)
-            && self.plans.iter().any(|rows| has_own_time(rows, &places_in(rows, &read)))
-        {
+        let is_apart = read.iter().all(|it| it.relation != time.relation);
+        let is_hidden = |rows| match is_apart {
+            true => has_own_time(rows, &places_in(rows, &read)),
+            false => joins_other_time(rows, &places_in(rows, &read), &places_in(rows, &[time])),
+        };
+        if self.plans.iter().any(is_hidden) {
             return Err(invalid(
                 "the value of EARLIEST or LATEST comes from a subquery or a view that leaves out its __time; select that \
                  there too, or go by the other table's with EARLIEST_BY(x, __time) or LATEST_BY(x, __time)",
@@ -165,6 +184,7 @@ impl VisitorMut for Calls<'_> {
                  name another time with EARLIEST_BY or LATEST_BY",
             )));
         };
+        flow(self.refuse_hidden_time(&list.args, time))?;
         order.expr = reference(time);
         self.has_changed = true;
         ControlFlow::Continue(())

@@ -2,6 +2,9 @@
 //!
 //! A driver converts its value to the type that it is told, without a word. Told of an instant where a date is meant, it would send
 //! the midnight of its own zone. A sum of longs is a long, so beside one a driver would cut 0.5 to 0.
+//!
+//! PostgreSQL takes parameters that meet only each other for text, and then refuses that text beside a number. Here it would be
+//! converted, after `GREATEST` has preferred 2 to 10. So such parameters get the type that their value meets later.
 
 use super::{
     Type, element_of, is_spelled_out,
@@ -10,9 +13,15 @@ use super::{
     shown_kind, subtypes,
     values::nearest_kind,
 };
-use crate::{functions::Scalar, resolve::pg_catalog::postgres_type};
+use crate::{
+    functions::{Scalar, conversion::TEXT_TO_DOUBLE},
+    resolve::pg_catalog::postgres_type,
+};
 use baton_pg_catalog::Type as PostgresType;
-use baton_types::ColumnType;
+use baton_types::{
+    ColumnType,
+    functions::{TEXT_TO_NUMBER, through_doubles},
+};
 use datafusion::{
     arrow::datatypes::DataType,
     common::tree_node::{TreeNode, TreeNodeRecursion},
@@ -29,14 +38,16 @@ use std::collections::{BTreeMap, BTreeSet};
 #[derive(Clone, Copy, Default)]
 pub struct Inferred {
     pub kind: Option<PostgresType>,
-    /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`, or is a result of a `CASE`.
+    /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`, is a result of a `CASE`, or has
+    /// its type from afar.
     pub is_beside_sum: bool,
 }
 
 /// What is inferred for each of a plan's `count` parameters.
 pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
     let (planned, mut beside_sums) = (planned_types(plan)?, BTreeSet::new());
-    let finer = finer_types(plan, &mut beside_sums)?;
+    let mut distant = Distant::default();
+    let finer = finer_types(plan, &mut beside_sums, &mut distant)?;
     let kind = |id: &String| {
         let planned = planned.get(id);
         if planned.is_some_and(|it| Type::of(it) == Type::Interval) {
@@ -53,7 +64,41 @@ pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
         }
     };
     let ids = (1..=count).map(|number| format!("${number}"));
-    Ok(ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) }).collect())
+    let inferred = ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) });
+    Ok(distant.complete(inferred.collect()))
+}
+
+/// What is known of parameters from the uses of values that are taken from them. They go by their numbers here.
+#[derive(Default)]
+struct Distant {
+    /// The parameters that must have the same type as each one.
+    peers: BTreeMap<u32, Vec<u32>>,
+    met: BTreeMap<u32, PostgresType>,
+}
+
+impl Distant {
+    fn link(&mut self, parameters: impl Iterator<Item = u32>) {
+        for pair in Vec::from_iter(parameters).windows(2) {
+            self.peers.entry(pair[0]).or_default().push(pair[1]);
+            self.peers.entry(pair[1]).or_default().push(pair[0]);
+        }
+    }
+
+    /// Fills in the types that the parameters' own uses have left open.
+    fn complete(self, mut inferred: Vec<Inferred>) -> Vec<Inferred> {
+        let own = (1..).zip(&inferred).filter_map(|(number, it)| Some((number, it.kind?)));
+        let (mut open, mut seen): (Vec<_>, _) = (self.met.into_iter().chain(own).collect(), BTreeSet::new());
+        while let Some((number, kind)) = open.pop() {
+            let Some(parameter) = inferred.get_mut(number as usize - 1).filter(|_| seen.insert(number)) else {
+                continue;
+            };
+            if parameter.kind.is_none() {
+                *parameter = Inferred { kind: Some(kind), is_beside_sum: true };
+            }
+            open.extend(self.peers.get(&number).into_iter().flatten().map(|peer| (*peer, kind)));
+        }
+        inferred
+    }
 }
 
 /// For each placeholder, by its id: the type of the first of its uses for which DataFusion has found one. A count of rows is a long.
@@ -85,10 +130,12 @@ fn planned_types(plan: &LogicalPlan) -> Result<BTreeMap<String, DataType>> {
 fn finer_types(
     plan: &LogicalPlan,
     beside_sums: &mut BTreeSet<String>,
+    distant: &mut Distant,
 ) -> Result<BTreeMap<String, Option<PostgresType>>> {
     let (mut found, mut taken) = (BTreeMap::new(), BTreeMap::new());
     pass::walk(plan.clone(), &mut |node, scope| {
-        let mut inference = Inference { scope, found: &mut found, taken: &mut taken, beside_sums };
+        let mut inference = Inference { scope, found: &mut found, taken: &mut taken, beside_sums, distant };
+        inference.visit_node(&node);
         let mut visit = |term: &Expr| {
             inference.visit(term);
             Ok(TreeNodeRecursion::Continue)
@@ -124,14 +171,40 @@ fn possible_values(expr: &Expr) -> Vec<&Expr> {
     if choices.is_empty() { vec![expr] } else { choices.into_iter().flat_map(possible_values).collect() }
 }
 
+/// The type that values of these types all become, unless it is an interval.
+fn widest(types: impl Iterator<Item = DataType>) -> Option<DataType> {
+    let widest = types.filter(|it| !it.is_null()).min_by_key(|it| (!it.is_string(), !it.is_floating()));
+    widest.filter(|it| Type::of(it) != Type::Interval)
+}
+
 struct Inference<'a> {
     scope: Scope<'a>,
     found: &'a mut BTreeMap<String, Option<PostgresType>>,
     taken: &'a mut BTreeMap<String, PostgresType>,
     beside_sums: &'a mut BTreeSet<String>,
+    distant: &'a mut Distant,
 }
 
 impl Inference<'_> {
+    fn visit_node(&mut self, node: &LogicalPlan) {
+        let (scope, places) = (self.scope, 0..node.schema().fields().len());
+        match node {
+            LogicalPlan::Values(it) => {
+                places.for_each(|place| self.meet(&Vec::from_iter(it.values.iter().map(|row| &row[place]))))
+            }
+            LogicalPlan::Union(it) => places.for_each(|place| {
+                let branches = it.inputs.iter().zip(scope.inputs).map(|(branch, columns)| {
+                    (columns.facts[place].open_parameter, branch.schema().field(place).data_type().clone())
+                });
+                self.meet_types(branches.collect())
+            }),
+            LogicalPlan::Limit(it) => {
+                it.skip.iter().chain(&it.fetch).for_each(|count| self.use_as(count, ColumnType::Long))
+            }
+            _ => {}
+        }
+    }
+
     fn visit(&mut self, term: &Expr) {
         self.unify(&subtypes::choices(term), true);
         self.take_type_among(&subtypes::choices(term));
@@ -157,6 +230,13 @@ impl Inference<'_> {
                 self.note(&it.expr, Some(PostgresType::TIMESTAMP))
             }
             Expr::Placeholder(_) if self.kind(term) == Type::Date => self.note(term, Some(PostgresType::DATE)),
+            // Beside a number in quotes, and in an array, they pass for text.
+            Expr::ScalarFunction(call)
+                if call.name() == TEXT_TO_DOUBLE || TEXT_TO_NUMBER.contains(&through_doubles(call.name())) =>
+            {
+                let is_long = self.kind(term) == Type::Long;
+                self.use_as(&call.args[0], if is_long { ColumnType::Long } else { ColumnType::Double })
+            }
             Expr::ScalarFunction(call) => {
                 let is_numeric = self.kind(term) == Type::Double;
                 let takes = |place| match Scalar::of_function(&call.func) {
@@ -168,6 +248,16 @@ impl Inference<'_> {
             Expr::WindowFunction(call) => self.visit_call(call.fun.name(), &call.params.args, |_| None),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 self.unify(&[left, right], matches!(op, Plus | Minus | Modulo));
+                for (value, other) in [(left, right), (right, left)].into_iter().filter(|_| op.is_numerical_operators())
+                {
+                    match self.kind(other) {
+                        _ if matches!(**value, Expr::Placeholder(_)) => {}
+                        Type::Long | Type::DayCount => self.use_as(value, ColumnType::Long),
+                        Type::Double | Type::Text | Type::Null => self.use_as(value, ColumnType::Double),
+                        other if other.is_day() && *op == Plus => self.use_as(value, ColumnType::Long),
+                        _ => {}
+                    }
+                }
             }
             Expr::Between(it) => [&it.low, &it.high].into_iter().for_each(|end| self.unify(&[&it.expr, end], false)),
             Expr::InList(it) => it.list.iter().for_each(|item| self.unify(&[&it.expr, item], false)),
@@ -176,7 +266,9 @@ impl Inference<'_> {
             }
             Expr::InSubquery(InSubquery { expr, subquery, .. })
             | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
-                self.unify(&[expr, &Expr::ScalarSubquery(subquery.clone())], false);
+                let selected = Expr::ScalarSubquery(subquery.clone());
+                self.unify(&[expr, &selected], false);
+                self.meet(&[expr, &selected]);
             }
             _ => {}
         }
@@ -191,7 +283,9 @@ impl Inference<'_> {
         let schema = self.scope.schema;
         let beside = || arguments.iter().filter_map(|it| it.get_type(schema).ok()).find(|it| !it.is_null());
         for (place, argument) in arguments.iter().enumerate() {
-            let Expr::Placeholder(placeholder) = argument else { continue };
+            if !matches!(argument, Expr::Placeholder(_)) && self.scope.open_parameter(argument).is_none() {
+                continue;
+            }
             let kind = match (name, place) {
                 ("ntile" | "chr", 0)
                 | (
@@ -209,19 +303,50 @@ impl Inference<'_> {
                 }
                 _ => takes(place),
             };
-            if let Some(kind) = kind.filter(|it| *it != ColumnType::String) {
-                self.taken.entry(placeholder.id.clone()).or_insert(postgres_type(kind));
+            match (argument, kind.filter(|it| *it != ColumnType::String)) {
+                (Expr::Placeholder(it), Some(kind)) => {
+                    _ = self.taken.entry(it.id.clone()).or_insert(postgres_type(kind))
+                }
+                (_, Some(kind)) => self.use_as(argument, kind),
+                (_, None) => {}
+            }
+        }
+    }
+
+    /// Notes that a value is used as one of this type, if it is taken from parameters without a type.
+    fn use_as(&mut self, value: &Expr, kind: ColumnType) {
+        if let Some(number) = self.scope.open_parameter(value).filter(|_| !postgres_type(kind).is_array()) {
+            self.distant.met.entry(number).or_insert(postgres_type(kind));
+        }
+    }
+
+    /// Notes that these values have one type.
+    fn meet(&mut self, values: &[&Expr]) {
+        let scope = self.scope;
+        let typed = |it: &&Expr| Some((scope.open_parameter(it), it.get_type(scope.schema).ok()?));
+        self.meet_types(values.iter().filter(|it| !scope.is_untyped_literal(it)).filter_map(typed).collect())
+    }
+
+    /// [`Self::meet`], given each value's open parameter and type.
+    fn meet_types(&mut self, values: Vec<(Option<u32>, DataType)>) {
+        self.distant.link(values.iter().filter_map(|it| it.0));
+        let Some(widest) = widest(values.iter().filter(|it| it.0.is_none()).map(|it| it.1.clone())) else { return };
+        for (number, own) in values.iter().filter_map(|(number, own)| Some(((*number)?, own))) {
+            // The parameters in an array are its elements.
+            let kind = shown_kind(element_of(own).and(element_of(&widest)).unwrap_or(&widest));
+            if kind != ColumnType::String {
+                self.distant.met.entry(number).or_insert(postgres_type(kind));
             }
         }
     }
 
     /// Has the placeholders among values of one type take that of the others. A long beside a double is a double.
     fn take_type_among(&mut self, values: &[&Expr]) {
+        self.meet(values);
         let values = Vec::from_iter(values.iter().copied().flat_map(possible_values));
-        let types = values.iter().filter_map(|it| it.get_type(self.scope.schema).ok()).filter(|it| !it.is_null());
-        let Some(widest) = types.min_by_key(|it| (!it.is_string(), !it.is_floating())) else { return };
+        let Some(widest) = widest(values.iter().filter_map(|it| it.get_type(self.scope.schema).ok())) else { return };
         let kind = shown_kind(&widest);
-        for value in values.iter().filter(|_| kind != ColumnType::String && Type::of(&widest) != Type::Interval) {
+        for value in values.iter().filter(|_| kind != ColumnType::String) {
             if let Expr::Placeholder(placeholder) = value {
                 self.taken.entry(placeholder.id.clone()).or_insert(postgres_type(kind));
             }

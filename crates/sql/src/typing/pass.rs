@@ -7,8 +7,9 @@ use super::{
 };
 use crate::{
     Dialect,
-    functions::{self, NAMED},
+    functions::{self, NAMED, conversion::WHOLE_QUOTIENT},
     parse::bounds,
+    pushdown::corrects_unusual_values,
     typing::nested::typed::read_scalar,
 };
 use baton_types::{
@@ -22,7 +23,7 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        Cast, Distinct, Expr, LogicalPlan, Subquery, TryCast,
+        BinaryExpr, Cast, Distinct, Expr, LogicalPlan, Operator, Subquery, TryCast,
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
@@ -158,6 +159,17 @@ pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
 /// If `term` reads a JSON scalar as a number or a boolean, makes it do so by JSON's rules.
 fn read_json_scalar(mut term: Expr, scope: Scope) -> Expr {
     let is_json = |value: &Expr| scope.subtype(value) == Subtype::JsonScalar;
+    let is_json_long = |value: &Expr| {
+        matches!(value, Expr::TryCast(TryCast { expr: read, .. })
+            if matches!(&**read, Expr::ScalarFunction(call) if call.name() == DIGITS_TO_WHOLE_PART && is_json(&call.args[0])))
+    };
+    // This is a column, since any other JSON scalar is divided as a double. What uses the quotient has been planned for a long.
+    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut term
+        && (is_json_long(left) || is_json_long(right))
+        && corrects_unusual_values()
+    {
+        return functions::call(WHOLE_QUOTIENT, None, vec![mem::take(left), mem::take(right)]);
+    }
     let read_as = |cast: &mut Expr, kinds: &[Type]| {
         if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = cast
             && kinds.contains(&Type::of(field.data_type()))

@@ -19,6 +19,7 @@ use crate::{
     error::invalid,
     functions::{self, conversion::*},
     optimizer::exact::WIDE_INTEGER,
+    pushdown::corrects_unusual_values,
 };
 use baton_types::Zone;
 use datafusion::{
@@ -142,17 +143,19 @@ impl Converter<'_> {
             [own, Text] if own.is_interval() && spelled(&right).is_some() => {
                 binary_expr(left, op, cast(right, Type::Interval.arrow()))
             }
-            [Text, Long] if self.is_json_factor(&left, op) => try_cast(left, Double.arrow()) * right,
-            [Long, Text] if self.is_json_factor(&right, op) => left * try_cast(right, Double.arrow()),
+            [Text, Long] if self.is_json_factor(&left, op) => binary_expr(try_cast(left, Double.arrow()), op, right),
+            [Long, Text] if self.is_json_factor(&right, op) => binary_expr(left, op, try_cast(right, Double.arrow())),
             [Text, Long | Double] if compares && !is_spelled_out(&left) => self.compare(left, op, right),
             [Long | Double, Text] if compares && !is_spelled_out(&right) => self.compare(right, swapped, left),
             _ => binary_expr(self.convert(left, op, kinds), op, self.convert(right, swapped, [kinds[1], kinds[0]])),
         }
     }
 
-    /// Whether `text` is a choice of `JSON_VALUE` in a product, such as a price. It keeps a fraction, as a bare `JSON_VALUE` does.
+    /// Whether `text` is a choice of `JSON_VALUE` in a product or a quotient, such as a price. It keeps a fraction, as a bare
+    /// `JSON_VALUE` does.
     fn is_json_factor(self, text: &Expr, op: Operator) -> bool {
-        op == Operator::Multiply && Scope::of_schema(self.schema).subtype(text) == Subtype::JsonScalar
+        (op == Operator::Multiply || op == Operator::Divide && corrects_unusual_values())
+            && Scope::of_schema(self.schema).subtype(text) == Subtype::JsonScalar
     }
 
     /// Like [`Self::convert`], for an operand that is compared with values of which nothing is known but their type. For

@@ -25,16 +25,23 @@ pub struct Facts {
     is_sum: bool,
     /// Whether it is a date or a time that is computed from one, which to those clients has no zone.
     is_from_date: bool,
+    /// See [`Scope::open_parameter`].
+    pub open_parameter: Option<u32>,
 }
 
 impl Facts {
     /// For a value that is any one of these.
     pub fn of_any(values: impl Iterator<Item = Self>) -> Self {
+        let has_no_type = |it: Self| it.open_parameter.is_some() || it.subtype < Subtype::Fallback;
         let either = |left: Self, right: Self| Self {
             subtype: left.subtype.max(right.subtype),
             may_be_from_json: left.may_be_from_json || right.may_be_from_json,
             is_sum: left.is_sum || right.is_sum,
             is_from_date: left.is_from_date && right.is_from_date,
+            open_parameter: left
+                .open_parameter
+                .or(right.open_parameter)
+                .filter(|_| has_no_type(left) && has_no_type(right)),
         };
         values.reduce(either).unwrap_or_default()
     }
@@ -145,7 +152,41 @@ impl Scope<'_> {
             may_be_from_json: self.may_be_from_json(expr),
             is_sum: self.is_sum(expr),
             is_from_date: self.is_from_date(expr),
+            open_parameter: self.open_parameter(expr),
         }
+    }
+
+    /// If the value, or each of its elements, is taken from parameters that have no type yet: the number of one of those.
+    pub fn open_parameter(self, expr: &Expr) -> Option<u32> {
+        let passed_on = |name: &str, arguments: &[Expr]| {
+            let first = arguments.first()?;
+            // A bare parameter is the whole array there.
+            let has_elements = PASSING_ELEMENTS.contains(&name) && !matches!(first, Expr::Placeholder(_));
+            (has_elements || PICKING.contains(&name)).then(|| self.open_parameter(first))?
+        };
+        let chosen = choices(expr);
+        match expr {
+            Expr::Placeholder(it) if it.field.as_ref().is_none_or(|it| it.data_type().is_null()) => {
+                it.id.strip_prefix('$')?.parse().ok()
+            }
+            Expr::Alias(it) => self.open_parameter(&it.expr),
+            _ if !chosen.is_empty() => {
+                let mut found = None;
+                for value in chosen.into_iter().filter(|it| !self.is_untyped_literal(it)) {
+                    found = found.or(Some(self.open_parameter(value)?));
+                }
+                found
+            }
+            Expr::ScalarFunction(call) => passed_on(call.name(), &call.args),
+            Expr::AggregateFunction(call) => passed_on(call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => passed_on(call.fun.name(), &call.params.args),
+            _ => self.look_up(expr)?.open_parameter,
+        }
+    }
+
+    /// Whether it is a null, or a number in quotes.
+    pub fn is_untyped_literal(self, expr: &Expr) -> bool {
+        matches!(expr, Expr::Literal(..)) && self.subtype(expr) < Subtype::Fallback
     }
 
     pub fn may_be_from_json(self, expr: &Expr) -> bool {

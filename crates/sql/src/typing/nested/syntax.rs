@@ -137,6 +137,11 @@ fn rewrite(expr: &mut Expr, dialect: Dialect) -> Result<()> {
         Expr::AllOp { left, compare_op: NotEq, right } if !matches!(**right, Expr::Subquery(_)) => {
             *expr = Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(is_among(take(left), take(right))) };
         }
+        Expr::AnyOp { right, .. } | Expr::AllOp { right, .. } if !matches!(**right, Expr::Subquery(_)) => {
+            return Err(unsupported(
+                "only = ANY and <> ALL take an array; for another comparison, write x > ANY (SELECT e FROM UNNEST(a) AS u(e))",
+            ));
+        }
         Expr::BinaryOp { left: whole, op: AtArrow, right: part }
         | Expr::BinaryOp { left: part, op: ArrowAt, right: whole } => {
             *expr = call(HAS_ALL, [take(whole), take(part)]);
