@@ -4,7 +4,7 @@
 
 use crate::{
     Catalog, Checkpoint, Forget, Holders, LogIdentity, Merge, Node, Probe, QueryOp, Receipt, RejectFile, Replay,
-    RequestKey, Rewrite, SampledLoad, Stop, Table, Tick, UserOp,
+    RequestKey, Rewrite, SampledLoad, Stop, Table, TableIdentity, Tick, UserOp,
 };
 use baton_types::{
     Choices, Epoch, FileId, FileRef, Format, Interval, LoadId, Millis, NodeId, Offset, Offsets, Partition, QueryId,
@@ -90,6 +90,8 @@ pub enum Op {
     Require(crate::Premises),
     /// Says that the tables' summaries have been restated since the format was last raised.
     SummariesRestated,
+    /// Creates a table that a restore has lost.
+    CreateTableAgain(Arc<TableSpec>, TableIdentity),
 }
 
 /// One change to a table.
@@ -430,6 +432,25 @@ impl Catalog {
         Step { version: self.version, at: self.at, floor: self.floor, format: self.format, retired }
     }
 
+    fn create_table(
+        &mut self,
+        spec: Arc<TableSpec>,
+        TableIdentity { id, secret }: TableIdentity,
+        retired: &mut Vec<FileRef>,
+    ) -> Result<(), Refusal> {
+        crate::sound::spec(&spec)?;
+        let name = &spec.name;
+        require!(self.table(name).is_none(), Invalid, "table {name} exists; change it with `baton table update`");
+        self.require_free_name(name)?;
+        self.last_table = self.last_table.max(id);
+        let spec = crate::source::with_decoding(spec, self.format);
+        let mut table = Table::new(id, spec, self.version)?;
+        table.keyed = table.spec.has_key().then(|| crate::Keyed::new(IdKey(secret, id.0)));
+        table.fit_id_windows(secret, &mut self.step(retired));
+        self.tables.insert(id, Arc::new(table));
+        Ok(())
+    }
+
     /// Applies one op. A refusal may leave `self` half changed, so callers work on a clone.
     pub(crate) fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
@@ -471,14 +492,6 @@ impl Catalog {
                 self.keep_receipt(receipt);
             }
             Op::CreateTable(spec) => {
-                crate::sound::spec(&spec)?;
-                let name = &spec.name;
-                require!(
-                    self.table(name).is_none(),
-                    Invalid,
-                    "table {name} exists; change it with `baton table update`"
-                );
-                self.require_free_name(name)?;
                 // A restore forgets the latest tables, but the built-in log still has their events, by id. Ids
                 // therefore advance by a random step, so that a new table does not inherit those events.
                 let leap = 1 + match self.last_table {
@@ -488,12 +501,11 @@ impl Catalog {
                 };
                 let id = self.last_table.0.checked_add(leap).map(TableId);
                 let id = id.ok_or_else(|| Refusal::Invalid("there have been too many tables".into()))?;
-                self.last_table = id;
-                let spec = crate::source::with_decoding(spec, self.format);
-                let mut table = Table::new(id, spec, self.version)?;
-                table.keyed = table.spec.has_key().then(|| crate::Keyed::new(IdKey(nonce, id.0)));
-                table.fit_id_windows(nonce, &mut self.step(retired));
-                self.tables.insert(id, Arc::new(table));
+                self.create_table(spec, TableIdentity { id, secret: nonce }, retired)?;
+            }
+            Op::CreateTableAgain(spec, identity) => {
+                self.check_identity(identity)?;
+                self.create_table(spec, identity, retired)?;
             }
             Op::DropTable(id) => {
                 let table = self.tables.remove(&id).ok_or_else(no_table)?;

@@ -13,10 +13,8 @@ impl Tail {
 }
 
 impl Table {
-    /// A fence in the log's own offsets, as operators see it and as `baton table hold` takes it.
-    pub fn describe_fence(&self, fence: &[Offset]) -> String {
-        let offsets = fence.iter().zip(&self.tails).map(|(end, tail)| tail.read_until(*end).to_string());
-        offsets.collect::<Vec<_>>().join(",")
+    pub fn is_held(&self) -> bool {
+        self.tails.first().is_some_and(|tail| tail.held_at.is_some())
     }
 
     pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>) -> Result<(), Refusal> {
@@ -43,7 +41,7 @@ impl Table {
 
     /// Partitions that are added to a held table lie wholly beyond its hold.
     pub(crate) fn hold_new_partitions(&mut self) {
-        if self.tails.first().is_some_and(|tail| tail.held_at.is_some()) {
+        if self.is_held() {
             for tail in self.tails.iter_mut().rev().take_while(|tail| tail.held_at.is_none()) {
                 Arc::make_mut(tail).held_at = Some(Offset(0));
             }

@@ -33,7 +33,10 @@ pub(crate) fn invalid(error: SpecError) -> Refusal {
 /// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
 pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
-    if let Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op {
+    if let Op::CreateTable(spec)
+    | Op::CreateTableAgain(spec, _)
+    | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op
+    {
         require!(
             catalog.format >= Format::V0_4
                 || !spec.columns.mapped().any(|it| it.kind.is_number() && it.format.is_some()),
@@ -77,7 +80,7 @@ pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
             Ok(())
         }
         Op::Relation(op) => catalog.check_relation_op(op),
-        Op::CreateTable(spec) => {
+        Op::CreateTable(spec) | Op::CreateTableAgain(spec, _) => {
             require!(spec.deleted.is_some() == spec.deleted_filter.is_some(), Invalid, "deleted: it was not compiled");
             let placed = |refusal| Refusal::Invalid(format!("deleted: {refusal}"));
             spec.deleted_filter.as_deref().map_or(Ok(()), check_stored_filter).map_err(placed)?;

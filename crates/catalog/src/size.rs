@@ -93,7 +93,10 @@ fn total_bytes(catalog: &Catalog) -> usize {
 pub(crate) fn check(before: &Catalog, after: &Catalog, op: &Op) -> Result<(), Refusal> {
     match op {
         Op::Table(id, op) => Part::grown_by(op).map_or(Ok(()), |grown| check_part(before, after, *id, grown)),
-        Op::CreateTable(_) | Op::Relation(RelationOp::BeginTable { .. }) | Op::User(_, UserOp::Grant(_, Some(_))) => {
+        Op::CreateTable(_)
+        | Op::CreateTableAgain(..)
+        | Op::Relation(RelationOp::BeginTable { .. })
+        | Op::User(_, UserOp::Grant(_, Some(_))) => {
             let bytes = total_bytes(after);
             require!(
                 bytes <= MAX_ADMIN_BYTES || bytes <= total_bytes(before),

@@ -14,9 +14,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(clap::Args)]
 pub struct Hold {
     table: String,
-    /// One for each partition, as in the coordinator's log. Without them, the table is held where it is
-    #[arg(long, value_name = "OFFSETS", value_delimiter = ',')]
-    at: Option<Vec<u64>>,
+    /// As in the coordinator's log. Without them, the table is held where it is
+    #[arg(long, value_name = "OFFSETS")]
+    at: Option<String>,
     /// Lets the table be read on
     #[arg(long, conflicts_with = "at")]
     end: bool,
@@ -28,17 +28,20 @@ pub struct Hold {
 impl Hold {
     /// Returns what has been done, and the reply.
     pub async fn run(self, client: &Client) -> anyhow::Result<(String, Value)> {
-        let (started, partitions) = (Instant::now(), self.at.as_ref().map_or(1, Vec::len));
+        let (started, partitions) = (Instant::now(), self.at.as_ref().map_or(1, |at| at.split([',', '/']).count()));
         while !self.end && self.saved(client).await?.len() < partitions && started.elapsed() < PARTITIONS_TIMEOUT {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         let offsets = match &self.at {
-            None if !self.end => Some(self.saved(client).await?),
-            at => at.clone(),
+            None if !self.end => json!(self.saved(client).await?),
+            at => json!(at),
         };
         let request = client.request(Method::POST, &["tables", &self.table, "hold"]);
         let reply = client.change(request.json(&json!({"offsets": offsets}))).await?;
-        let Some(offsets) = offsets else { return Ok(("ended the hold".into(), reply)) };
+        if self.end {
+            return Ok(("ended the hold".into(), reply));
+        }
+        let offsets: Vec<u64> = serde_json::from_value(reply["offsets"].clone())?;
         while let Some(partition) = self.saved(client).await?.iter().zip(&offsets).position(|(saved, at)| saved < at) {
             ensure!(
                 started.elapsed() < self.wait.duration(),

@@ -42,6 +42,9 @@ enum Command {
         file: PathBuf,
         #[command(flatten)]
         start: Start,
+        /// After a restore: which table it was, as in the coordinator's log
+        #[arg(long)]
+        identity: Option<String>,
     },
     /// Changes a table to what a table file describes
     Update {
@@ -138,9 +141,10 @@ pub async fn run(Args { command, yes, connection }: Args) -> anyhow::Result<()> 
             }
             return Ok(());
         }
-        Command::Create { file, start } => {
+        Command::Create { file, start, identity } => {
             let TableFile { spec, body } = TableFile::read(&file)?;
-            let reply = client.change(client.request(Method::POST, &["tables"]).query(&start).json(&body)).await?;
+            let request = client.request(Method::POST, &["tables"]).query(&start).query(&[("identity", identity)]);
+            let reply = client.change(request.json(&body)).await?;
             if let Some(trouble) = try_topic(client, &spec, &body["source"]).await {
                 terminal::note(&format!("note: {trouble}"));
             }
@@ -327,10 +331,12 @@ async fn update(
     start: &Start,
     yes: bool,
 ) -> anyhow::Result<Value> {
-    let TableFile { spec: next, body } = TableFile::read(file)?;
-    let path = ["tables", next.name.as_str()];
+    let TableFile { spec: mut next, body } = TableFile::read(file)?;
     let (current, revision) = read_table(client, &next.name).await?;
     let current: TableSpec = serde_json::from_value(current)?;
+    // Only the cluster knows whether the file may have fewer.
+    next.source.keep_partitions_of(&current.source);
+    let path = ["tables", next.name.as_str()];
     let checked = next.clone().succeeding(Some(&current)).and_then(|it| current.validate_change(&it).map(|()| it));
     let lasting = LastingChanges::between(&current, &checked.with_context(|| file.display().to_string())?).describe();
     let expected = format!("\"{}\"", if_revision.unwrap_or(revision));

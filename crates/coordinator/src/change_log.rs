@@ -12,9 +12,16 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         matches!(
             op,
             Op::CreateTable(_)
+                | Op::CreateTableAgain(..)
+                | Op::Relation(_)
                 | Op::Table(
                     _,
-                    FinishLoad { .. } | Delete { .. } | Forget { .. } | Rollback(_) | UpdateIfUnchanged { .. }
+                    FinishLoad { .. }
+                        | FinishReplay(_)
+                        | Delete { .. }
+                        | Forget { .. }
+                        | Rollback(_)
+                        | UpdateIfUnchanged { .. }
                 )
         )
     };
@@ -22,11 +29,9 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         return;
     }
     let (version, mut fences) = (draft.catalog().version, BTreeMap::<TableId, Vec<Offset>>::new());
+    note_creations(base, draft.catalog());
     for op in draft.ops() {
-        if let Op::CreateTable(spec) = op {
-            let (start_offsets, file) = (new_starts(spec, None).map(display), file_of(spec));
-            tracing::info!(table = %spec.name, change = %"creation", %version, start_offsets, %file, "changing rows");
-        }
+        let mut began = None;
         let Op::Table(id, op) = op else { continue };
         let Some(table) = base.tables.get(id) else { continue };
         let saved = fences.entry(*id).or_insert_with(|| table.fence());
@@ -38,9 +43,13 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
                 continue;
             }
             FinishLoad { load, .. } => match table.loads.get(load).filter(|load| load.replace.is_some()) {
-                Some(load) => ("replacement", &load.fence, None),
+                Some(load) => {
+                    began = Some(display(load.began));
+                    ("replacement", &load.fence, None)
+                }
                 None => ("load", &*saved, None),
             },
+            FinishReplay(_) => ("replay", &*saved, None),
             Delete { .. } | Forget { .. } => ("deletion", &*saved, None),
             Rollback(_) => ("rollback", &*saved, None),
             UpdateIfUnchanged { spec, .. } if *spec != table.spec => ("update", &*saved, Some(spec)),
@@ -48,7 +57,17 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         };
         let (offsets, file) = (table.describe_fence(fence), spec.map(|spec| display(file_of(spec))));
         let start_offsets = spec.and_then(|spec| new_starts(spec, Some(&table.spec))).map(display);
-        tracing::info!(table = %table.spec.name, %change, %version, %offsets, start_offsets, file, "changing rows");
+        tracing::info!(table = %table.spec.name, %change, %version, %offsets, began, start_offsets, file, "changing rows");
+    }
+}
+
+/// A table that a statement makes counts from the moment at which it gets its name.
+fn note_creations(base: &Catalog, next: &Catalog) {
+    let has = |catalog: &Catalog, id| catalog.tables.contains_key(&id) && !catalog.is_unfinished(id);
+    for table in next.tables.values().filter(|table| !has(base, table.id) && has(next, table.id)) {
+        let (spec, version, identity) = (&table.spec, next.version, table.identity().map(display));
+        let (start_offsets, file) = (new_starts(spec, None).map(display), file_of(spec));
+        tracing::info!(table = %spec.name, change = %"creation", %version, identity, start_offsets, %file, "changing rows");
     }
 }
 

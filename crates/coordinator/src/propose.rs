@@ -63,6 +63,7 @@ pub(crate) async fn run(
             TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
         ) => term.during(loads::finish(loader, ops, table, load, files)).await?,
         Op::CreateTable(_)
+        | Op::CreateTableAgain(..)
         | Op::Relation(baton_catalog::RelationOp::BeginTable { .. })
         | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             // This node's clock alone is not trusted. A node that sends a request sends heartbeats too, so the wait is brief.

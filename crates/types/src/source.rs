@@ -97,6 +97,13 @@ impl Source {
         self.kafka.is_none().then(|| self.partitions.unwrap_or(DEFAULT_PARTITIONS))
     }
 
+    /// Takes the number of built-in partitions from `present`, if that has more.
+    pub fn keep_partitions_of(&mut self, present: &Self) {
+        if self.builtin_partitions().is_some() && self.builtin_partitions() < present.builtin_partitions() {
+            self.partitions = present.partitions;
+        }
+    }
+
     pub fn start(&self) -> Result<Start, SpecError> {
         match self.start.as_deref() {
             None | Some("earliest") => Ok(Start::Earliest),

@@ -13,7 +13,7 @@ from _durable import SMALL, Kafka, back_up, count, restore, status_of, stop_all
 from _life import update
 from harness import Cluster, need, now_ms, promised, run, until
 
-LINE = r"changing rows.* table=(\w+) change=(\w+) version=(\d+)(?: offsets=(\S*))?(?: start_offsets=(\S+))? file=(.*)"
+LINE = r"changing rows.* table=(\w+) change=(\w+) version=(\d+)(?: identity=\S+)?(?: offsets=(\S*))?(?: start_offsets=(\S+))? file=(.*)"
 
 
 def main():

@@ -14,8 +14,13 @@ const SAVE_TIMEOUT: Duration = Duration::from_secs(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Returns once all the events that the log has now are saved, so that a change to how events are read spares them.
-/// Events behind a hold do not count, since they are meant for what follows it. `consequence` ends the error's message.
+/// `consequence` ends the error's message.
 pub async fn wait_until_saved(service: &Service, table: &Table, consequence: &str) -> Result<(), ApiError> {
+    wait_for_partitions(service, table, |_| true, |_| false, consequence).await
+}
+
+/// The same, but events behind a hold do not count. It is for a change that they are meant to be read by.
+pub async fn wait_until_saved_or_held(service: &Service, table: &Table, consequence: &str) -> Result<(), ApiError> {
     wait_for_partitions(service, table, |_| true, Tail::has_reached_hold, consequence).await
 }
 

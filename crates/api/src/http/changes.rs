@@ -265,11 +265,24 @@ pub async fn set_clock(
 pub struct Hold {
     /// Null ends the hold. It cannot be left out, since what has been read cannot be unread.
     #[serde(deserialize_with = "Option::deserialize")]
-    offsets: Option<Vec<Offset>>,
+    offsets: Option<HeldAt>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "a list of offsets, or their text from the coordinator's log")]
+enum HeldAt {
+    ByPartition(Vec<Offset>),
+    Logged(String),
 }
 
 pub async fn hold(access: TableAdmin, Json(Hold { offsets }): Json<Hold>) -> Reply {
-    access.change(if offsets.is_some() { "a hold" } else { "the end of a hold" }, TableOp::Hold(offsets)).await
+    let offsets = match offsets {
+        None => return access.change("the end of a hold", TableOp::Hold(None)).await,
+        Some(HeldAt::ByPartition(offsets)) => offsets,
+        Some(HeldAt::Logged(text)) => access.table.read_fence(&text).map_err(baton_wire::CallError::from)?,
+    };
+    let reply = json!({"offsets": offsets});
+    access.change_with_reply("a hold", TableOp::Hold(Some(offsets)), reply).await
 }
 
 /// Returns the leading coordinator's report on a partition, and the partition's tail.

@@ -1,6 +1,6 @@
 //! Keeps a table file that is applied again after a restore from taking effect at other events than the first time.
 
-use super::backlog::wait_until_saved;
+use super::backlog::wait_until_saved_or_held;
 use crate::{ApiError, Code, Service};
 use baton_catalog::Table;
 use baton_types::{Env, Offset, SystemEnv, TableSpec};
@@ -55,5 +55,5 @@ pub async fn allow_update(service: &Service, table: &Table, next: &TableSpec) ->
     }
     let consequence = "before the restore they may have been read by the former file; nothing was changed. First say where the new \
         one begins, with `baton table hold` (docs/guides/catalog.md)";
-    wait_until_saved(service, table, consequence).await
+    wait_until_saved_or_held(service, table, consequence).await
 }

@@ -1,7 +1,7 @@
 //! The routes that create, show and update table definitions, and that show a table's offsets and tuning advice.
 
 use super::{
-    backlog::{wait_for_removed_topics, wait_until_saved},
+    backlog::{wait_for_removed_topics, wait_until_saved_or_held},
     changes,
     guard::{Admin, Known, TableAdmin, TableViewer},
     message::{IfMatch, Json, Options, Reply},
@@ -11,7 +11,7 @@ use super::{
 use crate::{ApiError, Code};
 use axum::{http::header, response::IntoResponse};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use baton_catalog::{Op, Right, TableOp, Tail, raw_from};
+use baton_catalog::{Op, Right, TableIdentity, TableOp, Tail, raw_from};
 use baton_types::{Env, Interval, SystemEnv, TIME, TableSpec, format, scan::Filter, shaping::LastingChanges};
 use baton_wire::CallError;
 use serde_json::{Value, json};
@@ -58,6 +58,8 @@ pub async fn show(access: TableViewer, Options(mode): Options<ShowMode>) -> Resu
 pub struct CreateMode {
     #[serde(default)]
     start_offsets: StartOffsets,
+    /// That of a table which a restore has lost.
+    identity: Option<TableIdentity>,
 }
 
 pub async fn create(Admin(by): Admin, Options(mode): Options<CreateMode>, Json(spec): Json<TableSpec>) -> Reply {
@@ -67,7 +69,11 @@ pub async fn create(Admin(by): Admin, Options(mode): Options<CreateMode>, Json(s
     }
     table_file::fix_start(&by, &mut spec, None, mode.start_offsets).await?;
     let name = spec.name.clone();
-    let reply = by.commit(&format!("the creation of table {name}"), Op::CreateTable(spec.into())).await?;
+    let op = match mode.identity {
+        Some(identity) => Op::CreateTableAgain(spec.into(), identity),
+        None => Op::CreateTable(spec.into()),
+    };
+    let reply = by.commit(&format!("the creation of table {name}"), op).await?;
     super::events::prepare(&by.service, &name).await;
     Ok(reply)
 }
@@ -100,8 +106,12 @@ pub async fn update(
     access: TableAdmin,
     revision: IfMatch,
     Options(mode): Options<UpdateMode>,
-    Json(spec): Json<TableSpec>,
+    Json(mut spec): Json<TableSpec>,
 ) -> Reply {
+    // A restored table gets its built-in partitions back at once, so a file from before they were added has too few.
+    if access.table.is_held() {
+        spec.source.keep_partitions_of(&access.table.spec.source);
+    }
     if mode.dry_run {
         revision.require(&access.table)?;
     }
@@ -155,7 +165,7 @@ pub async fn update(
     if spec.reads_elsewhere(TIME, &access.table.spec) {
         let consequence =
             "this change would reject them; nothing was changed. Try again when `baton status` shows no lag";
-        wait_until_saved(&access.service, &access.table, consequence).await?;
+        wait_until_saved_or_held(&access.service, &access.table, consequence).await?;
     }
     let confirms_something_else = lasting.describe().is_some()
         || spec.retention_if_shorter_than(&access.table.spec).is_some()
