@@ -10,7 +10,7 @@ fell into the range, though it had been in the future when it was read. So the i
 **Fix.** `IdFile::later_readers` has each checkpoint's first offset, clock and `within`. A rebuild changes to each in turn, and looks no further ahead than that checkpoint's end.
 The simulation damages such files again.
 
-By reading, two differences remain. A rebuild does not see the stamps of a tail entry without rows, nor look ahead beyond one fetch.
+[Two further differences](keys_rebuild_of_ids_misses_stamps.md) were closed later.
 
 **Test.** The three `a_rebuild_` tests in `crates/ingest/src/dedupe/gate.rs`.
 

@@ -17,8 +17,6 @@ pub(crate) const FAR_AHEAD: Millis = 10 * MINUTE;
 const LEAD_PER_WAIT: Millis = 4;
 /// A candidate is given up after at most this many earlier stamps in a row, and one more.
 const MOST_VOTES: u8 = 16;
-/// The fate of a candidate is looked for among this many of the next stamps.
-const STAMPS_LOOKED_AHEAD: usize = 256;
 /// Stamps that are this close, and no further apart than a quarter of `within`, may differ only by the order of their arrival.
 const USUAL_DISORDER: Millis = 2_500;
 /// The reader's clock agrees with a stamp that is at most this old, and no older than `within`.
@@ -131,6 +129,9 @@ impl StampDoubts {
 }
 
 impl LogClock {
+    /// The fate of a candidate is looked for among this many of the next stamps.
+    pub const STAMPS_LOOKED_AHEAD: usize = 256;
+
     /// The time of the partition's recent records, from which a late record's id is kept. After a pause it is ahead of `now`.
     /// It takes less evidence, since no id is forgotten by it.
     pub fn recent(&self) -> Millis {
@@ -158,7 +159,7 @@ impl LogClock {
             && newest_live > surely_live
         {
             let mut later = *self;
-            for (offset, stamp) in ahead.clone().take(STAMPS_LOOKED_AHEAD) {
+            for (offset, stamp) in ahead.clone().take(Self::STAMPS_LOOKED_AHEAD) {
                 later.pass(offset, stamp);
                 if later.doubts.is_some_and(|it| it.newest_live < newest_live) {
                     return (surely_live.max(self.now), Some(offset));
@@ -170,7 +171,7 @@ impl LogClock {
             && self.recent() > newest_live.max(self.now)
         {
             let mut later = *self;
-            for (offset, stamp) in ahead.take(STAMPS_LOOKED_AHEAD) {
+            for (offset, stamp) in ahead.take(Self::STAMPS_LOOKED_AHEAD) {
                 later.pass(offset, stamp);
                 if later.now >= doubted.stamp {
                     break;

@@ -178,6 +178,13 @@ pub struct Cutoff {
     pub accepted_from: Millis,
 }
 
+impl Cutoff {
+    /// Whether its offsets were skipped, and so never read.
+    pub fn is_gap(&self) -> bool {
+        self.accepted_from == Millis::MAX
+    }
+}
+
 /// The cutoffs of consecutive tail entries, with equal neighbours joined, since tails are sent whole.
 fn joined_cutoffs(entries: &[Arc<TailEntry>]) -> Vec<Cutoff> {
     let mut joined = Vec::<Cutoff>::new();

@@ -211,12 +211,15 @@ impl Repairer {
             return Err(RepairError::NotInTail);
         }
         let mut lost = Some(LostIds::of(file, key));
-        for entry in tail.entries_in(&file.offsets).iter().filter(|entry| !entry.files.is_empty()) {
+        // The stamps of an entry without rows have moved the partition's time too, unless it stands for a skip.
+        let is_skip = |entry: &TailEntry| entry.cutoffs.iter().any(|it| it.is_gap() && it.offsets == entry.offsets);
+        let matters = |entry: &TailEntry| !entry.files.is_empty() || file.clock_before.is_some() && !is_skip(entry);
+        for entry in tail.entries_in(&file.offsets).iter().filter(|entry| matters(entry)) {
             let mut reread = self.reread_entry(state, &tail, entry, spec.clone(), lost).await?;
             lost = reread.gate.lost.take();
             let gap = reread.gap.take();
             let digest = move || [reread.digest, RowDigest(reread.rows.digest())].into_iter().sum::<RowDigest>();
-            if self.context.env.compute(digest).await != entry.digest {
+            if !entry.files.is_empty() && self.context.env.compute(digest).await != entry.digest {
                 return Err(gap.unwrap_or(RepairError::OtherRows));
             }
         }
@@ -225,7 +228,8 @@ impl Repairer {
             ids.count() == file.numbers.end - file.numbers.start
                 && (file.clock_before.is_some() || ids.span() == Some((file.oldest, file.newest)))
         };
-        lost.map(|lost| lost.found).filter(is_whole).ok_or(RepairError::OtherRows)
+        let found = self.context.env.compute(move || lost.map(LostIds::finish)).await;
+        found.filter(is_whole).ok_or(RepairError::OtherRows)
     }
 
     /// Reads a tail entry's rows from the log again, and on the way looks for any `lost` ids.
@@ -238,7 +242,7 @@ impl Repairer {
         lost: Option<LostIds>,
     ) -> Result<Reread, RepairError> {
         let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
-        let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(&entry.dropped, lost));
+        let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(entry, lost));
         reread.keys_shown =
             KeysShown { formats: entry.key_formats, findings: entry.key_findings, ..KeysShown::default() };
         for (mut share, definition) in definitions {
@@ -289,11 +293,11 @@ impl Repairer {
                         (self.context.memory.budgets.clone(), self.context.config.checkpoint_bytes);
                     let parse = move || {
                         let mut headroom = Headroom::new(&budgets, 0);
+                        reread.gate.expect(&fetched, &offsets, &cutoffs);
                         let key = reread.gate.lost.as_ref().map(|lost| lost.key);
                         let mut parser =
                             Parser::new(&definition, &reread.rows, &schemas, (partition, &log), cutoffs, key)?;
                         parser.shaper.go_on_from(reread.keys_shown);
-                        reread.gate.expect(&fetched, &offsets);
                         parser.parse(
                             &mut reread.rows,
                             &fetched,

@@ -2,7 +2,8 @@
 
 use super::{list::IdList, queue::IdQueue, window::HeldIds};
 use baton_catalog::{
-    CheckpointIds, Comparison, DroppedRows, IdFile, IdWindow, LogClock, NewIds, ReaderClock, RoutingCheck,
+    CheckpointIds, Comparison, Cutoff, DroppedRows, IdFile, IdWindow, LogClock, NewIds, ReaderClock, RoutingCheck,
+    TailEntry,
 };
 use baton_decode::RowGate;
 use baton_log::Fetched;
@@ -35,8 +36,11 @@ struct RecordTimes {
 }
 
 impl RecordTimes {
-    fn new(clock: LogClock, ahead: VecDeque<(Offset, Millis)>) -> Self {
-        Self { clock, last: None, recent: 0, looked_at: None, ahead, later_readers: VecDeque::new() }
+    /// Equal stamps in a row are one run even across fetches, since a rebuild gets other fetches.
+    fn new(clock: LogClock, runs: impl IntoIterator<Item = (Offset, Millis)>) -> Self {
+        let mut ahead = Vec::from_iter(runs);
+        ahead.dedup_by_key(|(_, stamp)| *stamp);
+        Self { clock, last: None, recent: 0, looked_at: None, ahead: ahead.into(), later_readers: VecDeque::new() }
     }
 
     /// The time of the last record before `end`. The built-in log's records from before format 9 have none, so nothing shows that
@@ -109,7 +113,7 @@ impl Deduplicator {
     ) -> Self {
         let &IdWindow { key, within, horizon, .. } = window;
         let ids_in_window = window.files.first().map_or(0, |first| window.end.ids - first.numbers.start);
-        let times = RecordTimes::new(clock, fetches.iter().flat_map(|it| &it.times).copied().collect());
+        let times = RecordTimes::new(clock, fetches.iter().flat_map(|it| &it.times).copied());
         let (stored, dropped) = Default::default();
         let log_partitions = fetches.iter().map(|it| it.log_partitions).max().unwrap_or(0);
         Self {
@@ -192,40 +196,69 @@ pub struct LostIds {
     pub key: IdKey,
     offsets: Offsets,
     times: RecordTimes,
-    pub found: IdList,
+    /// The last record's stamp, and the first offset of the checkpoint after that record's.
+    last_run: Option<(Millis, Option<Offset>)>,
+    /// The ids whose times may depend on stamps that have not been fetched yet.
+    untimed: VecDeque<(Offset, EventId)>,
+    found: IdList,
 }
 
 impl LostIds {
     pub fn of(file: &IdFile, key: IdKey) -> Self {
         let clock = file.clock_before.unwrap_or(LogClock { now: file.oldest, doubts: None });
         let later_readers = file.later_readers.clone().into();
-        let times = RecordTimes { later_readers, ..RecordTimes::new(clock, VecDeque::new()) };
-        Self { key, offsets: file.offsets.clone(), times, found: IdList::default() }
+        let times = RecordTimes { later_readers, ..RecordTimes::new(clock, []) };
+        let (last_run, untimed, found) = Default::default();
+        Self { key, offsets: file.offsets.clone(), times, last_run, untimed, found }
     }
 
-    /// Takes note of the stamps of these `records`. A run of equal ones begins anew with each checkpoint, as it did at first.
+    /// Takes note of the stamps of the next `records`. A run of equal ones begins anew with each checkpoint, as it did at first.
     fn expect(&mut self, runs: &[(Offset, Millis)], records: impl Iterator<Item = Offset>) {
+        if let Some(&(end, _)) = self.times.ahead.iter().nth_back(LogClock::STAMPS_LOOKED_AHEAD) {
+            self.give_times_before(end);
+        }
         let RecordTimes { ahead, later_readers, .. } = &mut self.times;
-        let mut last = None;
         for offset in records.filter(|it| self.offsets.contains(it)) {
-            let Some(run) = runs.partition_point(|(start, _)| *start <= offset).checked_sub(1) else { continue };
-            let place = (run, later_readers.partition_point(|it| it.from <= offset));
-            if last.replace(place) != Some(place) {
-                ahead.push_back((offset, runs[run].1));
+            let Some(&(_, stamp)) = runs[..runs.partition_point(|(start, _)| *start <= offset)].last() else {
+                continue;
+            };
+            let next_checkpoint = later_readers.get(later_readers.partition_point(|it| it.from <= offset));
+            let run = (stamp, next_checkpoint.map(|it| it.from));
+            if self.last_run.replace(run) != Some(run) {
+                ahead.push_back((offset, stamp));
             }
         }
+    }
+
+    fn give_times_before(&mut self, end: Offset) {
+        while let Some((offset, id)) = self.untimed.pop_front_if(|(offset, _)| *offset < end) {
+            if let Some(time) = self.times.advance_to(offset.next()) {
+                self.found.push(id, time.max(self.times.recent));
+            }
+        }
+        self.times.advance_to(end);
+    }
+
+    /// The ids, once all the file's records have been read.
+    pub fn finish(mut self) -> IdList {
+        self.give_times_before(self.offsets.end);
+        self.found
     }
 }
 
 impl RecordedGate {
-    pub fn new(dropped: &DroppedRows, lost: Option<LostIds>) -> Self {
-        Self { rows: 0, dropped: dropped.ranges().collect(), lost }
+    pub fn new(entry: &TailEntry, lost: Option<LostIds>) -> Self {
+        let has_rows = !entry.files.is_empty();
+        let dropped = if has_rows { entry.dropped.ranges().collect() } else { std::iter::once(0..u64::MAX).collect() };
+        Self { rows: 0, dropped, lost }
     }
 
-    /// Announces the next records. Only those in `offsets` will be parsed.
-    pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets) {
+    /// Announces the next records. Only those in `offsets` will be parsed, and those in a gap of `cutoffs` were never read.
+    pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets, cutoffs: &[Cutoff]) {
         if let Some(lost) = &mut self.lost {
-            lost.expect(&fetched.times, fetched.records.iter().map(|(at, _)| *at).filter(|at| offsets.contains(at)));
+            let gaps: Vec<_> = cutoffs.iter().filter(|it| it.is_gap()).collect();
+            let was_read = |at: &Offset| offsets.contains(at) && gaps.iter().all(|gap| !gap.offsets.contains(at));
+            lost.expect(&fetched.times, fetched.records.iter().map(|(at, _)| *at).filter(was_read));
         }
     }
 }
@@ -237,9 +270,8 @@ impl RowGate for RecordedGate {
         self.rows += 1;
         if let (true, Some(id), Some(lost)) = (was_stored, id, &mut self.lost)
             && lost.offsets.contains(&offset)
-            && let Some(time) = lost.times.advance_to(offset.next())
         {
-            lost.found.push(id, time.max(lost.times.recent));
+            lost.untimed.push_back((offset, id));
         }
         was_stored
     }
@@ -254,7 +286,14 @@ mod tests {
     const WITHIN: Millis = 10 * SECOND;
 
     /// Each checkpoint is when it was read, and its records' stamps, all in seconds. A stamp of 0 is none.
+    /// The records come in fetches of various sizes, both times.
     fn assert_rebuilt_alike(checkpoints: &[(Millis, &[Millis])]) {
+        for (at_first, again) in [(usize::MAX, usize::MAX), (usize::MAX, 1), (1, usize::MAX), (2, 3), (7, 300)] {
+            assert_rebuilt_alike_by_fetches(checkpoints, at_first, again);
+        }
+    }
+
+    fn assert_rebuilt_alike_by_fetches(checkpoints: &[(Millis, &[Millis])], at_first: usize, again: usize) {
         let millis = |seconds| if seconds == 0 { 0 } else { DAY + seconds * SECOND };
         let runs =
             |records: &[(Offset, Millis)]| records.chunk_by(|a, b| a.1 == b.1).map(|it| it[0]).collect::<Vec<_>>();
@@ -268,8 +307,8 @@ mod tests {
             readers.push(ReaderClock { from: Offset(first as u64), read_at, within: WITHIN });
             clock.doubts = clock.doubts.map(|it| it.reading(read_at, WITHIN));
             clock_before.get_or_insert(clock);
-            let mut times = RecordTimes::new(clock, runs(&records[first..]).into());
-            original.extend(records[first..].iter().map(|(at, _)| kept_from(&mut times, *at)));
+            let mut times = RecordTimes::new(clock, records[first..].chunks(at_first).flat_map(runs));
+            original.extend(records[first..].iter().filter_map(|(at, _)| kept_from(&mut times, *at)));
             clock = times.clock;
         }
         let file = IdFile {
@@ -283,9 +322,12 @@ mod tests {
             clock_before,
             later_readers: readers.split_off(1),
         };
-        let mut lost = LostIds::of(&file, IdKey(0, 0));
-        lost.expect(&runs(&records), records.iter().map(|(at, _)| *at));
-        let rebuilt: Vec<_> = records.iter().map(|(at, _)| kept_from(&mut lost.times, *at)).collect();
+        let mut gate = RecordedGate { rows: 0, dropped: VecDeque::new(), lost: Some(LostIds::of(&file, IdKey(0, 0))) };
+        for fetch in records.chunks(again) {
+            gate.lost.as_mut().unwrap().expect(&runs(fetch), fetch.iter().map(|(at, _)| *at));
+            assert!(fetch.iter().all(|(at, _)| gate.admits(*at, Some(EventId { high: 1, low: at.0 }))));
+        }
+        let rebuilt: Vec<_> = gate.lost.unwrap().finish().iter().map(|(_, time)| time).collect();
         assert_eq!(rebuilt, original);
     }
 
@@ -302,5 +344,19 @@ mod tests {
     #[test]
     fn a_rebuild_looks_no_further_ahead_than_each_checkpoint_did() {
         assert_rebuilt_alike(&[(900, &[1, 2, 3, 50, 51, 4]), (900, &[5, 6, 7, 8])]);
+    }
+
+    #[test]
+    fn a_rebuild_gives_the_same_times_to_any_stamps_in_any_fetches() {
+        for seed in 0..40u64 {
+            let stamp = |at: u64| match xxh3_64(&(seed << 32 | at).to_le_bytes()) % 16 {
+                0 => 0,
+                wrong @ 1..4 => at as Millis / 2 + 20 * wrong as Millis,
+                _ => at as Millis / 2 + 1,
+            };
+            let stamps: Vec<_> = (0..900).map(stamp).collect();
+            let read_at = [0, 5, 9_000][seed as usize % 3];
+            assert_rebuilt_alike(&[(350 + read_at, &stamps[..700]), (450 + read_at, &stamps[700..])]);
+        }
     }
 }
