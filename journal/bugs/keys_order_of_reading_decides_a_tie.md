@@ -6,8 +6,7 @@
 
 **Cause.** `Winner::after` used Kafka's timestamps only for records without a value.
 
-**Fix.** A row keeps its place against an equal version that another partition logged earlier. A tie with a change that meets `deleted` still goes by the
-order of saving, since a base keeps no timestamp for that.
+**Fix.** A row keeps its place against an equal version that another partition logged earlier. [A deleted row](keys_tie_brings_deleted_row_back.md) followed later.
 
 **Test.** The script of this name.
 

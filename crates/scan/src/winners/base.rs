@@ -26,7 +26,7 @@ pub(super) struct BaseKeys<'a> {
     /// With each row's rank.
     rows: Vec<SortedKeys<'a, 4>>,
     /// With each deletion's rank and time.
-    deletions: Vec<SortedKeys<'a, 5>>,
+    deletions: Vec<SortedKeys<'a, 7>>,
 }
 
 impl<'a> BaseKeys<'a> {
@@ -34,11 +34,9 @@ impl<'a> BaseKeys<'a> {
         let (version, id) = (rules.version.as_deref().unwrap_or_default(), deletions::layout().sort_by);
         let rows =
             base.rows.iter().map(|file| SortedKeys::new(section_of(open, file), &rules.key, Rank::columns(version)));
-        let [version, nanos, logged_at, partition] = Rank::columns(deletions::VERSION);
-        let deletions = base
-            .deletions
-            .iter()
-            .map(|file| SortedKeys::new(section_of(open, file), &id, [version, nanos, logged_at, partition, TIME]));
+        let mut columns = [TIME; 7];
+        columns[..6].copy_from_slice(&Rank::columns_of_deletion());
+        let deletions = base.deletions.iter().map(|file| SortedKeys::new(section_of(open, file), &id, columns));
         Ok(Self { base, rows: rows.collect::<Result<_, _>>()?, deletions: deletions.collect::<Result<_, _>>()? })
     }
 
@@ -61,7 +59,7 @@ impl<'a> BaseKeys<'a> {
         let parts = [change.id.high, change.id.low].map(|half| KeyPart::Number(half as i64));
         let (_, [rank @ .., time]) = self.deletions.iter_mut().find_map(|ids| ids.find(parts.into_iter()))?;
         let is_forgotten = time < self.base.forgets_before && change.saved > self.base.committed_at;
-        (!is_forgotten).then_some(Rank::of(rank).of_deletion())
+        (!is_forgotten).then_some(Rank::of_deletion(rank))
     }
 
     /// Fails if any bytes that have been read have rotted.

@@ -14,7 +14,7 @@ use baton_types::{
     dedupe::EventId,
     keyed::{
         BUCKET, KeyRules,
-        deletions::{ID_HIGH, ID_LOW, VERSION, layout},
+        deletions::{ID_HIGH, ID_LOW, layout},
     },
     scan::Filter,
 };
@@ -23,7 +23,7 @@ use std::collections::BTreeMap;
 impl Replay {
     /// The deletions of a base that has this replay's winners within `kept`. Those that are new get the time `now`.
     pub fn deletions(&self, rules: &KeyRules, open: &OpenFiles, kept: Interval, now: Millis) -> Result<Rows> {
-        let names = [ID_HIGH, ID_LOW, TIME, BUCKET].into_iter().chain(Rank::columns(VERSION));
+        let names = [ID_HIGH, ID_LOW, TIME, BUCKET].into_iter().chain(Rank::columns_of_deletion());
         let fields = names.map(|name| Field { name: name.into(), kind: Kind::Long });
         let mut all = Rows::with_fields(fields.collect()).sorted_by(layout().sort_by);
         // Without versions, whatever is saved later wins anyway.
@@ -53,16 +53,16 @@ impl Replay {
             let (section, rows) = (section_of(open, file), rows_in_buckets(&open[file], &self.base.buckets)?);
             let read = |name| section.read_numbers(name, &rows);
             let (highs, lows, times) = (read(ID_HIGH)?, read(ID_LOW)?, read(TIME)?);
-            let ranks = Rank::read(section, VERSION, &rows, false)?;
+            let ranks = Rank::read_deletions(section, &rows)?;
             for i in (0..rows.len()).filter(|i| times[*i] >= self.base.forgets_before) {
                 let id = EventId { high: highs[i] as u64, low: lows[i] as u64 };
                 if self.has_changed(id) {
                     continue;
                 }
                 if ranks[i].version == Rank::lowest().version {
-                    beside_rows.insert((id.high, id.low), (ranks[i].of_deletion(), times[i]));
+                    beside_rows.insert((id.high, id.low), (ranks[i], times[i]));
                 } else {
-                    add(id, ranks[i].of_deletion(), times[i]);
+                    add(id, ranks[i], times[i]);
                 }
             }
         }

@@ -73,9 +73,9 @@ impl Winner {
             return None;
         }
         let (former, has_row) = former.unwrap_or((Self { id, rank: Rank::lowest(), place: Place::NONE }, false));
-        let precedes_row = has_row && rank.was_overtaken_by(former.rank);
+        let precedes_row = rank.was_overtaken_by(former.rank);
         if effect == Effect::DeletesNewest {
-            return Some((Self { rank: former.rank.deleted_by(rank), ..former }, precedes_row));
+            return Some((Self { rank: former.rank.deleted_by(rank), ..former }, has_row && precedes_row));
         }
         // What follows a row in its partition also follows the deletion that the row has outlived, whatever its timestamp.
         let follows_row = has_row && former.rank.logged_at != 0 && former.rank.partition == rank.partition;
@@ -84,7 +84,7 @@ impl Winner {
         if former.rank.outranks(rank) || loses_tie {
             return None;
         }
-        Some((Self { id, rank: rank.with_deletion_of(former.rank), place }, effect == Effect::Sets && !is_deleted))
+        Some((Self { id, rank: rank.after_deletion_of(former.rank), place }, effect == Effect::Sets && !is_deleted))
     }
 }
 

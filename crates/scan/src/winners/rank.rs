@@ -2,7 +2,10 @@
 
 use crate::error::Result;
 use baton_segment::Section;
-use baton_types::{Millis, keyed::RANK_COLUMNS};
+use baton_types::{
+    Millis,
+    keyed::{RANK_COLUMNS, deletions},
+};
 
 /// A change's version, and where and when Kafka logged it. Bases keep it with their rows and deletions.
 #[derive(Clone, Copy, Default)]
@@ -31,9 +34,26 @@ impl Rank {
         Self { version, nanos: nanos as u32, logged_at, partition: partition as u16, ..Self::default() }
     }
 
-    /// The same, in a file of deletions.
-    pub fn of_deletion(self) -> Self {
-        self.deleted_by(self)
+    /// The columns that it is stored in, in a file of deletions. Kafka's two are there of the record without a value, and then of the winner.
+    pub fn columns_of_deletion() -> [&'static str; 6] {
+        let [version, nanos, deleted_at, deleted_in] = Self::columns(deletions::VERSION);
+        [version, nanos, deleted_at, deleted_in, "__winner_logged_at", "__winner_partition"]
+    }
+
+    /// From the values of [`Self::columns_of_deletion`], with 0 for null.
+    pub fn of_deletion([version, nanos, deleted_at, deleted_in, logged_at, partition]: [i64; 6]) -> Self {
+        Self { deleted_at, deleted_in: deleted_in as u16, ..Self::of([version, nanos, logged_at, partition]) }
+    }
+
+    /// Those of `rows` in a file of deletions, which must ascend.
+    pub fn read_deletions(section: &Section, rows: &[u32]) -> Result<Vec<Self>> {
+        let mut all = vec![[0; 6]; rows.len()];
+        for (place, name) in Self::columns_of_deletion().into_iter().enumerate() {
+            all.iter_mut()
+                .zip(section.read_longs(name, rows)?)
+                .for_each(|(row, it)| row[place] = it.unwrap_or_default());
+        }
+        Ok(all.into_iter().map(Self::of_deletion).collect())
     }
 
     /// With a record without a value, unless it knows of a later one.
@@ -50,16 +70,27 @@ impl Rank {
         Self { deleted_at: other.deleted_at, deleted_in: other.deleted_in, ..self }
     }
 
+    /// As [`Self::with_deletion_of`], for a change that is saved later. If it follows that record in its partition, the record was
+    /// not logged after it, whatever its producer's clock said.
+    #[inline]
+    pub fn after_deletion_of(self, other: Self) -> Self {
+        let follows = self.logged_at > 0 && self.partition == other.deleted_in;
+        let deleted_at = if follows { other.deleted_at.min(self.logged_at) } else { other.deleted_at };
+        Self { deleted_at, ..self.with_deletion_of(other) }
+    }
+
     /// It outranks nothing.
     pub fn lowest() -> Self {
         Self { version: i64::MIN, ..Self::default() }
     }
 
-    /// The values of [`Self::columns`] in a file of deletions.
-    pub fn as_deletion(self) -> [Option<i64>; 4] {
-        let if_logged = |value| (self.deleted_at != 0).then_some(value);
+    /// The values of [`Self::columns_of_deletion`].
+    pub fn as_deletion(self) -> [Option<i64>; 6] {
+        let if_logged = |at: Millis, partition: u16| [at, partition.into()].map(|it| (at != 0).then_some(it));
+        let [deleted_at, deleted_in] = if_logged(self.deleted_at, self.deleted_in);
+        let [logged_at, partition] = if_logged(self.logged_at, self.partition);
         let nanos = Some(self.nanos.into()).filter(|nanos| *nanos != 0);
-        [Some(self.version), nanos, if_logged(self.deleted_at), if_logged(self.deleted_in.into())]
+        [Some(self.version), nanos, deleted_at, deleted_in, logged_at, partition]
     }
 
     /// Those of `rows`, which must ascend.
