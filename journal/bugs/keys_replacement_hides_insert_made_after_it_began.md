@@ -1,9 +1,14 @@
-# A replacement hides an INSERT that was made after it began
+# A replacement hid an INSERT that was made after it began
 
 **How it showed.** In a table with a key, `--replace all` removed a row that was inserted while it ran, and kept one that was appended.
 
 **Found by** an independent test of the clients.
 
-**Why it is no bug.** An `INSERT` is a load, and `docs/concepts/operations.md` says that a load which ends during a replacement takes effect before it,
-in any table. The guide to keys named only what was saved before the replacement began, and now names these loads too. Keeping them would give
-tables with a key another order than all others.
+**Cause.** An `INSERT` is a load, and a load that ends during a replacement takes effect before it. The guide to keys promised that only what was saved before the replacement began is hidden.
+
+**Fix.** In a table with a key, a load that adds rows cannot finish while a replacement is open. It gets a conflict and changes nothing, which keeps both promises.
+Keeping its rows was rejected: the replacement's rows would still outrank them, so the outcome would be that of neither order.
+
+**Test.** The script of this name.
+
+**Cost.** Such loads are refused for as long as a replacement runs, and for `--load-timeout` after its client has died. Appends go on.

@@ -16,7 +16,7 @@ use crate::{
     rules::invalid,
 };
 use baton_types::{
-    Format, Interval, Intervals, Millis, Offset, Partition, TableSpec, Version,
+    Format, Interval, Intervals, LoadId, Millis, Offset, Partition, TableSpec, Version,
     dedupe::IdKey,
     format::Since0_4_1,
     keyed::{ALL_BUCKETS, Base},
@@ -98,6 +98,10 @@ impl Table {
                 return refused("is replaced only as a whole; use --replace all");
             }
             BeginSampledLoad { .. } => return refused("takes no sampled loads"),
+            FinishLoad { load, .. } if step.format >= Format::V0_4_1 => {
+                self.require_no_replacement_hides(load)?;
+                op
+            }
             FinishReplay(_) => return refused(Self::NO_REPLAY),
             Tune { .. } => return refused("is not tuned"),
             Compact { .. }
@@ -153,6 +157,15 @@ impl Table {
         }
         self.note_changed_keys(step.version);
         Ok(())
+    }
+
+    /// An open replacement spares the changes that are streamed meanwhile, but would hide those of a load.
+    fn require_no_replacement_hides(&self, load: LoadId) -> Result<(), Refusal> {
+        let adds_rows = self.loads.get(&load).is_some_and(|it| it.replace.is_none() && !it.files.is_empty());
+        let Some((replacement, _)) = self.open_replacements().next().filter(|_| adds_rows) else { return Ok(()) };
+        Err(Refusal::Stale(format!(
+            "the table is being replaced by load {replacement}, which would remove these rows; send them again once that has ended, or append them"
+        )))
     }
 
     /// With a key, a change may take a row out of any time, so no cache may take it for an append.
