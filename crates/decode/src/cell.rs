@@ -265,6 +265,7 @@ impl Input {
                 of_number(unit, itoa::Buffer::new().format(count))
             }
             (Value::FarTime(count), _) => of_number(TimeUnit::Micro, itoa::Buffer::new().format(count)),
+            _ if self.kind == ColumnType::String => time_text::read_nanos(&text()),
             (_, Some(ValueFormat::Pattern(pattern))) => pattern.read_nanos(&text()),
             _ => {
                 let (time, text) = (self.time(value, &text).ok()?, text());

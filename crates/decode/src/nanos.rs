@@ -1,7 +1,8 @@
 //! Finds the part of a time that is below a millisecond, where rows are ranked or told apart by it.
 //!
 //! Cells and SQL have only milliseconds. So such a column gets a *twin*, which reads the same field and has the nanoseconds. If its
-//! `as` chooses among times, the twin's makes the same choice among their twins. A time that is computed otherwise has none.
+//! `as` chooses among times, the twin's makes the same choice among their twins. If it parses a text, the text's twin has them.
+//! A time that is computed otherwise has none.
 //! The twin of a number has what a time is beyond a whole count of the column's settled unit.
 
 use baton_types::{
@@ -58,7 +59,9 @@ fn twin(name: &str) -> Column {
 fn nanos_of(time: &Expr, wanted: &mut BTreeSet<String>) -> Expr {
     let null = || Expr::Literal(Value::Null, ColumnType::Long);
     match time {
-        Expr::Column(column) if column.kind == ColumnType::Timestamp || column.kind.is_number() => {
+        Expr::Column(column)
+            if matches!(column.kind, ColumnType::Timestamp | ColumnType::String) || column.kind.is_number() =>
+        {
             wanted.insert(column.name.clone());
             Expr::Column(twin(&column.name))
         }
@@ -78,6 +81,19 @@ fn nanos_of(time: &Expr, wanted: &mut BTreeSet<String>) -> Expr {
                 Call::new(&call.name, call.arguments.iter().map(if_chosen).collect(), ColumnType::Long, false).into(),
             )
         }
+        Expr::Call(call) if parses_plain_fraction(call) => nanos_of(&call.arguments[0], wanted),
         _ => null(),
     }
+}
+
+/// Whether it reads a time from a text, in which the first decimal sign can only be that of the seconds.
+fn parses_plain_fraction(call: &Call) -> bool {
+    matches!(&*call.name, "to_timestamp" | "time_parse")
+        && match call.arguments.get(1) {
+            None | Some(Expr::Literal(Value::Null, _)) => true,
+            Some(Expr::Literal(Value::String(pattern), _)) => {
+                pattern.split_once(['.', ',']).is_some_and(|(_, rest)| rest.starts_with('S'))
+            }
+            Some(_) => false,
+        }
 }

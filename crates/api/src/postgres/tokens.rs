@@ -100,6 +100,11 @@ impl<'a> Tokens<'a> {
         Self { text, at: 0, comments: Comments::default() }
     }
 
+    /// The tokens of a part of the text, which must begin and end between tokens.
+    pub fn within(text: &'a str, part: std::ops::Range<usize>) -> Self {
+        Self { at: part.start, ..Self::new(&text[..part.end]) }
+    }
+
     pub fn peek(&self) -> Option<Token<'a>> {
         self.clone().next()
     }

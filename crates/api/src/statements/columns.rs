@@ -1,9 +1,9 @@
 //! How the columns of a result become those of a table.
 
-use super::{invalid, syntax::plain_values};
+use super::{fine_times::FineTimes, invalid, syntax::plain_values};
 use crate::{ApiError, postgres::tokens::Token};
 use arrow_array::{
-    ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray,
+    ArrayRef, RecordBatch, TimestampMillisecondArray,
     cast::AsArray,
     types::{Float64Type, Int64Type},
 };
@@ -11,11 +11,10 @@ use arrow_schema::Schema;
 use baton_sql::repeated;
 use baton_types::{
     Column, ColumnType, TIME, TableSpec, Value, Zone, json,
-    keyed::RANK_COLUMNS,
     scan::{Expr, Filter},
-    shaping::{DeclaredColumn, Decoding},
+    shaping::DeclaredColumn,
     time::DAY,
-    time_text::{day_with_foreign_offset, parse_time, read_nanos},
+    time_text::{day_with_foreign_offset, parse_time},
 };
 use serde_json::json;
 use std::{collections::BTreeSet, sync::Arc};
@@ -59,16 +58,21 @@ pub fn inserted(result: &Schema, names: &[String], table: &TableSpec) -> Result<
     of_result(result, names)
 }
 
+/// For each place in the result of an `INSERT` that has these `names`, the table's column.
+pub fn filled<'a>(names: &[String], table: &'a TableSpec) -> Vec<Option<&'a DeclaredColumn>> {
+    match names {
+        [] => table.columns.queryable().map(Some).collect(),
+        _ => names.iter().map(|name| table.columns.find(name)).collect(),
+    }
+}
+
 /// The [`plain_values`] of an `INSERT`'s query, each with the column that it goes to.
 pub fn destinations<'a>(
     query: &'a str,
     names: &[String],
     table: &'a TableSpec,
 ) -> Vec<(Token<'a>, &'a DeclaredColumn)> {
-    let filled: Vec<_> = match names {
-        [] => table.columns.queryable().map(Some).collect(),
-        _ => names.iter().map(|name| table.columns.find(name)).collect(),
-    };
+    let filled = filled(names, table);
     plain_values(query).into_iter().filter_map(|(place, value)| Some((value, (*filled.get(place)?)?))).collect()
 }
 
@@ -100,13 +104,16 @@ pub struct Mapping {
     constants: Vec<(DeclaredColumn, Value)>,
     /// The zone of a time that is given as text without an offset.
     zone: Option<Zone>,
-    /// The names of the key's timestamps that reject digits below a millisecond, and of a version that is ranked by them.
-    exact_keys: BTreeSet<String>,
-    exact_version: Option<String>,
+    fine_times: FineTimes,
 }
 
 impl Mapping {
-    pub fn new(result: &[Column], table: &TableSpec, zone: Option<Zone>) -> Result<Self, ApiError> {
+    pub fn new(
+        result: &[Column],
+        table: &TableSpec,
+        zone: Option<Zone>,
+        fine_times: FineTimes,
+    ) -> Result<Self, ApiError> {
         let target = |Column { name, .. }: &Column| {
             table.columns.find(name).cloned().ok_or_else(|| invalid(format!("{} has no column {name}", table.name)))
         };
@@ -125,25 +132,14 @@ impl Mapping {
                 }
             }
         }
-        let exact_keys = if table.has_key() { table.conventions.exact_times.clone() } else { BTreeSet::new() };
-        let version = table.rounded_version().filter(|_| table.decoding >= Decoding::V0_4_1);
-        Ok(Self { targets, constants, zone, exact_keys, exact_version: version.map(|it| it.name.clone()) })
+        Ok(Self { targets, constants, zone, fine_times })
     }
 
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
         let mut stored = Vec::new();
         for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {
             stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to, self.zone)?));
-            let Some(texts) = values.as_string_opt::<i32>() else { continue };
-            let mut nanos = texts.iter().map(|text| read_nanos(text?));
-            if self.exact_version.as_ref() == Some(&to.name) {
-                stored.push((RANK_COLUMNS[0], Arc::new(nanos.collect::<Int64Array>())));
-            } else if self.exact_keys.contains(&to.name) && nanos.any(|it| it > Some(0)) {
-                return Err(invalid(format!(
-                    "a key keeps only milliseconds, and a time for {} is finer; drop the digits, or make the key a string or a long",
-                    to.name
-                )));
-            }
+            stored.extend(self.fine_times.beside(&to.name, values, rows)?);
         }
         for (to, value) in &self.constants {
             stored.push((to.stored_name(), repeated(value, to.kind, rows.num_rows())?));

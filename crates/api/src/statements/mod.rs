@@ -4,6 +4,7 @@
 //! than [`Code::OutcomeUnknown`].
 
 mod columns;
+mod fine_times;
 mod syntax;
 mod write;
 

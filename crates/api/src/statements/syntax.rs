@@ -6,6 +6,7 @@ use crate::{
 };
 use baton_pg_catalog::DATABASE;
 use baton_types::TableSpec;
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -99,19 +100,26 @@ impl Change {
     }
 }
 
-/// The items of a query's outermost `VALUES` and `SELECT` lists that are one token, but for a sign, brackets or an alias. Each
-/// comes with the place of its column.
-pub fn plain_values(query: &str) -> Vec<(usize, Token<'_>)> {
+/// A row of a query's outermost `VALUES`, or the list of an outermost `SELECT`.
+pub struct List {
+    /// Where its items are in the query, up to the first `*`.
+    pub items: Vec<Range<usize>>,
+    /// Where the token after it starts.
+    pub end: usize,
+    pub is_row: bool,
+}
+
+pub fn lists(query: &str) -> Vec<List> {
     let (mut tokens, mut found, mut depth) = (Tokens::new(query), Vec::new(), 0);
     while tokens.eat("(") {}
     while let Some(token) = tokens.next() {
         depth += nesting(token);
         if depth == 0 && token.is("select") {
             tokens.eat_any(&["distinct", "all"]);
-            read_list(&mut tokens, &mut found);
+            found.push(read_list(&mut tokens, false));
         } else if depth == 0 && token.is("values") {
             while tokens.eat_any(&["(", ") , ("]) {
-                read_list(&mut tokens, &mut found);
+                found.push(read_list(&mut tokens, true));
             }
             tokens.eat(")");
         }
@@ -119,31 +127,45 @@ pub fn plain_values(query: &str) -> Vec<(usize, Token<'_>)> {
     found
 }
 
+/// The items of [`lists`] that are one token, but for a sign, brackets or an alias. Each comes with the place of its column.
+pub fn plain_values(query: &str) -> Vec<(usize, Token<'_>)> {
+    let plain = |(place, item)| {
+        let words = Tokens::within(query, item).filter(|it| !it.is("(") && !it.is(")"));
+        match words.skip_while(|it| it.is("-") || it.is("+")).take(4).collect::<Vec<_>>()[..] {
+            [value] => Some((place, value)),
+            [value, word, _] if word.is("as") => Some((place, value)),
+            _ => None,
+        }
+    };
+    lists(query).into_iter().flat_map(|list| list.items.into_iter().enumerate()).filter_map(plain).collect()
+}
+
 fn nesting(token: Token) -> i32 {
     i32::from(token.is("(") || token.is("[")) - i32::from(token.is(")") || token.is("]"))
 }
 
-/// Consumes a list of values up to its end or a `*`, and adds the plain ones to `found`.
-fn read_list<'a>(tokens: &mut Tokens<'a>, found: &mut Vec<(usize, Token<'a>)>) {
-    let ends_item = |token: &Token| [",", ")", "from", "where", "union"].iter().any(|it| token.is(it));
-    for place in 0.. {
-        let (mut depth, mut words, mut is_star) = (0, Vec::new(), false);
-        while let Some(token) = tokens.peek().filter(|it| depth > 0 || !ends_item(it)) {
+/// Consumes a list of values up to its end.
+fn read_list(tokens: &mut Tokens, is_row: bool) -> List {
+    const ENDS: [&str; 11] =
+        [",", ")", ";", "from", "where", "union", "intersect", "except", "order", "limit", "group"];
+    let (mut list, mut had_star) = (List { items: Vec::new(), end: 0, is_row }, false);
+    loop {
+        let (mut depth, mut item, mut last) = (0, None::<Range<usize>>, None::<Token>);
+        // No list ends in `IS DISTINCT FROM`, `WITHIN GROUP` or `t.order`.
+        let goes_on = |last: Option<Token>| last.is_some_and(|it| it.is("distinct") || it.is("within") || it.is("."));
+        while let Some(token) =
+            tokens.peek().filter(|it| depth > 0 || goes_on(last) || !ENDS.iter().any(|end| it.is(end)))
+        {
             tokens.next();
-            (depth, is_star) = (depth + nesting(token), token.is("*"));
-            let is_sign = words.is_empty() && (token.is("-") || token.is("+"));
-            if words.len() < 4 && !is_sign && !token.is("(") && !token.is(")") {
-                words.push(token);
-            }
+            (depth, last) = (depth + nesting(token), Some(token));
+            item = Some(item.map_or(token.start, |it| it.start)..token.end());
         }
-        match words[..] {
-            _ if is_star => return,
-            [value] => found.push((place, value)),
-            [value, word, _] if word.is("as") => found.push((place, value)),
-            _ => {}
-        }
+        had_star |= last.is_some_and(|it| it.is("*"));
+        let item = item.unwrap_or(tokens.offset()..tokens.offset());
+        list.end = tokens.peek().map_or(item.end, |next| next.start);
+        list.items.extend(Some(item).filter(|_| !had_star));
         if !tokens.eat(",") {
-            return;
+            return list;
         }
     }
 }

@@ -3,6 +3,7 @@
 use super::{
     Action, Changed, Prepared, Statement,
     columns::{self, Mapping},
+    fine_times::FineTimes,
     invalid,
 };
 use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service, buffer, running::QueryRecord, stream::RowStream};
@@ -158,12 +159,12 @@ impl OpenLoad {
 impl Statement<'_> {
     pub(super) async fn create_table(&self, caller: &Caller) -> Result<Prepared, ApiError> {
         caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
-        let (first, rest) = self.open_result(caller).await?;
+        let (first, rest) = self.open_result(caller, self.query.text).await?;
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
         self.refuse_intervals(&columns).await?;
         let spec =
             self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
-        let mapping = Mapping::new(&columns, &spec, self.query.time_zone)?;
+        let mapping = Mapping::new(&columns, &spec, self.query.time_zone, FineTimes::of(&spec))?;
         let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
         self.load(OpenLoad::begin(self, begin).await?, &mapping, first, rest).await
     }
@@ -172,9 +173,12 @@ impl Statement<'_> {
         let begin = |load| Op::Table(table.id, TableOp::BeginLoad { load, replace: None });
         // From here on, a change of the table's columns aborts the load.
         let load = OpenLoad::begin(self, begin).await?;
-        let ((first, rest), spec) = (self.open_result(caller).await?, &load.table.spec);
-        let columns = columns::inserted(first.schema_ref(), &self.change.columns, spec)?;
-        let mapping = Mapping::new(&columns, spec, self.query.time_zone)?;
+        let (text, names, spec) = (self.query.text, &self.change.columns, &load.table.spec);
+        let mut fine_times = FineTimes::of(spec);
+        let carrying = buffer::off_network_thread(text.len(), || fine_times.carry(text, self.parameters, names, spec))?;
+        let (first, rest) = self.open_result(caller, carrying.as_deref().unwrap_or(text)).await?;
+        let columns = columns::inserted(fine_times.own_columns(&first)?.schema_ref(), names, spec)?;
+        let mapping = Mapping::new(&columns, spec, self.query.time_zone, fine_times)?;
         self.load(load, &mapping, first, rest).await
     }
 
@@ -198,11 +202,15 @@ impl Statement<'_> {
         )))
     }
 
-    async fn open_result(&self, Caller { catalog, .. }: &Caller) -> Result<(RecordBatch, RowStream), ApiError> {
+    async fn open_result(
+        &self,
+        Caller { catalog, .. }: &Caller,
+        text: &str,
+    ) -> Result<(RecordBatch, RowStream), ApiError> {
         let time_limit = self.query.own_timeout.unwrap_or(QueryOptions::LONGEST_LEASED);
         // Servers plan the statement again, so they must all know this.
         let is_inserted = matches!(self.change.action, Action::Insert) && catalog.format >= Format::V0_4_1;
-        let query = Query { dialect: Dialect { is_inserted, ..self.query.dialect }, lease: None, ..self.query };
+        let query = Query { text, dialect: Dialect { is_inserted, ..self.query.dialect }, lease: None, ..self.query };
         let mut rows = RowStream::open(self.service, &query, self.parameters, time_limit).await?;
         Ok((rows.first().await?, rows))
     }

@@ -53,9 +53,9 @@ impl<'a> Cursor<'a> {
         Some(((share / whole) as Millis, share % whole != 0 || finer.bytes().any(|digit| digit != b'0')))
     }
 
-    /// The nanoseconds that [`Self::fraction`] drops of a second. `None` if the fraction has just three digits.
+    /// The nanoseconds that [`Self::fraction`] drops of a second. `None` if the fraction has at most three digits.
     pub fn nanos_of_fraction(mut self, most_digits: usize) -> Option<i64> {
-        let digits = self.digits(most_digits).filter(|digits| digits.len() != 3)?;
+        let digits = self.digits(most_digits).filter(|digits| digits.len() > 3)?;
         let padded = digits.bytes().chain(std::iter::repeat(b'0'));
         Some(padded.skip(3).take(6).fold(0, |nanos, digit| 10 * nanos + i64::from(digit - b'0')))
     }

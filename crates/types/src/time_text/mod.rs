@@ -12,11 +12,11 @@ use crate::{
 use chrono::{NaiveDate, NaiveDateTime, NaiveTime, TimeDelta, Weekday};
 use cursor::Cursor;
 
-/// The nanoseconds by which a time with a decimal sign in its seconds is beyond its millisecond. `None` if it is written in milliseconds.
+/// The nanoseconds by which a time with a decimal sign in its seconds is beyond its millisecond. `None` if it has no such digits.
 pub fn read_nanos(text: &str) -> Option<i64> {
     let mut signs = text.match_indices(['.', ',']).map(|(at, _)| at);
     let sign = signs.find(|at| text[..*at].ends_with(|it: char| it.is_ascii_digit()));
-    sign.map_or(Some(0), |at| Cursor(&text[at + 1..]).nanos_of_fraction(usize::MAX))
+    Cursor(&text[sign? + 1..]).nanos_of_fraction(usize::MAX)
 }
 
 /// How far a clock is ahead of UTC, from a text such as `Z` or `+05:30`.
