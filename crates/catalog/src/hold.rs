@@ -2,7 +2,7 @@
 //! the first time. See docs/guides/catalog.md.
 
 use crate::{Load, Refusal, Table, Tail, commit::require, tombstone::fence_of};
-use baton_types::{Interval, Offset};
+use baton_types::{Interval, Offset, Partition};
 use std::sync::Arc;
 
 impl Tail {
@@ -24,6 +24,7 @@ impl Table {
         for (index, tail) in self.tails.iter_mut().map(Arc::make_mut).enumerate() {
             tail.held_at = offsets.as_ref().map(|all| all.get(index).map_or(Offset(0), |it| tail.our_offset(*it)));
         }
+        self.note_heirs_due_at_hold();
         self.restart_readers();
         if self.replacements_begun_at_hold().next().is_some() {
             return Ok(());
@@ -37,6 +38,19 @@ impl Table {
             );
         }
         Ok(())
+    }
+
+    /// An heir is due if it has events before the hold, or an heir of its own that is due. Heirs come after their parents.
+    fn note_heirs_due_at_hold(&mut self) {
+        let mut due = vec![None; self.tails.len()];
+        for (number, tail) in self.tails.iter_mut().map(Arc::make_mut).enumerate().rev() {
+            let (partition, must_read) = (Partition(number as u32), tail.held_at > Some(tail.saved));
+            let Some(window) = &mut tail.ids else { continue };
+            window.heir_due_at_hold = due[number];
+            if window.awaits_ids && (must_read || due[number].is_some()) {
+                due[window.routing.parent_of(partition).0 as usize].get_or_insert(partition);
+            }
+        }
     }
 
     /// Partitions that are added to a held table lie wholly beyond its hold.

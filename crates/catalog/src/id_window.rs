@@ -44,6 +44,9 @@ pub struct IdWindow {
     inherited: Vec<Range<u64>>,
     /// New partitions that have taken over some of this one's ids, and wait to be told of them.
     pub heirs: Vec<Partition>,
+    /// The last heir that must read up to the table's hold. It did so before, so this partition has all of its ids at the hold.
+    #[serde(with = "Since0_4_1")]
+    pub heir_due_at_hold: Option<Partition>,
     /// Whether this partition is such an heir. No checkpoint commits meanwhile.
     pub awaits_ids: bool,
     /// `None` unless the table has a [`crate::Rerouting`].
@@ -150,6 +153,7 @@ impl IdWindow {
             given_up: Vec::new(),
             inherited: Vec::new(),
             heirs: Vec::new(),
+            heir_due_at_hold: None,
             awaits_ids: false,
             shared: None,
             revision: 0,

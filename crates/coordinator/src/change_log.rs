@@ -1,7 +1,7 @@
 //! Logs between which events each change to a table takes effect. A restore loses that with the catalog, and needs it to repeat them.
 
 use baton_catalog::{Catalog, Draft, Op, TableOp};
-use baton_types::{Offset, TableId, TableSpec};
+use baton_types::{Offset, Start, TableId, TableSpec};
 use std::collections::BTreeMap;
 use tracing::field::display;
 
@@ -78,6 +78,7 @@ fn file_of(spec: &TableSpec) -> String {
 
 /// Where the topics begin that `spec` adds, as `--start-offsets` takes it.
 fn new_starts(spec: &TableSpec, former: Option<&TableSpec>) -> Option<String> {
+    spec.source.start().ok().filter(|start| *start != Start::Earliest)?;
     let new =
         spec.start_offsets.iter().filter(|(topic, _)| former.is_none_or(|it| !it.start_offsets.contains_key(*topic)));
     let listed = |offsets: &[Offset]| offsets.iter().map(Offset::to_string).collect::<Vec<_>>().join(",");

@@ -25,7 +25,7 @@ def main():
         c.rows("CREATE TABLE by_statement AS SELECT __time, n FROM control")
         sent = events(0, 100)
         for table in TABLES:
-            c.append(table, sent)
+            c.append(table, sent, partition=None if table == "deduped" else 0)
         need(until(lambda: all(count(c, table) == 100 for table in TABLES)), "the events were not saved")
         lines = re.findall(LINE, Path(c.role("coordinator")[0]["log"]).read_text())
         ingesters = c.role("ingester")
@@ -39,7 +39,7 @@ def main():
         need(until(lambda: count(c, "control") == 100, 60), "the control's events were not read again")
         for table in TABLES[1:]:
             promised(until(lambda table=table: count(c, table) == 100, 20), f"{count(c, table)} of 100 saved events count in {table}")
-        c.append("deduped", sent + events(100, 1))
+        c.append("deduped", sent + events(100, 1), partition=None)
         need(until(lambda: status_of(c, "deduped")["lag"] == 0 and c.rows("SELECT n FROM deduped WHERE n = 100")), "the repeats were not read")
         promised(not until(lambda: count(c, "deduped") > 101, 3), f"with repeats, 101 ids make {count(c, 'deduped')} rows")
         other = lines[1][2].replace('"plain"', '"other"')

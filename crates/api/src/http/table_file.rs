@@ -9,7 +9,7 @@ use crate::{ApiError, Code};
 use baton_catalog::{Catalog, Op, Table, TableOp};
 use baton_log::Stream;
 use baton_types::{
-    Credentials, Env, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
+    Credentials, Env, Offset, Source, Start, SystemEnv, TableSpec, format::memory_bytes, in_flight::Reservation,
 };
 
 /// Compiling a table file holds up to this many copies of it.
@@ -99,11 +99,13 @@ pub fn connects_differently(current: &TableSpec, next: &TableSpec) -> bool {
 
 /// Turns `source.start` into offsets, for the topics that `table` has never read. This happens before the reply, so
 /// that `latest` misses no event which is produced after it. A topic that comes back keeps the start that it had.
+/// If the change `is_repeated` after a restore, any record that is gone may have been read, so `earliest` means offset 0.
 pub async fn fix_start(
     by: &Known,
     spec: &mut TableSpec,
     table: Option<&Table>,
     StartOffsets(mut given): StartOffsets,
+    is_repeated: bool,
 ) -> Result<(), ApiError> {
     let current = table.map(|it| &*it.spec);
     let has_partitions = |topic: &str| table.is_some_and(|it| it.partitions_of(topic) > 0);
@@ -119,10 +121,14 @@ pub async fn fix_start(
             Code::BadRequest.because(format!("start_offsets: the file has no topic {topic} with a source.start"))
         );
     }
+    let new_topics = topics.into_iter().filter(|topic| !read_already.contains(topic) && !has_partitions(topic));
     if start == Start::Earliest {
+        if is_repeated && spec.source.kafka.is_some() {
+            spec.start_offsets.extend(new_topics.map(|topic| (topic, vec![Offset(0)])));
+        }
         return Ok(());
     }
-    for topic in topics.into_iter().filter(|topic| !read_already.contains(topic) && !has_partitions(topic)) {
+    for topic in new_topics {
         if matches!(start, Start::At(time) if time > SystemEnv.now()) {
             return Err(Code::BadRequest.because("source.start: that time has not come yet; use latest"));
         }

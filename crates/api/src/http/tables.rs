@@ -67,7 +67,7 @@ pub async fn create(Admin(by): Admin, Options(mode): Options<CreateMode>, Json(s
     if by.caller.catalog.table(&spec.name).is_some() {
         return Err(Code::Conflict.because(format!("table {} exists; change it with `baton table update`", spec.name)));
     }
-    table_file::fix_start(&by, &mut spec, None, mode.start_offsets).await?;
+    table_file::fix_start(&by, &mut spec, None, mode.start_offsets, mode.identity.is_some()).await?;
     let name = spec.name.clone();
     let op = match mode.identity {
         Some(identity) => Op::CreateTableAgain(spec.into(), identity),
@@ -178,7 +178,7 @@ pub async fn update(
         drained?;
     }
     restored::allow_update(&access.service, &access.table, &spec).await?;
-    table_file::fix_start(&access, &mut spec, Some(&access.table), mode.start_offsets).await?;
+    table_file::fix_start(&access, &mut spec, Some(&access.table), mode.start_offsets, access.table.is_held()).await?;
     let reply = access.change("an update", TableOp::UpdateIfUnchanged { declared_at, spec: spec.into() }).await?;
     super::events::prepare(&access.service, &access.table.spec.name).await;
     Ok(reply)

@@ -76,7 +76,9 @@ impl IdKeeper {
                 _ = self.commit(state, epoch, IdChange::Token { former, token }, is_over).await;
             }
             // Any other partition holds its ids in order to read.
-            let is_idle = tail.stop.is_some() || !tail.log_partition(&spec, state.partition).is_read_by(&spec);
+            let is_idle = tail.stop.is_some()
+                || tail.has_reached_hold()
+                || !tail.log_partition(&spec, state.partition).is_read_by(&spec);
             if is_idle && let Err(error @ IdError::Lost(..)) = self.reader.hold(state, tail.ids.as_deref()).await {
                 state.status.lock().note_lost_ids(error.to_string());
             }
@@ -178,7 +180,10 @@ impl IdKeeper {
     async fn bequeath(&self, state: &PartitionState, epoch: Epoch, heir: Partition) -> Result<(), Failure> {
         let partitions = heir.0 + 1;
         let end = self.end_routing_over_fewer(state, partitions).await?;
-        let has_all = |tail: &Tail| tail.log_offset(tail.saved) >= end && tail.ids.iter().all(|it| !it.awaits_ids);
+        let has_all = |tail: &Tail| {
+            let is_due = tail.has_reached_hold() && tail.ids.iter().any(|it| it.heir_due_at_hold >= Some(heir));
+            (is_due || tail.log_offset(tail.saved) >= end) && tail.ids.iter().all(|it| !it.awaits_ids)
+        };
         let tail = state.until(|held| has_all(&held.tail).then(|| held.tail.clone())).await;
         let Some(window) = &tail.ids else { return Ok(()) };
         let _until_saved = self.context.memory.budgets.id_merges.reserve(3 * MAX_FILE_BYTES).await;
