@@ -42,7 +42,8 @@ its 2025b agrees with `chrono-tz` at every transition up to 2099.
 **What is left.**
 
 - `chrono-tz` has no summer time after 2099, and `jiff` has, under either rules. So an expression that was stored earlier changes its value for such times, and old and new
-  nodes differ on them. Counting that as a change would have voided the summaries of every zone with summer time.
+  nodes differ on them. Counting that as a change would have voided the summaries of every zone with summer time. Those that may hold such times
+  [are built again](bugs/known_upgrade_keeps_summaries_of_times_after_2099.md).
 - A correction of 1965 makes São Paulo another zone for all time. Its summaries are built again, although they were right.
 
 ## Comparisons with a local time

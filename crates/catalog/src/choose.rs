@@ -157,6 +157,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             for (position, section) in (0..).zip(file.sections()) {
                 let candidate = usable.summaries.iter().find(|it| it.id == section.summary);
                 let candidate = candidate.filter(|_| !(self.has_quantiles && table.is_coarse(file, section)));
+                let candidate = candidate.filter(|_| !table.lacks_late_summers(file, section));
                 sections.extend(candidate.map(|candidate| (file, position, section, candidate)));
             }
         }

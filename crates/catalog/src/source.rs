@@ -105,6 +105,9 @@ pub(crate) fn with_decoding(mut spec: Arc<TableSpec>, format: Format) -> Arc<Tab
 impl Table {
     /// Has each partition read on from its saved offset with the decoding of the step's format.
     pub(crate) fn upgrade_decoding(&mut self, step: &Step) {
+        if self.spec.decoding < Decoding::V0_4_1 && step.format >= Format::V0_4_1 {
+            self.late_summers_from = step.version;
+        }
         let conventions = with_decoding(self.spec.clone(), step.format).conventions_after(Some(&self.spec));
         self.read_on_by(&conventions, step);
     }

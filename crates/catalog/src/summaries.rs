@@ -29,12 +29,20 @@ impl Table {
         file.as_of < self.fine_quantiles_from && self.physical.summary(section.summary).is_some_and(has_quantiles)
     }
 
-    /// Whether the segment is a summary that has such a section, in its own file or in an attachment.
-    pub fn has_coarse_quantiles(&self, segment: &SegmentEntry) -> bool {
-        let is_coarse = |file: &SegmentEntry| file.sections().iter().any(|section| self.is_coarse(file, section));
+    /// Whether a section of this file may have local times after 2099 that its raw rows no longer give.
+    pub(crate) fn lacks_late_summers(&self, file: &SegmentEntry, section: &SummarySection) -> bool {
+        let reads_them = |kept: &KeptSummary| kept.definition.may_read_late_summers(file.file.spans.hull());
+        file.as_of < self.late_summers_from && self.physical.summary(section.summary).is_some_and(reads_them)
+    }
+
+    /// Whether the segment is a summary that has a section of either kind, in its own file or in an attachment.
+    pub fn has_outdated_sections(&self, segment: &SegmentEntry) -> bool {
+        let is_outdated = |file: &SegmentEntry| {
+            file.sections().iter().any(|it| self.is_coarse(file, it) || self.lacks_late_summers(file, it))
+        };
         segment.is_derived()
-            && segment.as_of < self.fine_quantiles_from
-            && self.timeline.with_attachments(segment).any(is_coarse)
+            && segment.as_of < self.fine_quantiles_from.max(self.late_summers_from)
+            && self.timeline.with_attachments(segment).any(is_outdated)
     }
 
     /// The summaries in `tried` that have no section in `built`, leaving out those that the table has dropped.

@@ -90,6 +90,10 @@ pub struct Table {
     /// The version that finished the table's upgrade to format 8, or else 0. Jobs before it rounded the sketches of quantiles.
     #[serde(with = "Since0_3_1")]
     pub(crate) fine_quantiles_from: Version,
+    /// The version that finished the table's upgrade to format 10, or else 0. Jobs before it may have run on 0.3.1, which had no
+    /// summer time after 2099.
+    #[serde(with = "baton_types::format::Since0_4_1")]
+    pub(crate) late_summers_from: Version,
     /// The cold segments that the scrub could not read, with the reasons. Some may have left the timeline since.
     pub unreadable: Arc<BTreeMap<FileId, String>>,
     /// The last deletion by a condition, and its time. Tuning lists no value that it knows only from before.
@@ -177,6 +181,7 @@ impl Table {
             removals: Vector::new(),
             former_readings: Vec::new(),
             fine_quantiles_from: Version::default(),
+            late_summers_from: Version::default(),
             unreadable: Arc::default(),
             last_erasure: None,
             rolled_back_at: Version::default(),

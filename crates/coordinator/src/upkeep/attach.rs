@@ -34,8 +34,8 @@ pub(super) fn due(context: &UpkeepContext, host: &SegmentEntry, may_be_merged: b
     if let Some(superfluous) = attachments.iter().find(|segment| sample::is_superfluous(context, host, segment)) {
         return Some(context.task("drop sample", &[host], Work::Dissolve(superfluous.id())));
     }
-    // Coarse sketches are renewed too. Repacked with a later file, they would pass for fine ones.
-    if has_tombstones(host) || table.has_coarse_quantiles(host) {
+    // Outdated sections are renewed too. Repacked with a later file, they would pass for present ones.
+    if has_tombstones(host) || table.has_outdated_sections(host) {
         return None;
     }
     if let Some(mixed) = table.timeline.with_attachments(host).find(|segment| segment.sections().iter().any(is_dropped))

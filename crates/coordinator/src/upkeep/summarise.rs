@@ -49,7 +49,7 @@ pub(super) fn due(
     let (summaries, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         siblings.iter().partition(|segment| segment.is_summary());
     let is_outdated =
-        |segment: &SegmentEntry| context.has_outlived_rows(segment) || table.has_coarse_quantiles(segment);
+        |segment: &SegmentEntry| context.has_outlived_rows(segment) || table.has_outdated_sections(segment);
     let (stale, fresh): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         summaries.iter().partition(|segment| is_stale(table, segment) || is_outdated(segment));
 

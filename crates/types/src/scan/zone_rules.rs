@@ -1,7 +1,7 @@
 //! Which rules of time zones an expression goes by.
 
 use super::{Call, Expr, Filter};
-use crate::{Grain, Value, Zone, ZoneRules, time_text::Pattern};
+use crate::{Grain, Value, Zone, ZoneRules, time_text::Pattern, zone::LAST_NEW_RULE};
 
 impl Call {
     /// The argument of the function `name` that names a zone, if it has one.
@@ -12,6 +12,18 @@ impl Call {
             "local_time" | "from_local_time" => Some(1),
             _ => None,
         }
+    }
+
+    /// Whether it may go by a zone whose clocks go on changing for ever.
+    pub fn may_have_summer_time(&self) -> bool {
+        let changes = |zone: Zone| zone.transitions_after(LAST_NEW_RULE).next().is_some();
+        let names_one = match Self::zone_place(&self.name).and_then(|place| self.arguments.get(place)) {
+            Some(Expr::Literal(Value::String(name), _)) => Zone::named_under(name, self.rules).is_some_and(changes),
+            Some(Expr::Literal(..)) | None => false,
+            Some(_) => true,
+        };
+        // Its text may name the zone.
+        names_one || self.zone.is_some_and(changes) || self.name == "time_parse"
     }
 
     /// The same call by `rules`. It names the oldest rules that give the same results, so a call of a zone that has not

@@ -5,10 +5,12 @@ mod declared;
 pub use declared::DeclaredSummary;
 
 use crate::{
-    Column, ColumnType, Layout, SpecError, SummaryId, TIME, TableSpec, format,
+    Column, ColumnType, Interval, Layout, SpecError, SummaryId, TIME, TableSpec, format,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function, Scan, Statistic},
     table::require,
+    time::DAY,
+    zone::LAST_NEW_RULE,
 };
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -167,12 +169,32 @@ impl Summary {
 
     /// Calls `visit` with every [`Expr::Column`] and [`Expr::TimeFloor`] that its filter, keys and aggregates read.
     pub fn for_each_input<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
-        self.filter.for_each_input(visit);
-        self.keys().iter().for_each(|key| key.for_each_input(visit));
+        self.walk(&mut |part| {
+            if matches!(part, Expr::Column(_) | Expr::TimeFloor(_)) {
+                visit(part);
+            }
+        });
+    }
+
+    fn walk<'a>(&'a self, visit: &mut impl FnMut(&'a Expr)) {
+        self.filter.walk(visit);
+        self.keys().iter().for_each(|key| key.walk(visit));
         for Aggregate { function, filter } in self.aggregates() {
-            function.arguments().iter().for_each(|value| value.for_each_input(visit));
-            filter.for_each_input(visit);
+            function.arguments().iter().for_each(|value| value.walk(visit));
+            filter.walk(visit);
         }
+    }
+
+    /// Whether it may need a zone's summer time after 2099, for rows whose `__time` is in `rows`.
+    pub fn may_read_late_summers(&self, rows: Interval) -> bool {
+        let mut found = false;
+        self.walk(&mut |part| {
+            if matches!(part, Expr::Call(call) if call.may_have_summer_time()) {
+                found |= rows.to > LAST_NEW_RULE - DAY;
+                part.for_each_input(&mut |input| found |= input.as_column().is_some_and(|it| it.name != TIME));
+            }
+        });
+        found
     }
 
     /// Whether it is defined by the stored column of this name, or sorted or indexed by it.
