@@ -25,8 +25,15 @@ pub fn needs_no_time_format(time: Millis) -> bool {
     (PLAUSIBLE_TIMES.contains(&time) && !Interval::ALL.contains(time * SECOND)) || is_placeholder()
 }
 
-/// The double of the shortest digits that stand for this float, so that a float of 19.99 equals the literal 19.99.
+/// The double that a float was most likely made of. That is the one of its shortest digits, so that a float of 19.99 equals the
+/// literal 19.99. But a whole number such as 2^30 stays as it is, unless it stands for one of so few digits that any float keeps them.
 pub fn double_of_float(float: f32) -> f64 {
+    let has_few_digits = || format!("{float:.*e}", f32::DIGITS as usize - 1).parse() == Ok(float);
+    let is_long = (SPARSE_FLOATS..i64::MAX as f32).contains(&float.abs());
+    if is_long && !has_few_digits() { float.into() } else { double_of_shortest_digits(float) }
+}
+
+fn double_of_shortest_digits(float: f32) -> f64 {
     let size = float.abs();
     let rounded = |power: f64| (f64::from(size) * power + 0.5) as i64 as f64 / power;
     if size < SPARSE_FLOATS
@@ -38,7 +45,11 @@ pub fn double_of_float(float: f32) -> f64 {
 }
 
 pub(crate) fn float_value(float: f32, decoding: Decoding) -> Value {
-    Value::Double(if decoding >= Decoding::V0_4 { double_of_float(float) } else { float.into() })
+    Value::Double(match decoding {
+        _ if decoding >= Decoding::V0_4_1 => double_of_float(float),
+        _ if decoding >= Decoding::V0_4 => double_of_shortest_digits(float),
+        _ => float.into(),
+    })
 }
 
 /// Whether the text is a whole number that would come back from a double with other digits. Some writers pad a double's
@@ -100,6 +111,11 @@ mod tests {
                 assert_eq!(double_of_float(text.parse().unwrap()), text.parse::<f64>().unwrap(), "{text}");
             }
         }
+    }
+
+    #[test]
+    fn a_power_of_two_stays_whole() {
+        (0..63).for_each(|power| assert_eq!(double_of_float(2f32.powi(power)), 2f64.powi(power), "{power}"));
     }
 
     #[test]

@@ -12,18 +12,21 @@ const UNFINISHED_ENDINGS: [&str; 7] =
     ["._COPYING_", ".tmp", ".inprogress", ".part", ".partial", ".filepart", ".crdownload"];
 
 /// Whether a folder's load leaves this out as still being written. A partition's value may end in any way, unless
-/// it is a date or a number before that, as in `dt=2026-01-01.tmp`.
+/// it is a time or a number before that, as in `dt=2026-01-01.tmp`, or the ending is no word.
 pub fn is_unfinished(name: &str, is_folder: bool) -> bool {
     let Some(stem) = UNFINISHED_ENDINGS.iter().find_map(|ending| name.strip_suffix(ending)) else { return false };
     stem.split_once('=').filter(|_| is_folder).is_none_or(|(_, value)| {
-        unclear_ending(name).is_some() && !value.is_empty() && value.bytes().all(|it| it.is_ascii_digit() || it == b'-')
+        let value = value.replace("%3A", ":").replace("%20", " ");
+        let is_time = value.contains(|it: char| it.is_ascii_digit())
+            && value.bytes().all(|it| it.is_ascii_digit() || b"-_: TZ".contains(&it));
+        if unclear_ending(name).is_some() { is_time } else { !name.ends_with(".part") && !name.ends_with(".partial") }
     })
 }
 
 /// The field and the ending of a partition's folder that ends like an unfinished one, as `country=DE.tmp` does. Only files are
 /// marked by `.part` and `.partial`, which are ordinary words in a value.
 pub fn unclear_ending(folder: &str) -> Option<(&str, &'static str)> {
-    let ending = UNFINISHED_ENDINGS.into_iter().find(|it| folder.ends_with(it) && !it.starts_with(".part"))?;
+    let ending = [".tmp", ".inprogress"].into_iter().find(|it| folder.ends_with(it))?;
     Some((folder.split_once('=')?.0, ending))
 }
 

@@ -31,7 +31,7 @@ fn tree(random: &mut StdRng, depth: u32) -> (Avro, Value) {
         1 => (Avro::Boolean(long < 0), json!(long < 0)),
         2 => (Avro::Int(long as i32), json!(long as i32)),
         3 => (Avro::Long(long), json!(long)),
-        4 => (Avro::Float(long as f32), json!((long as f32).to_string().parse::<f64>().unwrap())),
+        4 => (Avro::Float(long as f32), json!(read_as_double(long as f32))),
         5 => (Avro::Double(long as f64 / 7.0), json!(long as f64 / 7.0)),
         6 => (Avro::String(format!("é\"{long}")), json!(format!("é\"{long}"))),
         _ => (Avro::Enum(1, "BLUE".into()), json!("BLUE")),
@@ -167,4 +167,14 @@ fn a_decimal_has_its_scale_wherever_that_stands() {
     };
     let prices = Vec::from_iter(cases.as_array().unwrap().iter().cloned().map(read));
     assert_eq!(prices, vec![Ok(json!(125.94)); prices.len()]);
+}
+
+/// A whole float is read as its shortest digits if they are at most six, or if no long holds it, and otherwise exactly.
+fn read_as_double(whole: f32) -> f64 {
+    let text = whole.to_string();
+    if text.trim_matches(['-', '0']).len() <= 6 || whole.abs() >= 2f32.powi(63) {
+        text.parse().unwrap()
+    } else {
+        whole.into()
+    }
 }

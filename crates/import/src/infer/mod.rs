@@ -1,7 +1,7 @@
 //! Infers a table from records.
 
 mod kafka_keys;
-mod points;
+pub(crate) mod points;
 mod profile;
 mod propose;
 mod time_numbers;

@@ -143,6 +143,33 @@ impl Spelling {
     }
 }
 
+/// Watches the cells of a column of numbers that has no `format`, for points that may separate thousands.
+#[derive(Default)]
+pub struct UnclearPoints {
+    spelling: Spelling,
+    values: u64,
+    first_with_a_point: Option<String>,
+}
+
+impl UnclearPoints {
+    pub fn add(&mut self, text: &str) {
+        let is_ruled_out = self.spelling.comma_numbers < self.values;
+        if is_ruled_out || self.spelling.has_bare_number && are_digits(text) {
+            return;
+        }
+        self.spelling.add(text);
+        self.values += 1;
+        if text.contains('.') {
+            self.first_with_a_point.get_or_insert_with(|| text.into());
+        }
+    }
+
+    /// One of those cells, if there are any.
+    pub fn example(&self, evidence: Evidence) -> Option<&str> {
+        self.first_with_a_point.as_deref().filter(|_| self.spelling.may_group_by_points(self.values, evidence))
+    }
+}
+
 fn are_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

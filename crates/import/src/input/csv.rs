@@ -6,12 +6,16 @@ use super::{
     fields::{Binding, field_of, path_of, time_field},
     pg_array,
 };
-use crate::infer::is_named_like_a_time;
+use crate::infer::{
+    is_named_like_a_time,
+    points::{Evidence, UnclearPoints},
+};
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
     ColumnType, TIME, TableSpec,
     convert::time_of_text,
+    number_text::DecimalSign,
     shaping::{DeclaredColumn, PathStep, ValueFormat, parse_path},
     time,
 };
@@ -252,6 +256,7 @@ impl Csv {
         // Without a time, `""` or a space can be a row's key.
         let has_time = spec.columns.find(TIME).is_some();
         let is_bare = |cell: Cell| cell.text.is_empty() && !cell.is_quoted;
+        let mut numbers = self.unclear_numbers(spec);
         self.read(text, Some(spec), |record| {
             if !has_fixed_time && record.is_empty() && (has_time || record.iter().all(is_bare)) {
                 return Ok(ControlFlow::Continue(()));
@@ -278,6 +283,9 @@ impl Csv {
                     _ if nulls.is_null(cell.text) => continue,
                     _ => cell.text.trim(),
                 };
+                if let Some((points, _)) = &mut numbers[place] {
+                    points.add(text);
+                }
                 event.extend_from_slice(if event.len() > 1 { b"," } else { b"" });
                 event.extend_from_slice(key.as_bytes());
                 if is_array[place]
@@ -296,7 +304,31 @@ impl Csv {
             }
             event.push(b'}');
             each(&event, record)
-        })
+        })?;
+        for (name, (points, evidence)) in self.names.iter().zip(&numbers).filter_map(|it| Some((it.0, it.1.as_ref()?)))
+        {
+            if let Some(cell) = points.example(*evidence) {
+                bail!(
+                    "{name}: the point in {cell} may separate thousands; give the column the format 1.234,5 if it does, or \
+                     1,234.5 if not"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// For each of the file's columns that is read as numbers whose decimal sign nothing declares: a watch for its cells, and how
+    /// much else says that the sign is the comma. Commas between the cells rule that out.
+    fn unclear_numbers(&self, spec: &TableSpec) -> Vec<Option<(UnclearPoints, Evidence)>> {
+        let has_commas =
+            self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format())).contains(&true);
+        let taken_as = |kind| self.taken_by(spec, |it| it.kind == kind && it.format.is_none());
+        let watch = |(is_long, is_double): (bool, bool)| {
+            let evidence =
+                if has_commas || is_long && self.delimiter == b';' { Evidence::Strong } else { Evidence::Weak };
+            ((is_long || is_double) && self.delimiter != b',').then(|| (UnclearPoints::default(), evidence))
+        };
+        taken_as(ColumnType::Long).into_iter().zip(taken_as(ColumnType::Double)).map(watch).collect()
     }
 }
 
