@@ -31,10 +31,11 @@ mod watermarks;
 
 use crate::{FoundLandmarks, KafkaTopic, LogError, Place, Reader};
 use baton_catalog::{Digest, GroupOffset, LogIdentity};
-use baton_types::{Budget, Credentials, Epoch, Offset, Offsets, Partition, Start, TableId};
+use baton_types::{Credentials, Epoch, Offset, Offsets, Partition, Start, TableId};
 use client::Connector;
 use cluster::Cluster;
 use parking_lot::Mutex;
+use prefetch::Buffers;
 use session::Position;
 use std::{
     collections::BTreeMap,
@@ -63,7 +64,7 @@ pub struct Topics {
     /// The operator's properties for librdkafka.
     pub properties: Vec<(String, String)>,
     /// The memory for what all the readers have fetched ahead.
-    buffers: Budget,
+    buffers: Buffers,
     /// Lets one recheck run at a time, which bounds their memory and their load on Kafka.
     rechecks: Arc<Semaphore>,
 }
@@ -73,7 +74,7 @@ impl Default for Topics {
         Self {
             known: Mutex::default(),
             properties: Vec::new(),
-            buffers: Budget::new(u64::MAX),
+            buffers: Buffers::new(u64::MAX),
             rechecks: Semaphore::new(1).into(),
         }
     }
@@ -81,7 +82,7 @@ impl Default for Topics {
 
 impl Topics {
     pub fn limit_memory(&mut self, bytes: u64) {
-        self.buffers = Budget::new(bytes);
+        self.buffers = Buffers::new(bytes);
         large_batches::fit_to(bytes);
     }
 

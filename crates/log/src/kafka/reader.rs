@@ -14,7 +14,7 @@
 use super::{
     cluster::{TIMEOUT, run_blocking},
     native::{Description, Failure, Item, NO_LEADER},
-    prefetch::Prefetch,
+    prefetch::{Buffers, Prefetch},
     quota::WITHHELD_FOR_GOOD,
     session::{Position, Session},
     topic::Topic,
@@ -22,7 +22,7 @@ use super::{
 use crate::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Reader, divergence::Evidence};
 use async_trait::async_trait;
 use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
-use baton_types::{Budget, Millis, Offset, Offsets, Partition, shaping::Envelope};
+use baton_types::{Millis, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
     sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
@@ -99,7 +99,7 @@ pub fn start(
     limit: Option<Offset>,
     expected: Option<LogIdentity>,
     with_envelopes: bool,
-    buffers: Budget,
+    buffers: Buffers,
 ) -> KafkaReader {
     let (topic, partition) = (at.topic.clone(), at.partition);
     let (demands, demanded) = mpsc::channel(1);
@@ -276,6 +276,9 @@ impl ReaderTask {
         if is_busy || bytes >= own_client_bytes {
             self.want_own_client();
         }
+        if !fetched.records.is_empty() {
+            self.prefetch.note_progress(true);
+        }
         let has_caught_up = self.at.next >= end;
         // A change of client verifies the log again, which is not worth it under a quota.
         let may_share = has_caught_up && !self.wants_own_client() && !self.at.topic.cluster.connector.quota.is_tight();
@@ -354,6 +357,7 @@ impl ReaderTask {
             return Err(self.at.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
         }
         let opened = self.blocking(move |at| at.open(is_shared, &topic)).await;
+        self.prefetch.note_progress(false);
         if opened.is_err() || self.wants_own_client() {
             // The leader has just answered, so a failure may be the shared client's, whose knowledge can be out of date.
             self.want_own_client();

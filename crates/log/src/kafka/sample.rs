@@ -1,9 +1,9 @@
 //! Samples a few of a topic's latest records, as an ingester would read them.
 
-use super::{cluster::run_blocking, reader, session::Position, topic::Topic};
+use super::{cluster::run_blocking, prefetch::Buffers, reader, session::Position, topic::Topic};
 use crate::{LogError, Reader};
 use baton_catalog::Bookmarks;
-use baton_types::{Budget, Offset, Partition, shaping::Envelope};
+use baton_types::{Offset, Partition, shaping::Envelope};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
@@ -63,7 +63,7 @@ async fn latest_in(
 
 /// The last `count` records with a value that lie between `from` and `end`, and arrive before the deadline.
 async fn last_before(from: Position, end: Offset, count: usize, deadline: Instant) -> Result<Records, LogError> {
-    let mut reader = reader::start(from, None, None, true, Budget::new(u64::MAX));
+    let mut reader = reader::start(from, None, None, true, Buffers::new(u64::MAX));
     let mut records = VecDeque::new();
     while let Ok(fetched) = timeout_at(deadline, reader.fetch()).await {
         let fetched = match fetched {
