@@ -5,11 +5,11 @@ measured time.
 
 **Found by** an independent check of the fixes.
 
-**Cause.** By reading: `keeping_expired_rows_hidden` in crates/catalog/src/expiry.rs gives up if any row was too old at the clock's start, as after every first
-or shorter retention that hides rows.
+**Cause.** `keeping_expired_rows_hidden` in crates/catalog/src/expiry.rs gave up if any row was too old at the clock's start, as after every first
+or shorter retention that hides rows. It took such a row for a sign that the start had been wrong, and the earlier wall clock right.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** Only a row from before the wall clock's reading is such a sign. One in that clock's future does not bear it out.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None so far.
+**Cost.** One more look at the table's files in a tick that would show expired rows. If hidden rows do lie just before the wrong reading, all expired rows still show again, as the guide says.
