@@ -4,7 +4,7 @@ use crate::{Server, source::OpenSegment};
 use baton_catalog::SegmentPiece;
 use baton_holder::{ScanAnswer, refusal};
 use baton_scan::ScanError;
-use baton_types::EnvExt;
+use baton_types::{EnvExt, Reservation};
 use baton_wire::{CallError, Piece, RunScan};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -57,7 +57,7 @@ impl Server {
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;
             Box::pin(self.scan_keys(&mut answer, history, keys)).await?;
         }
-        let mut left = self.scan_pieces(&mut answer, asked, false).await?;
+        let mut left = self.scan_pieces(&mut answer, asked, None).await?;
         if let Some(striping) = request.striping {
             self.segment_cache.extra.lock().note_striping(striping);
             for ((_, piece), _) in &left {
@@ -75,7 +75,7 @@ impl Server {
         answer.finish(&self.exchange).await
     }
 
-    /// Adds to the answer the pieces that can be read. Returns the others.
+    /// Adds to the answer the pieces that can be read. Returns the others. With `memory` for their files, it reads through.
     ///
     /// A scan keeps its files open, though the segment cache may have let go of them, and a file of thousands of columns has a
     /// megabyte of metadata. So many files are read in rounds.
@@ -83,28 +83,29 @@ impl Server {
         &self,
         answer: &mut ScanAnswer,
         asked: Vec<RequestedPiece<'a>>,
-        read_through: bool,
+        mut memory: Option<Reservation>,
     ) -> Result<Declined<'a>, CallError> {
-        let mut rest = VecDeque::from(asked);
+        let (mut rest, read_through) = (VecDeque::from(asked), memory.is_some());
         let mut left = Vec::new();
         let free_bytes = self.scanned_metadata.total() / FREE_ROUND_SHARE;
         let open = self.open_round(&mut rest, free_bytes, read_through, &mut left).await;
-        left.extend(self.scan_open(answer, open).await?);
+        left.extend(self.scan_open(answer, open, memory.take_if(|_| rest.is_empty())).await?);
         while !rest.is_empty() {
             let bytes = self.scanned_metadata.total() / ROUND_SHARE;
-            let _memory = self.scanned_metadata.reserve(bytes).await;
+            let _metadata = self.scanned_metadata.reserve(bytes).await;
             let open = self.open_round(&mut rest, bytes, read_through, &mut left).await;
-            left.extend(self.scan_open(answer, open).await?);
+            left.extend(self.scan_open(answer, open, memory.take_if(|_| rest.is_empty())).await?);
         }
         Ok(left)
     }
 
     /// Scans open pieces and adds the result to the answer. If a file turns out to be damaged, the result is thrown
-    /// away and the others are scanned again. Returns the damaged pieces.
+    /// away and the others are scanned again. Returns the damaged pieces. Their `memory` is free before the result is merged.
     pub(crate) async fn scan_open<'a>(
         &self,
         answer: &mut ScanAnswer,
         mut open: Vec<(RequestedPiece<'a>, OpenSegment)>,
+        memory: Option<Reservation>,
     ) -> Result<Declined<'a>, CallError> {
         let mut left = Vec::new();
         while !open.is_empty() {
@@ -120,6 +121,7 @@ impl Server {
             }
             let damaged = match judge(scanned, changed)? {
                 Verdict::Valid(scanned) => {
+                    drop((open, memory));
                     answer.add(&*self.env, &self.pool, scanned).await?;
                     break;
                 }
@@ -161,7 +163,12 @@ impl Server {
                 continue;
             }
             // A file's metadata is known only once it is open, so the next are taken to be like those before.
-            let fitting = (most_bytes - bytes).saturating_mul(open.len() as u64).checked_div(bytes).unwrap_or(0);
+            // The first are taken to be nothing but metadata.
+            let fitting =
+                (most_bytes - bytes).saturating_mul(open.len() as u64).checked_div(bytes).unwrap_or_else(|| {
+                    let largest = rest.iter().take(OPENS_AT_ONCE).map(|(_, piece)| piece.file.bytes).fold(1, u64::max);
+                    most_bytes / largest
+                });
             let next: Vec<_> = rest.drain(..(fitting as usize).clamp(1, OPENS_AT_ONCE).min(rest.len())).collect();
             let sources = join_all(next.iter().map(|(_, piece)| self.open(piece.file, read_through))).await;
             for (asked, source) in next.into_iter().zip(sources) {

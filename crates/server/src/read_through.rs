@@ -21,7 +21,7 @@ const PLANS_AT_ONCE: usize = 64;
 struct Round<'a> {
     open: Vec<(RequestedPiece<'a>, OpenSegment)>,
     failed: Declined<'a>,
-    _memory: Reservation,
+    memory: Reservation,
 }
 
 impl Server {
@@ -38,8 +38,8 @@ impl Server {
             asked.into_iter().partition(|(_, piece)| piece.file.bytes <= small_bytes || piece.file.packed.is_some());
         let mut declined = Vec::new();
         for (round, bytes) in rounds(small, |(_, piece)| piece.file.bytes, self.read_through_cache.round_bytes()) {
-            let _memory = self.read_through_cache.reserve(bytes).await;
-            declined.extend(self.scan_pieces(answer, round, true).await?);
+            let memory = self.read_through_cache.reserve(bytes).await;
+            declined.extend(self.scan_pieces(answer, round, Some(memory)).await?);
         }
         for batch in large.chunks(PLANS_AT_ONCE) {
             declined.extend(self.scan_ranges(answer, scan, batch).await?);
@@ -79,7 +79,7 @@ impl Server {
     async fn fetch_round<'a>(&self, round: Option<(Vec<(RequestedPiece<'a>, ReadPlan)>, u64)>) -> Option<Round<'a>> {
         let (plans, bytes) = round?;
         let mut round =
-            Round { open: Vec::new(), failed: Vec::new(), _memory: self.read_through_cache.reserve(bytes).await };
+            Round { open: Vec::new(), failed: Vec::new(), memory: self.read_through_cache.reserve(bytes).await };
         let (asked, reads): (Vec<_>, Vec<_>) =
             plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {
@@ -88,12 +88,13 @@ impl Server {
                 Err(error) => round.failed.push((asked, reason(&error))),
             }
         }
+        round.memory.shrink_to(round.open.iter().map(|(_, excerpt)| excerpt.segment().bytes().len() as u64).sum());
         Some(round)
     }
 
     async fn scan_round<'a>(&self, answer: &mut ScanAnswer, round: Round<'a>) -> Result<Declined<'a>, CallError> {
-        let Round { open, mut failed, _memory } = round;
-        failed.extend(self.scan_open(answer, open).await?);
+        let Round { open, mut failed, memory } = round;
+        failed.extend(self.scan_open(answer, open, Some(memory)).await?);
         Ok(failed)
     }
 }

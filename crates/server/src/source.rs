@@ -115,9 +115,9 @@ impl ReadThroughCache {
         self.room.clone()
     }
 
-    /// Of a larger file, a scan fetches only ranges.
+    /// Of a larger file, a scan fetches only ranges. Planning those reserves a KiB at least.
     pub fn small_file_bytes(&self) -> u64 {
-        SMALL_FILE_BYTES.min(self.room.total() / SMALL_FILES_AT_ONCE)
+        (self.room.total() / SMALL_FILES_AT_ONCE).clamp(KIB, SMALL_FILE_BYTES)
     }
 
     /// How much one scan reads through at a time, unless a single file is larger.

@@ -88,8 +88,9 @@ impl RangeReader {
                 .extend(prune::columns(scan.filter.prunable()).into_iter().filter_map(|name| excerpt.dictionary(name)));
         }
         outlines.extend(excerpt.heads());
-        let memory = self.memory.reserve(memory_for(&outlines)).await;
+        let mut memory = self.memory.reserve(memory_for(&outlines)).await;
         let fetched = self.fetcher.extents(file, &outlines).await?;
+        memory.shrink_to(memory_for(&outlines) / COPIES);
         let (scan, intervals, blocks) = (scan.clone(), piece.intervals.clone(), piece.block_range());
         let planned = self.env.compute(move || {
             let _until_done = memory;

@@ -6,8 +6,6 @@ use baton_sim::{
 use std::{collections::BTreeMap, ops::Range};
 
 const SEEDS: u64 = 1_050;
-/// These show an open bug, K50 of journal/fresh-seeds.md. They are expected to fail by a query's deadline, and by nothing else.
-const EXPECTED_TO_BE_LATE: [u64; 3] = [8_017, 849_901, 849_997];
 
 /// A simulation in which little happens would pass too.
 const MUST_HAPPEN: [&str; 37] = [
@@ -230,10 +228,7 @@ fn a_table_with_a_key_meets_the_other_features() {
 fn assert_promises_hold(seeds: impl Iterator<Item = u64> + Send, must_happen: &[&str], times: u64) {
     let (mut failures, mut tally) = (Vec::new(), BTreeMap::<_, u64>::new());
     run_all(seeds, std::thread::available_parallelism().map_or(1, usize::from), |outcome| {
-        let is_expected = |what: &str| {
-            EXPECTED_TO_BE_LATE.contains(&outcome.seed) && what.starts_with("the query ran past its deadline")
-        };
-        failures.extend(outcome.failure.iter().filter(|(_, what)| !is_expected(what)).map(|_| outcome.to_string()));
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         outcome.tally.into_iter().for_each(|(what, count)| *tally.entry(what).or_default() += count);
         failures.is_empty()
     });
