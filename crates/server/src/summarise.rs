@@ -177,8 +177,7 @@ pub(crate) fn leaf_sections(
     let mut file = SummaryWriter::default();
     for level in Closing::LEVELS {
         let room = GroupMemory { grant, worthwhile_bytes: u64::MAX };
-        let mut partial = match scan_copies(&summary::scan(definition, level).with_precision(precision), &inputs, room)
-        {
+        let partial = match scan_copies(&summary::scan(definition, level).with_precision(precision), &inputs, room) {
             Ok(partial) => partial,
             Err(ScanError::TooLarge(_)) => {
                 let outgrows = || Failure::Outgrows(problem(&"outgrows a job's memory"));
@@ -189,7 +188,6 @@ pub(crate) fn leaf_sections(
         if partial.is_empty() {
             return Ok(None);
         }
-        summary::forget_distinct_values(&mut partial, definition, inputs.iter().flat_map(|input| &input.hidden))?;
         let mut section = SummaryWriter::default();
         if !write_section(&mut section, definition, level, partial)? {
             return Err(cannot_keep(&"has a sum that does not fit 64 bits, or too many rows"));

@@ -22,7 +22,7 @@ use crate::{
         memo::Memoized,
         predicate::Predicate,
     },
-    summary,
+    summary::{self, Forgotten},
     vector::{Vector, to_word},
 };
 use baton_segment::{BLOCK, Column, Kind, Mask, Section, vectorized};
@@ -75,6 +75,7 @@ enum AggregateInput<'a> {
         nulls: &'a Column,
         state: Option<&'a Column>,
         needs_state: bool,
+        forgotten: Forgotten<'a>,
     },
 }
 
@@ -168,8 +169,12 @@ impl<'a> Feed<'a> {
             let alike = operand(&it.function) == operand(function) && it.filter == *filter;
             alike && !counts(&it.function) && AggregateInput::shortcut(&it.function, columns).is_none()
         });
+        let unwrapped = columns.summary().map_or(Ok(None), |section| Forgotten::unwrap(function, section, columns))?;
+        let (plain, forgotten) = unwrapped.unzip();
         let stored = match columns.summary() {
-            Some(section) => summary::stored_in(section, function)?.map(|stored| (section, stored)),
+            Some(section) => {
+                summary::stored_in(section, plain.as_ref().unwrap_or(function))?.map(|stored| (section, stored))
+            }
             None => None,
         };
         let source = match (operand(function), stored) {
@@ -196,6 +201,7 @@ impl<'a> Feed<'a> {
             (_, Some((section, (nulls, state)))) => AggregateInput::Stored {
                 nulls: full_column(section, &nulls)?,
                 needs_state: state.is_some(),
+                forgotten: forgotten.unwrap_or_default(),
                 state: state.map_or(Ok(None), |state| find_column(section, &state.name, state.kind))?,
             },
             (Some(_), None) if read_already && columns.summary().is_none() => AggregateInput::SameAsPrevious,
@@ -327,8 +333,8 @@ impl<'a> AggregateInput<'a> {
         let Grouped { batch, targets, groups, .. } = rows;
         match self {
             Self::Rows => {}
-            Self::Stored { nulls, state: stored, needs_state } => {
-                feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), scratch)?;
+            Self::Stored { nulls, state: stored, needs_state, forgotten } => {
+                feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), forgotten, scratch)?;
             }
             Self::Presence(column) => rows.uncount_nulls(&batch.valid(column), state, room),
             Self::Values(BoundExpr::Column(column)) => {
@@ -450,6 +456,7 @@ fn feed_stored(
     rows @ Grouped { batch, targets, weights, groups, .. }: Grouped,
     nulls: &Column,
     stored: Option<Option<&Column>>,
+    forgotten: &mut Forgotten,
     InputScratch { values, room, .. }: &mut InputScratch,
 ) -> Result<()> {
     if nulls.max() != 0 || matches!(stored, Some(None)) {
@@ -468,6 +475,7 @@ fn feed_stored(
         return Ok(());
     }
     rows.adjust(values);
+    forgotten.remove_from(values, batch, present)?;
     let outcome = state.add_stored(groups, rows.only(&present, room).targets, values);
     outcome.map_err(|_| baton_segment::Error::Corrupt("a stored sketch is malformed".into()).into())
 }

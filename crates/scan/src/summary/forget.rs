@@ -1,30 +1,37 @@
 //! Reads a summary or a sample without the values that a deletion has forgotten: see [`HiddenRows::blank`].
 
 use crate::{
-    Partial,
-    partial::Body,
-    sketch::{hash_text, hash_word, sparse_entry},
-    vector::to_word,
+    ScanError,
+    codec::{Reader, Writer},
+    error::Result,
+    select::{Columns, batch::Batch, predicate::Predicate},
+    sketch::{Distinct, Sketch, hash_text, hash_word, sparse_entry},
+    vector::{Vector, to_word},
 };
+use baton_segment::{BLOCK, Mask, Section};
 use baton_types::{
-    HiddenRows, Interval, Level, QueryError, Summary, Value,
-    scan::{Expr, Filter, Function, Scan},
+    HiddenRows, Interval, Level, Summary, Value,
+    scan::{Expr, Filter, Function, Output, Scan},
 };
 use std::ops::Bound;
 
 /// Rewrites a scan so that it reads forgotten values as null. The scan must already name the section's own columns.
 /// Returns `None` if nothing is forgotten.
 ///
-/// In a `summary` of groups only keys can be blanked. In a section of rows, any column can.
+/// In a `summary` of groups only keys and sketches of distinct values can be blanked. In a section of rows, any column can.
 pub(super) fn blank_columns(scan: &Scan, summary: Option<&Summary>, hidden: &[HiddenRows]) -> Option<Scan> {
     if hidden.iter().all(|it| it.blank.is_empty()) {
         return None;
     }
     let blanker = Blanker { summary, hidden };
-    scan.map_children(&mut |it| blanker.expr(it), &mut |it| blanker.filter(it))
+    let mut scan = scan.map_children(&mut |it| blanker.expr(it), &mut |it| blanker.filter(it))?;
+    if let Output::Groups { aggregates, .. } = &mut scan.output {
+        aggregates.iter_mut().for_each(|aggregate| blanker.sketch(&mut aggregate.function));
+    }
+    Some(scan)
 }
 
-/// Wraps each blanked column in a `CASE`. Its methods never return `None`, and have that type only because
+/// Wraps each blanked column in a `CASE`. `filter` and `expr` never return `None`, and have that type only because
 /// `map_children` asks for it.
 #[derive(Clone, Copy)]
 struct Blanker<'a> {
@@ -35,6 +42,21 @@ struct Blanker<'a> {
 impl Blanker<'_> {
     fn filter(self, filter: &Filter) -> Option<Filter> {
         filter.map_children(&mut |it| self.expr(it), &mut |it| self.filter(it))
+    }
+
+    /// A column that is still bare is no key. A sketch of it can lose the values that a deletion has listed: see [`Forgotten`].
+    fn sketch(self, function: &mut Function) {
+        let Function::ApproxDistinct(value @ Expr::Column(_)) = function else { return };
+        let column = value.as_column().expect("it was matched");
+        let arm = |hidden: &HiddenRows| {
+            let listed = hidden.filter.values_of(&column.name).filter(|_| hidden.blank.contains(&column.name))?;
+            let cells = Filter::All(vec![cells_within(hidden.interval), Filter::In(value.clone(), listed.to_vec())]);
+            Some((cells, Expr::Literal(Value::Null, column.kind.stored())))
+        };
+        let arms: Vec<_> = self.hidden.iter().filter_map(arm).collect();
+        if !arms.is_empty() {
+            *value = Expr::Case(arms, value.clone().into());
+        }
     }
 
     fn expr(self, value: &Expr) -> Option<Expr> {
@@ -53,37 +75,67 @@ impl Blanker<'_> {
 }
 
 /// The filter for the cells whose values a deletion has forgotten.
-fn matching_cells(HiddenRows { interval: Interval { from, to }, filter, .. }: &HiddenRows) -> Filter {
-    // The interval covers whole cells, so the minute in which a cell starts tells whether it is inside.
-    let time = Expr::TimeFloor(Level::Minute.grain());
-    let within = Filter::Range(time, Bound::Included(Value::Long(*from)), Bound::Excluded(Value::Long(*to)));
-    Filter::All(vec![within, Filter::clone(filter)])
+fn matching_cells(HiddenRows { interval, filter, .. }: &HiddenRows) -> Filter {
+    Filter::All(vec![cells_within(*interval), Filter::clone(filter)])
 }
 
-/// Takes forgotten values out of the sketches of distinct values in a partial of [`super::scan`]. A small sketch keeps
-/// enough of each value's hash to recognise it. A large one has only registers, which hold no value, and stays as it
-/// is.
-pub fn forget_distinct_values<'a>(
-    partial: &mut Partial,
-    summary: &Summary,
-    hidden: impl IntoIterator<Item = &'a HiddenRows>,
-) -> Result<(), QueryError> {
-    let Body::Groups(groups) = &mut partial.0 else { panic!("not the partial of a summary's scan") };
-    for HiddenRows { interval, filter, blank, .. } in hidden {
-        for (position, aggregate) in summary.aggregates().iter().enumerate() {
-            let Function::ApproxDistinct(Expr::Column(column)) = &aggregate.function else { continue };
-            let Some(values) = filter.values_of(&column.name).filter(|_| blank.contains(&column.name)) else {
-                continue;
+fn cells_within(Interval { from, to }: Interval) -> Filter {
+    // The interval covers whole cells, so the minute in which a cell starts tells whether it is inside.
+    let time = Expr::TimeFloor(Level::Minute.grain());
+    Filter::Range(time, Bound::Included(Value::Long(from)), Bound::Excluded(Value::Long(to)))
+}
+
+/// Takes forgotten values out of a column's stored sketches as they are read. A small sketch keeps enough of each value's hash to
+/// recognise it. A large one has only registers, which hold no value, and stays as it is.
+#[derive(Default)]
+pub(crate) struct Forgotten<'a>(Vec<(Predicate<'a>, Vec<u32>)>);
+
+impl<'a> Forgotten<'a> {
+    /// If `function` is a sketch that [`blank_columns`] has wrapped, the function that is stored, and what it is to lose.
+    pub fn unwrap(
+        function: &'a Function,
+        section: &'a Section,
+        columns: Columns<'a>,
+    ) -> Result<Option<(Function, Self)>> {
+        let Function::ApproxDistinct(Expr::Case(arms, column)) = function else { return Ok(None) };
+        let plain = Function::ApproxDistinct(Expr::clone(column));
+        // Of a key, the `CASE` is computed like any other.
+        if super::stored_in(section, &plain)?.is_none() {
+            return Ok(None);
+        }
+        let bind = |(arm, _): &'a (Filter, Expr)| {
+            let parts = if let Filter::All(parts) = arm { &parts[..] } else { &[] };
+            let [within, Filter::In(_, values)] = parts else {
+                return Err(ScanError::Internal(
+                    "a summary was asked for a CASE of a column that it only sketches".into(),
+                ));
             };
             let mut entries: Vec<_> = values.iter().filter_map(hash).map(sparse_entry).collect();
             entries.sort_unstable();
-            // The scan's last key is the time bucket.
-            let times = groups.column(summary.aggregates(), summary.keys().len(), 0..groups.keys.len() as u32)?.words;
-            let within = (0..).zip(times).filter(|(_, time)| interval.contains(*time)).map(|(group, _)| group);
-            groups.states[position].remove_sparse_entries(within, &entries);
-        }
+            Ok((Predicate::bind(within, columns)?, entries))
+        };
+        Ok(Some((plain, Self(arms.iter().map(bind).collect::<Result<_>>()?))))
     }
-    Ok(())
+
+    /// `sketches` has one for each of the batch's `present` cells.
+    pub fn remove_from(&mut self, sketches: &mut Vector, batch: &Batch, present: Mask) -> Result<()> {
+        for (within, removed) in &mut self.0 {
+            let (affected, mut kept, mut ends) = (within.passing(batch, present)?, Writer::default(), Vec::new());
+            for (row, cell) in present.list(&mut [0; BLOCK]).iter().enumerate() {
+                match Distinct::read(&mut Reader(sketches.text(row))) {
+                    Ok(Distinct::Sparse(mut entries)) if affected.contains(*cell as usize) => {
+                        entries.retain(|entry| removed.binary_search(entry).is_err());
+                        Distinct::Sparse(entries).write(&mut kept);
+                    }
+                    // The merge reports one that is malformed.
+                    _ => kept.0.extend(sketches.text(row)),
+                }
+                ends.push(kept.0.len() as i64);
+            }
+            (sketches.bytes, sketches.words) = (kept.0, ends);
+        }
+        Ok(())
+    }
 }
 
 /// Hashes a value in the same way as a sketch of distinct values does.

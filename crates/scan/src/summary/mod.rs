@@ -11,7 +11,7 @@
 mod forget;
 mod rewrite;
 
-pub use forget::forget_distinct_values;
+pub(crate) use forget::Forgotten;
 
 use crate::{
     Input, Partial, ScanError,

@@ -375,21 +375,6 @@ impl AggregateState {
         add_hashes(each, targets, entries, hash_of_entry);
     }
 
-    /// Takes these entries, which are sorted, out of the sketches of distinct values of some groups, where they are
-    /// sparse.
-    pub fn remove_sparse_entries(&mut self, groups: impl Iterator<Item = u32>, removed: &[u32]) {
-        let Accumulator::Distinct(each) = &mut self.accumulator else {
-            unreachable!("it keeps a sketch of distinct values")
-        };
-        for group in groups {
-            each.change(group, |sketch| {
-                if let Distinct::Sparse(entries) = sketch {
-                    entries.retain(|entry| removed.binary_search(entry).is_err());
-                }
-            });
-        }
-    }
-
     /// Merges states that [`Self::stored`] made, none of which is null. The caller updates `counted`.
     pub fn add_stored(&mut self, groups: usize, targets: Targets, stored: &Vector) -> Result<(), Malformed> {
         fn merge<S: Sketch>(
