@@ -6,8 +6,7 @@
 
 **Cause.** Nobody renews the committed offset of a removed topic.
 
-**Fix.** It is no longer looked for. By reading, a trimmed partition can still stop falsely if its offset expires before a topic is added again or an old backup
-is restored.
+**Fix.** It is no longer looked for. Other offsets that expire [have a fix of their own](connect_expired_offset_stops_healthy_partition.md).
 
 **Test.** The script of this name.
 

@@ -3,7 +3,7 @@
 //! A digest proves nothing once retention or compaction has taken one of its records, and none covers the records before a
 //! table's start. A landmark can be compared for as long as its own record is there.
 
-use baton_types::{Offset, Offsets, format::Since0_4_1};
+use baton_types::{Millis, Offset, Offsets, format::Since0_4_1};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -36,6 +36,8 @@ pub struct GroupOffset {
     pub group: u64,
     /// In the log's own offsets.
     pub offset: Offset,
+    /// When it was committed. Kafka keeps it only for some days after its last commit.
+    pub at: Millis,
 }
 
 /// How a checkpoint changes its partition's landmarks.

@@ -2,12 +2,13 @@
 //!
 //! Each checkpoint commits its end to this process's consumer group, and records that in the catalog. An offset in another
 //! group is replaced only after it has been looked for. If it is gone, the digests must account for every record since
-//! the offset that is left, or the partition stops. Reading goes on meanwhile, and without a group if Kafka allows none.
+//! the offset that is left, or the partition stops. An offset that is old enough to have expired says nothing by being gone.
+//! Reading goes on meanwhile, and without a group if Kafka allows none.
 
 use crate::{config::RETRY_PAUSE, partition::PartitionState, stop::Stopper};
 use baton_catalog::{GroupOffset, TableOp, Tail};
 use baton_log::{Log, LogError, Stream, divergence::Change};
-use baton_types::{Offset, shaping::Decoding};
+use baton_types::{Millis, Offset, shaping::Decoding, time::HOUR};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -17,6 +18,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 /// How often the offset of an idle partition is committed again, since offsets expire and operators delete groups.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// How often the catalog is told of that, so that the offset is not taken for one that may have expired.
+const RECORD_INTERVAL: Millis = 6 * HOUR;
 
 /// Commits the table's offset `end` to this process's group. `None` if that fails, or the partition has no use for it.
 pub async fn commit(log: &dyn Log, state: &PartitionState, end: Offset) -> Option<GroupOffset> {
@@ -45,14 +48,14 @@ impl Stopper<'_> {
             if tail.stop.is_none()
                 && !tail.bookmarks.as_slice().is_empty()
                 && let Some(offset) = commit(&*source.log, state, tail.saved).await
-                && tail.group_offset.is_none_or(|it| it.group != offset.group)
+                && tail.group_offset.is_none_or(|it| it.group != offset.group || offset.at - it.at > RECORD_INTERVAL)
             {
                 match Box::pin(self.in_doubt(&tail)).await {
                     Ok(Some(change)) => return change,
                     Ok(None) => {
                         let checked = tail.group_offset.map(|it| it.group);
                         let op = TableOp::ChangeGroup { partition: state.partition, epoch, checked, offset };
-                        Box::pin(saver.commit(state, op, |now| now.group_offset.map(|it| it.group) != checked)).await;
+                        Box::pin(saver.commit(state, op, |now| now.group_offset != tail.group_offset)).await;
                     }
                     Err(error) => tracing::debug!(%error, "cannot look for a committed offset"),
                 }
@@ -64,17 +67,15 @@ impl Stopper<'_> {
 
     /// The records for which neither the tail's committed offset nor their digests vouch.
     async fn in_doubt(&self, tail: &Tail) -> Result<Option<Change>, LogError> {
-        let Some(GroupOffset { group, offset }) = tail.group_offset else { return Ok(None) };
+        let Some(committed) = tail.group_offset else { return Ok(None) };
         let spec = self.state.held.borrow().spec.clone();
         // Nobody keeps the offset in a topic that the table has left from expiring.
         if !tail.log_partition(&spec, self.state.partition).is_read_by(&spec) {
             return Ok(None);
         }
         let (log, (stream, partition), place) = (&self.source.log, self.stream(tail), self.saved(tail));
-        let left = log.committed_offset(&stream, partition, group).await?.unwrap_or_default();
-        if left >= offset {
-            return Ok(None);
-        }
+        let left = log.committed_offset(&stream, partition, committed).await?;
+        let Some(left) = left.filter(|left| *left < committed.offset) else { return Ok(None) };
         let log_start = log.landmarks(&stream, partition, Vec::new()).await?.log_start;
         let mut start = place.start;
         for bookmark in place.bookmarks.as_slice() {

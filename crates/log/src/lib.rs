@@ -288,12 +288,12 @@ pub trait Log: Send + Sync + 'static {
         None
     }
 
-    /// The offset that such a group has now, if it has one.
+    /// What is left of such an offset, which is 0 if its group has none. `None` if that tells nothing, since it may have expired.
     async fn committed_offset(
         &self,
         _stream: &Stream,
         _partition: Partition,
-        _group: u64,
+        _committed: GroupOffset,
     ) -> Result<Option<Offset>, LogError> {
         Ok(None)
     }

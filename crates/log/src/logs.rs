@@ -128,10 +128,10 @@ impl Log for Logs {
         &self,
         stream: &Stream,
         partition: Partition,
-        group: u64,
+        committed: GroupOffset,
     ) -> Result<Option<Offset>, LogError> {
         let Stream::Kafka(topic) = stream else { return Ok(None) };
-        self.kafka.committed_offset(topic, partition, group).await
+        self.kafka.committed_offset(topic, partition, committed).await
     }
 
     async fn landmarks(

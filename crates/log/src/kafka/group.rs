@@ -5,6 +5,7 @@
 //! evidence: no former leader of a partition, no other table on the topic, and no copy of the cluster.
 
 use super::{
+    cleanup,
     client::{self, Client, Connector},
     cluster::{TIMEOUT, run_blocking},
 };
@@ -93,12 +94,19 @@ impl Groups {
         timeout(patience, committed).await.inspect_err(|_| self.is_failing.store(true, Relaxed)).ok()?.ok()
     }
 
-    /// The offset that a group has for the partition now, if it has one.
-    pub async fn read(&self, group: u64, partition: TopicPartition) -> Result<Option<Offset>, String> {
+    /// See [`crate::Log::committed_offset`].
+    pub async fn read(
+        &self,
+        GroupOffset { group, at, .. }: GroupOffset,
+        partition: TopicPartition,
+    ) -> Result<Option<Offset>, String> {
         let _turn = self.reads.acquire().await;
         let client = self.reader(group)?;
         let read = move || match committed(&client, [&partition].into_iter()) {
-            Ok(mut offsets) => Ok(offsets.remove(&partition)),
+            Ok(mut offsets) => Ok(offsets.remove(&partition).or_else(|| {
+                let may_have_expired = SystemEnv.now() - at >= cleanup::retention_of_offsets(&client, &partition.0);
+                (!may_have_expired).then_some(Offset(0))
+            })),
             Err(code) => Err(client::explain(&client, code)),
         };
         run_blocking(read).await
@@ -149,7 +157,7 @@ impl Writer {
             if Instant::now() < paused_until {
                 continue;
             }
-            let (offsets, began) = (self.offsets_for(&requests), Instant::now());
+            let (offsets, began, at) = (self.offsets_for(&requests), Instant::now(), SystemEnv.now());
             let outcome = loop {
                 match self.commit(&offsets) {
                     Err(code) if is_forbidden(code) || began.elapsed() >= TIMEOUT && self.lacks_topic_of_offsets() => {
@@ -168,7 +176,7 @@ impl Writer {
             };
             for Request { partition, offset, done, .. } in requests {
                 if found.get(&partition) >= Some(&offset) {
-                    _ = done.send(GroupOffset { group: self.group, offset });
+                    _ = done.send(GroupOffset { group: self.group, offset, at });
                 }
             }
         }

@@ -167,10 +167,15 @@ impl Topics {
         &self,
         topic: &KafkaTopic,
         partition: Partition,
-        group: u64,
+        committed: GroupOffset,
     ) -> Result<Option<Offset>, LogError> {
         let topic = self.get(topic);
-        topic.cluster.groups.read(group, (topic.name.clone(), partition)).await.map_err(|why| topic.unavailable(why))
+        topic
+            .cluster
+            .groups
+            .read(committed, (topic.name.clone(), partition))
+            .await
+            .map_err(|why| topic.unavailable(why))
     }
 
     /// See [`recheck::run`].
