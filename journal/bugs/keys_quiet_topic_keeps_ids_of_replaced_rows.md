@@ -6,7 +6,7 @@
 
 **Cause.** That of [the same bug after a deletion](keys_quiet_topic_keeps_ids.md), whose fix was undone.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** Open, for the reason that is given there.
 
 **Test.** The script of this name, which is expected to fail.
 

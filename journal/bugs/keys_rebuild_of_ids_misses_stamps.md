@@ -3,7 +3,7 @@
 **How it showed.** `keys_ids_without_timestamps_cannot_be_rebuilt` failed twice in CI, under load: the partition waited for an operator. A rebuild that succeeded could give ids other
 times, so that a repeat counted twice or a true event was dropped.
 
-**Found by** CI, and a reading of the rebuild.
+**Found by** CI, a reading of the rebuild, and [an independent test](keys_rebuilt_ids_let_repeat_through.md).
 
 **Cause.** Checkpoints are merged by age, and files of ids by number. On a slow machine a file therefore begins in the middle of a tail entry, and the rebuild missed a run of equal stamps
 that began before the file. It also passed over entries without rows, whose stamps move the partition's time, and looked ahead only within one fetch.

@@ -295,7 +295,8 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
         };
         let long = || values.as_primitive::<Int64Type>().value(position);
         let double = || values.as_primitive::<Float64Type>().value(position);
-        self.results[row] = match (self.formula.value.kind().stored(), target.kind) {
+        let kind = if target.is_twin { ColumnType::Long } else { target.kind };
+        self.results[row] = match (self.formula.value.kind().stored(), kind) {
             _ if values.is_null(position) => return Ok(()),
             (ColumnType::Boolean, _) => Cell::Long(values.as_boolean().value(position).into()),
             (ColumnType::Long, ColumnType::Double) => Cell::Double(long() as f64),

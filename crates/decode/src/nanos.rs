@@ -3,11 +3,11 @@
 //! Cells and SQL have only milliseconds. So such a column gets a *twin*, which reads the same field and has the nanoseconds. If its
 //! `as` chooses among times, the twin's makes the same choice among their twins. If it parses a text, the text's twin has them.
 //! A time that is computed otherwise has none.
-//! The twin of a number has what a time is beyond a whole count of the column's settled unit.
+//! The twin of a number has what a time is beyond a whole count of the column's settled unit. Arithmetic that grows with it passes that on.
 
 use baton_types::{
     Column, ColumnType, TableSpec, Value,
-    scan::{Call, Expr, Filter},
+    scan::{Call, Expr, Filter, Operator},
     shaping::{DeclaredColumn, Formula},
 };
 use std::collections::BTreeSet;
@@ -81,9 +81,30 @@ fn nanos_of(time: &Expr, wanted: &mut BTreeSet<String>) -> Expr {
                 Call::new(&call.name, call.arguments.iter().map(if_chosen).collect(), ColumnType::Long, false).into(),
             )
         }
+        Expr::ToDouble(long) => nanos_of(long, wanted),
+        Expr::Call(call) if converts_to_double(call) => nanos_of(&call.arguments[0], wanted),
+        Expr::Arithmetic(left, operator, right) => {
+            let is_positive = |it: &Expr| matches!(it, Expr::Literal(Value::Long(1..), _));
+            match operator {
+                Operator::Add => {
+                    let (left, right) = (nanos_of(left, wanted), nanos_of(right, wanted));
+                    Expr::Call(Call::new("greatest", vec![left, right], ColumnType::Long, false).into())
+                }
+                Operator::Subtract => nanos_of(left, wanted),
+                Operator::Multiply if is_positive(right) => nanos_of(left, wanted),
+                Operator::Multiply if is_positive(left) => nanos_of(right, wanted),
+                _ => null(),
+            }
+        }
         Expr::Call(call) if parses_plain_fraction(call) => nanos_of(&call.arguments[0], wanted),
         _ => null(),
     }
+}
+
+fn converts_to_double(call: &Call) -> bool {
+    matches!(&*call.name, Call::CAST | Call::TRY_CAST | "lossless_double" | "exact_double")
+        && call.kind == ColumnType::Double
+        && call.arguments[0].kind().is_number()
 }
 
 /// Whether it reads a time from a text, in which the first decimal sign can only be that of the seconds.

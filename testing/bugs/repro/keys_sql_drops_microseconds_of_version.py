@@ -31,7 +31,7 @@ def main():
         right(c, "SELECT state FROM t WHERE id = 0", [["corrected"]])
 
         for number, parsed in enumerate(PARSED):
-            name, computed = f"parsed{number}", {"w": "string", **columns, "v": {"type": "timestamp", "as": parsed}}
+            name, computed = f"parsed{number}", {"w": {"type": "string", "as": "COALESCE(w, '')"} if number else "string", **columns, "v": {"type": "timestamp", "as": parsed}}
             create(c, name, computed, key=["id"], version="v", replicas=1, source={"partitions": 1})
             c.append(name, [{"id": 1, "w": NEWER, "state": "newer"}, {"id": 1, "w": OLDER, "state": "older"}])
             need(has_saved(c, name, 2), "the changes were not saved")
