@@ -46,6 +46,9 @@ impl Target {
                 terminal::report(&format!("{} {outcome}\n", self.node));
                 return Ok(());
             }
+            if node["state"] == "up" {
+                bail!("it takes work again, since someone has run `baton node undrain`");
+            }
             if started.elapsed() >= self.wait.duration() {
                 let (state, segments) = (terminal::cell(&node["state"]), &node["segments"]);
                 bail!("it is still {state}, with {segments} segments; check that other nodes can take its work");
