@@ -36,7 +36,7 @@ impl AvroDecoder {
 impl Decoder for AvroDecoder {
     fn decode(&mut self, start: usize, to: &mut Writer) -> Result<()> {
         let (from, root) = (Reader { bytes: to.record, at: start }, to.selection.root());
-        let mut walk = Walk { types: &self.schema.types, places: &mut self.places, from, to };
+        let mut walk = Walk { types: &self.schema.types, places: &mut self.places, from, to, depth_of_elements: None };
         walk.value(self.schema.root, root, 0)?;
         if walk.from.is_done() {
             Ok(())
@@ -52,6 +52,8 @@ struct Walk<'a, 'w> {
     places: &'a mut FieldPlaces,
     from: Reader<'w>,
     to: &'a mut Writer<'w>,
+    /// That of the innermost array which is being read. No column takes a record there as a number, so none may be inferred to.
+    depth_of_elements: Option<usize>,
 }
 
 impl Walk<'_, '_> {
@@ -86,7 +88,7 @@ impl Walk<'_, '_> {
         let value = match &self.types[id] {
             Type::VariableDecimal(_)
                 if self.to.wants_scalar(place)
-                    || self.to.selection.is_for_inference
+                    || self.to.selection.is_for_inference && self.depth_of_elements != Some(depth)
                     || self.to.selection.scalars_for.is_some() =>
             {
                 let scale = self.from.zigzag()?;
@@ -192,8 +194,9 @@ impl Walk<'_, '_> {
     }
 
     fn array(&mut self, items: TypeId, place: Place, depth: usize) -> Result<()> {
-        let open = self.to.open();
+        let (open, outer) = (self.to.open(), self.depth_of_elements.replace(depth));
         let count = self.items(|walk, index| walk.value(items, walk.to.selection.element(place, index), depth))?;
+        self.depth_of_elements = outer;
         self.to.close_array(open, place, count);
         Ok(())
     }
