@@ -7,7 +7,7 @@
 **Cause.** Only the inference asked whether points may separate thousands. A `long` takes 12.000 as it takes 12.0.
 
 **Fix.** A load asks the same of each whole column of numbers without a `format`, unless commas separate the cells (`UnclearPoints` in `import/src/infer/points.rs`). It is refused
-if all cells fit that reading, and some say more: `980` beside `1.250`, a `long` among semicolons, or another column's format `1.234,5`. A `double` with only cells like `1.250` still loads
+if all cells fit that reading, and some say more: `980` beside `1.250`, the type `long`, or another column's format `1.234,5`. A `double` with only cells like `1.250` still loads
 as fractions, as it is inferred.
 
 **Test.** The script of this name.

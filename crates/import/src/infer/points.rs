@@ -149,6 +149,9 @@ pub struct UnclearPoints {
     spelling: Spelling,
     values: u64,
     first_with_a_point: Option<String>,
+    has_zero: bool,
+    /// Some is no whole number if the point is the decimal sign.
+    has_fraction: bool,
 }
 
 impl UnclearPoints {
@@ -158,14 +161,18 @@ impl UnclearPoints {
             return;
         }
         self.spelling.add(text);
+        self.has_zero |= text == "0";
         self.values += 1;
         if text.contains('.') {
+            self.has_fraction |= !text.ends_with(".000");
             self.first_with_a_point.get_or_insert_with(|| text.into());
         }
     }
 
     /// One of those cells, if there are any.
     pub fn example(&self, evidence: Evidence) -> Option<&str> {
+        // A writer that pads whole numbers would pad 0 too.
+        let evidence = if self.has_zero && !self.has_fraction { Evidence::Strong } else { evidence };
         self.first_with_a_point.as_deref().filter(|_| self.spelling.may_group_by_points(self.values, evidence))
     }
 }

@@ -324,8 +324,7 @@ impl Csv {
             self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format())).contains(&true);
         let taken_as = |kind| self.taken_by(spec, |it| it.kind == kind && it.format.is_none());
         let watch = |(is_long, is_double): (bool, bool)| {
-            let evidence =
-                if has_commas || is_long && self.delimiter == b';' { Evidence::Strong } else { Evidence::Weak };
+            let evidence = if has_commas || is_long { Evidence::Strong } else { Evidence::Weak };
             ((is_long || is_double) && self.delimiter != b',').then(|| (UnclearPoints::default(), evidence))
         };
         taken_as(ColumnType::Long).into_iter().zip(taken_as(ColumnType::Double)).map(watch).collect()

@@ -1,7 +1,7 @@
 //! A hash of a record as its file has it, which no table's definition changes.
 //!
-//! A compaction may write another format. So the order of fields, nulls and absent fields, and the way in which a number
-//! or a time is written make no difference. Tables store these hashes, so they must never change.
+//! A compaction may write another format. So the order of fields, nulls and absent fields, and the way in which a number,
+//! a time, a boolean or a UUID is written make no difference. Tables store these hashes, so they must never change.
 
 use super::{cells::Cells, csv::USUAL_MARKERS, folded};
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::Int64Type};
@@ -17,6 +17,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 pub const NOTHING: u64 = 0;
 /// JSON that is nested deeper counts as text.
 const MAX_DEPTH: usize = 32;
+/// What Baton, DuckDB, pandas and Spark call a first column without a name, which has the numbers of the rows.
+const NAMES_OF_ROW_NUMBERS: [&str; 7] =
+    ["", "column_1", "column0", "column00", "Unnamed: 0", "__index_level_0__", "_c0"];
 
 /// One record of a file, with all its fields.
 #[derive(Clone, Copy)]
@@ -49,7 +52,7 @@ impl SourceRecord<'_> {
 }
 
 fn of_members(members: impl Iterator<Item = (impl AsRef<str>, u64)>) -> u64 {
-    let present = members.filter(|(_, value)| *value != NOTHING);
+    let present = members.filter(|(name, value)| *value != NOTHING && !NAMES_OF_ROW_NUMBERS.contains(&name.as_ref()));
     present.map(|(name, value)| xxh3_64_with_seed(&folded(name.as_ref()), value)).fold(NOTHING, u64::wrapping_add)
 }
 
@@ -80,10 +83,26 @@ fn of_text(text: &str, depth: usize) -> u64 {
         [b'[', ..] if depth < MAX_DEPTH => {
             serde_json::from_str::<Vec<&RawValue>>(text).ok().map(|it| of_elements(it.into_iter().map(inner)))
         }
-        [b'0'..=b'9' | b'-' | b'+' | b'.', ..] => of_number_or_time(text),
-        _ => convert::boolean(text).ok().map(|it| of_whole(it.into())),
+        _ if let Some(hash) = of_uuid(text) => Some(hash),
+        [b'0'..=b'9' | b'-' | b'+' | b'.', ..] => of_number_or_time(text).or_else(|| of_time_of_day(text)),
+        _ => {
+            let is_among = |words: [&str; 3]| words.iter().any(|it| it.eq_ignore_ascii_case(text));
+            let is_true = is_among(["true", "t", "yes"]);
+            (is_true || is_among(["false", "f", "no"])).then(|| of_whole(is_true.into()))
+        }
     };
     read.unwrap_or_else(|| xxh3_64(text.as_bytes()))
+}
+
+/// Arrow shows a UUID's bytes as 32 digits.
+fn of_uuid(text: &str) -> Option<u64> {
+    let digits = [32, 36].contains(&text.len()).then(|| text.replace('-', "")).filter(|it| it.len() == 32)?;
+    Some(xxh3_64(&u128::from_str_radix(&digits, 16).ok()?.to_be_bytes()))
+}
+
+fn of_time_of_day(text: &str) -> Option<u64> {
+    let time = ["%H:%M:%S%.f", "%H:%M"].into_iter().find_map(|it| chrono::NaiveTime::parse_from_str(text, it).ok())?;
+    Some(xxh3_64(time.to_string().as_bytes()))
 }
 
 fn of_number_or_time(text: &str) -> Option<u64> {
