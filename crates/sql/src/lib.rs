@@ -259,6 +259,10 @@ pub struct Description {
 pub struct Places {
     /// The long quantities that are `numeric` in PostgreSQL, as in `SUM(n) + $1`.
     pub beside_sums: std::collections::BTreeSet<usize>,
+    /// The parameters without a type that are ordered against a `JSON_VALUE`. Only its value tells whether one is a number.
+    pub beside_json: std::collections::BTreeSet<usize>,
+    /// Those that are compared with a local time. As in a literal, an offset does not count in them.
+    pub clocks: std::collections::BTreeSet<usize>,
     /// The columns that are intervals, which a result has as text.
     pub intervals: Vec<usize>,
 }

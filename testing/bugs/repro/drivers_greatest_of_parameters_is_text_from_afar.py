@@ -28,6 +28,8 @@ NUMBERS = [
     "id FROM t WHERE id > (SELECT MAX(v) FROM (SELECT %s AS v UNION ALL SELECT %s) z)",
     "id FROM t WHERE id > (SELECT MAX(v) FROM UNNEST(ARRAY[%s, %s]) z(v))",
     "id FROM t WHERE id > ALL (SELECT v FROM UNNEST(ARRAY[%s, %s]) z(v))",
+    "ARRAY_CONCAT(ARRAY[id], ARRAY[%s, %s]) FROM t",
+    "ARRAY_APPEND(ARRAY_APPEND(ARRAY[id], %s), %s) FROM t",
     "MAX(id) FROM (SELECT id FROM t WHERE id = 5 UNION ALL SELECT %s UNION ALL SELECT %s) z",
 ]
 TEXTS = ["GREATEST(%s, %s)", "s || GREATEST(%s, %s) FROM t", "id FROM t WHERE s = (SELECT MAX(v) FROM (VALUES (%s), (%s)) z(v))"]

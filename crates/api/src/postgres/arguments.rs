@@ -13,7 +13,11 @@ use baton_sql::{
     Parameter,
     pg_catalog::{own_type, parameter_type},
 };
-use baton_types::{Value, Zone, time::DAY, time_text::parse_time};
+use baton_types::{
+    Value, Zone,
+    time::DAY,
+    time_text::{parse_time, without_offset},
+};
 use bytes::Buf;
 use chrono::{DateTime, TimeDelta};
 use std::collections::{BTreeMap, BTreeSet};
@@ -160,9 +164,10 @@ impl Reader {
     /// A `timestamp` keeps its text if its instant would not give that back, as in an hour that the session's zone skips.
     fn instant(&self, text: &str) -> Option<Parameter> {
         let shown = |time| Some(self.zone?.local(time)?.naive_local().and_utc().timestamp_millis());
+        let written = || parse_time(without_offset(text).unwrap_or(text), None);
         Some(match Parameter::time(text, self.zone)? {
             Parameter::Timestamp(time)
-                if self.kind == Type::TIMESTAMP && shown(time).is_some_and(|it| Some(it) != parse_time(text, None)) =>
+                if self.kind == Type::TIMESTAMP && shown(time).is_some_and(|it| Some(it) != written()) =>
             {
                 Parameter::FineTime(text.into())
             }

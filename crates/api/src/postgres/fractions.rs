@@ -47,6 +47,11 @@ pub fn read_quantity(bytes: Option<&[u8]>, long: Option<Type>, is_binary: bool) 
     })
 }
 
+/// Whether this text is a number as JSON writes one, so not a code such as `007`.
+pub fn is_json_number(text: &[u8]) -> bool {
+    text == text.trim_ascii() && serde_json::from_slice::<f64>(text).is_ok()
+}
+
 fn has_fraction(number: &Parameter) -> bool {
     matches!(number, Parameter::Decimal(_) | Parameter::Value(Value::Double(_)))
 }

@@ -48,6 +48,10 @@ pub struct Statement {
     pub are_types_told: bool,
     /// The places of the longs that the client was told to send as `numeric`. See [`super::fractions`].
     pub quantities: BTreeSet<usize>,
+    /// See [`baton_sql::Places::beside_json`].
+    pub beside_json: BTreeSet<usize>,
+    /// See [`baton_sql::Places::clocks`].
+    pub clocks: BTreeSet<usize>,
     /// The result's columns as the statement was described to the client. Every later result must match them.
     pub promised: Option<SchemaRef>,
     /// The columns as one of its portals was last described. Drivers read the later portals by those too, so a result
@@ -72,6 +76,8 @@ impl Statement {
             inference: None,
             are_types_told: false,
             quantities: BTreeSet::new(),
+            beside_json: BTreeSet::new(),
+            clocks: BTreeSet::new(),
             promised: None,
             last_described: Arc::default(),
             bytes,
@@ -88,6 +94,13 @@ impl Statement {
 
     pub fn held_bytes(&self) -> usize {
         self._held.bytes()
+    }
+
+    /// Notes the parameters that are not read by their types alone.
+    pub fn note(&mut self, quantities: BTreeSet<usize>, places: baton_sql::Places) {
+        self.quantities.extend(quantities);
+        self.beside_json.extend(places.beside_json);
+        self.clocks.extend(places.clocks);
     }
 
     pub fn told(self) -> Self {

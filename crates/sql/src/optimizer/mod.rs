@@ -88,7 +88,7 @@ impl LogicalOptimizer {
     }
 
     pub fn optimize(&self, plan: LogicalPlan, attempt: Attempt, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
-        inexact::while_pinned(plan, attempt == Attempt::Shortcuts, |plan| self.apply_rules(plan, attempt, config))
+        inexact::while_pinned(plan, attempt != Attempt::PerOuterRow, |plan| self.apply_rules(plan, attempt, config))
     }
 
     fn apply_rules(&self, plan: LogicalPlan, attempt: Attempt, config: &dyn OptimizerConfig) -> Result<LogicalPlan> {
@@ -240,6 +240,9 @@ fn push_down_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
 }
 
 fn push_down_guarded_filter(plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    if let Some(stopped) = inexact::stop_at_fence(&plan)? {
+        return Ok(stopped);
+    }
     guards::stop_above_subquery(&plan, config)?.map_or_else(|| push_down_filter(plan, config), Ok)
 }
 

@@ -71,9 +71,10 @@ use std::{collections::BTreeSet, sync::Arc};
 pub enum Attempt {
     /// It may add up the aggregates of finer groups, of which one can overflow, or compute an expression before its [`guards`].
     Shortcuts,
-    /// It does none of that, but still computes a correlated subquery's aggregates and windows for rows that no outer row asks for.
+    /// It does none of that, but still computes a correlated subquery's aggregates and windows for rows that no outer row asks for,
+    /// and the totals of a `WITH` query for groups that none of its uses wants.
     Guarded,
-    /// It computes those for each outer row, from that row's partners alone.
+    /// It computes those for each outer row, from that row's partners alone, and only the groups that each use wants.
     PerOuterRow,
 }
 
@@ -220,7 +221,7 @@ impl Planner {
         // Whether such a function exists depends on the user, and a cached plan serves all users.
         let mut calls_kept = false;
         bounds::for_each_term(&resolved.logical, |term| calls_kept |= Kept::of(term).is_some())?;
-        if calls_kept || (shape.zone.is_some() && typing::local_times::meet_placeholders(&resolved.logical)?) {
+        if calls_kept || typing::local_times::meet_placeholders(&resolved.logical, shape.zone.is_none())? {
             return Ok(None);
         }
         let _open_times = pushdown::OpenTimesGuard::new();
@@ -252,6 +253,11 @@ impl Planner {
         let long_quantities: BTreeSet<_> =
             (0..count).filter(|place| parameters[*place] == Some(Type::INT8)).filter(is_quantity).collect();
         let beside_sums = long_quantities.iter().copied().filter(|place| inferred[*place].is_beside_sum).collect();
+        let is_open_text =
+            |place: &usize| known(*place).is_none() && parameters[*place].is_none_or(|it| it == Type::TEXT);
+        let beside_json = (0..count).filter(|place| inferred[*place].is_beside_json).filter(is_open_text).collect();
+        let is_open_clock = |place: &usize| known(*place).is_none() && parameters[*place] == Some(Type::TIMESTAMP);
+        let clocks = (0..count).filter(|place| inferred[*place].is_beside_local_time).filter(is_open_clock).collect();
         // No slot has the type of an interval. The caller writes it into the text, and describes that.
         let slot = |kind: &Option<Type>| match *kind {
             None | Some(Type::INTERVAL) => Argument::Slot(None),
@@ -271,7 +277,7 @@ impl Planner {
             schema,
             parameters,
             long_quantities,
-            places: crate::Places { beside_sums, intervals },
+            places: crate::Places { beside_sums, beside_json, clocks, intervals },
             reads: resolved.named,
         })
     }
@@ -534,7 +540,7 @@ impl Planner {
             (logical, None)
         };
         let (may_take_shortcuts, per_outer_row) = (attempt == Attempt::Shortcuts, attempt == Attempt::PerOuterRow);
-        let mut is_correlated = false;
+        let (mut is_correlated, mut has_fence) = (false, false);
         let (logical, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
             Some(logical) => (logical, false),
             None => {
@@ -548,7 +554,7 @@ impl Planner {
                 };
                 let logical =
                     self.optimizer.optimize(with_guards(logical, per_outer_row)?, attempt, &self.context())?;
-                let has_fence = inexact::has_fence(&logical)?;
+                has_fence = inexact::has_fence(&logical)?;
                 if !views.is_empty() {
                     views::columns::require_present(&logical)?;
                 }
@@ -570,7 +576,7 @@ impl Planner {
         };
         let next_attempt = match takes_shortcuts && may_take_shortcuts {
             true => Some(Attempt::Guarded),
-            false => (is_correlated && !per_outer_row).then_some(Attempt::PerOuterRow),
+            false => ((is_correlated || has_fence) && !per_outer_row).then_some(Attempt::PerOuterRow),
         };
         let sources = sources(&logical)?;
         let key_filters = match (query.join_rewrites, may_take_shortcuts) {

@@ -65,14 +65,15 @@ fn refuse_tuples(term: &Expr, converter: Converter) -> Result<TreeNodeRecursion>
 
 fn by_clock(mut term: Expr, calendar: Calendar, converter: Converter) -> Transformed<Expr> {
     use Operator::*;
-    let operands = match &mut term {
+    let mut operands = match &mut term {
         Expr::BinaryExpr(BinaryExpr { left, op: Eq | LtEq | GtEq | IsDistinctFrom | IsNotDistinctFrom, right }) => {
             vec![&mut **left, right]
         }
         Expr::InList(InList { expr, list, .. }) => list.iter_mut().chain([&mut **expr]).collect(),
         _ => Vec::new(),
     };
-    let changed = calendar.compare_by_clock(operands, converter.schema);
+    let changed = super::local_times::drop_offsets(&mut operands, converter.schema)
+        | calendar.compare_by_clock(operands, converter.schema);
     Transformed::new_transformed(term, changed)
 }
 

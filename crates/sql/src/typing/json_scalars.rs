@@ -1,15 +1,25 @@
 //! Compares two results of `JSON_VALUE` that name no type: as numbers where both are numbers, and otherwise as strings.
 
-use super::{pass::Scope, strings::call, subtypes::Subtype};
+use super::{
+    pass::Scope,
+    strings::{call, either},
+    subtypes::Subtype,
+};
 use crate::{
+    error::spend,
     functions::json::{SCALAR_EQUALITY_KEY, SCALAR_OF_SORT_KEY, SCALAR_SORT_KEY},
     pushdown::{corrects_unusual_values, has_functions_of_0_4_1},
 };
 use datafusion::{
+    common::{
+        ScalarValue,
+        tree_node::{TreeNode, TreeNodeRecursion},
+    },
     error::Result,
     logical_expr::{
         Between, BinaryExpr, Case, Expr, LogicalPlan, Operator, Projection, Subquery,
         expr::{InSubquery, SetComparison},
+        lit,
     },
 };
 use std::{mem, sync::Arc};
@@ -48,6 +58,13 @@ pub fn compare(mut term: Expr, scope: Scope) -> Result<Expr> {
             it.args.iter_mut().for_each(|value| *value = call(SCALAR_SORT_KEY, mem::take(value)));
             return Ok(call(SCALAR_OF_SORT_KEY, term));
         }
+        Expr::ScalarFunction(it) if it.name() == "nullif" && it.args.iter().all(is_json) => {
+            let ([value, other], Some(key)) = (&mut it.args[..], key_for(Operator::Eq)) else { return Ok(term) };
+            // The value is written twice, so a nest of these doubles with each level.
+            value.apply(|_| spend(size_of::<Expr>()).map(|()| TreeNodeRecursion::Continue))?;
+            let is_equal = key(value.clone()).eq(key(mem::take(other)));
+            return Ok(either(is_equal, lit(ScalarValue::Utf8(None)), Some(mem::take(value))));
+        }
         _ => return Ok(term),
     };
     let subquery = subquery.filter(|it| scope.selected_by(it).subtype == Subtype::JsonScalar);
@@ -59,6 +76,18 @@ pub fn compare(mut term: Expr, scope: Scope) -> Result<Expr> {
         subquery.map_or(Ok(()), |it| select_keys(it, key))?;
     }
     Ok(term)
+}
+
+/// [`compare`], for the keys that `USING`, `NATURAL`, `INTERSECT` and `EXCEPT` give a join.
+pub fn compare_join_keys(mut node: LogicalPlan, scope: Scope) -> LogicalPlan {
+    if let (LogicalPlan::Join(join), Some(key)) = (&mut node, key_for(Operator::Eq)) {
+        // The two sides of a set operation may have the same names.
+        let is_json = |value: &Expr, side: usize| scope.of_input(side).subtype(value) == Subtype::JsonScalar;
+        for (left, right) in join.on.iter_mut().filter(|(left, right)| is_json(left, 0) && is_json(right, 1)) {
+            (*left, *right) = (key(mem::take(left)), key(mem::take(right)));
+        }
+    }
+    node
 }
 
 fn select_keys(subquery: &mut Subquery, key: fn(Expr) -> Expr) -> Result<()> {

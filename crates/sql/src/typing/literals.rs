@@ -12,6 +12,7 @@ use crate::{
     error::invalid,
     functions::conversion::{DIGITS_TO_WHOLE, number},
     parse::bounds,
+    pushdown::corrects_unusual_values,
     typing::nested::calls::MAKE_ARRAY,
 };
 use datafusion::{
@@ -32,16 +33,24 @@ pub fn spells_number(expr: &Expr) -> bool {
     spelled(expr).and_then(number).is_some()
 }
 
-/// Reads a literal for arithmetic with a long. Only in Druid does it lose its fraction there.
-pub fn keep_fraction(value: Operand) -> Operand {
+/// Reads a literal, or a choice among literals, for arithmetic with a long. Only in Druid does it lose its fraction there.
+pub fn keep_fraction(value: Operand, schema: &DFSchema) -> Operand {
     match (&value.expr, spelled(&value.expr).and_then(number)) {
         (_, Some(double)) if double.fract() != 0.0 => Operand { expr: lit(double), kind: Double },
         // If it has a fraction, the cached plan cannot be bound to it.
         (Expr::Placeholder(_), _) if value.kind == Text => {
             Operand { expr: call(DIGITS_TO_WHOLE, value.expr), kind: Long }
         }
+        (_, None) if value.kind == Text && has_quoted_fraction(&value.expr, Scope::of_schema(schema)) => {
+            Operand { expr: cast(value.expr, Double.arrow()), kind: Double }
+        }
         _ => value,
     }
+}
+
+/// Whether a string is one of several numbers in quotes, of which some are not written as longs.
+fn has_quoted_fraction(text: &Expr, scope: Scope) -> bool {
+    scope.subtype(text) == Subtype::QuotedDouble && corrects_unusual_values()
 }
 
 /// Whether values that must have one type mix numbers with strings, all of which are numbers in quotes.

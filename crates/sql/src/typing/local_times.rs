@@ -12,10 +12,11 @@ use crate::{
     error::invalid,
     functions::{
         NAMED, Scalar,
-        time::{COMPARED_CLOCK, FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, ROUND_DOWN, TO_CHAR},
+        time::{COMPARED_CLOCK, FROM_LOCAL_TIME, LOCAL_TIME, LOCAL_TO_CHAR, ROUND_DOWN, TO_CHAR, WITHOUT_OFFSET},
     },
+    pushdown::corrects_unusual_values,
 };
-use baton_types::scan::Call;
+use baton_types::{scan::Call, time_text::without_offset};
 use datafusion::{
     common::{
         DFSchema,
@@ -32,8 +33,8 @@ use datafusion::{
 use std::mem;
 
 /// Whether one condition or value has both a local time and a placeholder. A placeholder's time is an instant, which does not tell
-/// how it was written.
-pub fn meet_placeholders(plan: &LogicalPlan) -> Result<bool> {
+/// how it was written. In UTC that matters only for a string, which may have an offset.
+pub fn meet_placeholders(plan: &LogicalPlan, is_utc: bool) -> Result<bool> {
     let found = plan.apply_with_subqueries(|node| {
         let schema = merge_schema(&node.inputs());
         let is_local = |term: &Expr| match term {
@@ -45,9 +46,10 @@ pub fn meet_placeholders(plan: &LogicalPlan) -> Result<bool> {
             }
             _ => converts_to(term, Local),
         };
+        let is_open = |it: &Expr| matches!(it, Expr::Placeholder(_)) && (!is_utc || Type::of_expr(it, &schema) == Text);
         node.apply_expressions(|expr| {
             for part in split_conjunction(expr) {
-                if part.exists(|it| Ok(matches!(it, Expr::Placeholder(_))))? && part.exists(|it| Ok(is_local(it)))? {
+                if part.exists(|it| Ok(is_open(it)))? && part.exists(|it| Ok(is_local(it)))? {
                     return Ok(TreeNodeRecursion::Stop);
                 }
             }
@@ -78,6 +80,24 @@ fn has_shifted_date(time: &Expr, schema: &DFSchema) -> Result<bool> {
         })
     })?;
     Ok(found == TreeNodeRecursion::Stop)
+}
+
+/// A string beside a local time is read by the same clock, as in PostgreSQL, whatever its offset. Returns whether any may have had one.
+pub(super) fn drop_offsets(operands: &mut [&mut Expr], schema: &DFSchema) -> bool {
+    let has = |kind| operands.iter().any(|it| Type::of_expr(it, schema) == kind);
+    if !has(Local) || has(Time) || !corrects_unusual_values() {
+        return false;
+    }
+    let mut has_changed = false;
+    for text in operands.iter_mut().filter(|it| Type::of_expr(it, schema) == Text) {
+        **text = match spelled(text).map(without_offset) {
+            Some(Some(clock)) => lit(clock),
+            None if !matches!(text, Expr::Placeholder(_)) => Calendar::UTC.call(WITHOUT_OFFSET, vec![mem::take(text)]),
+            _ => continue,
+        };
+        has_changed = true;
+    }
+    has_changed
 }
 
 impl Calendar {
@@ -138,7 +158,8 @@ impl Calendar {
 
     /// Makes local times of the operands of a comparison, if one is a local time and none is an instant. As instants, an hour that
     /// the query's zone skips would equal the next. Returns whether it did.
-    pub(super) fn compare_by_clock(self, operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    pub(super) fn compare_by_clock(self, mut operands: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+        drop_offsets(&mut operands, schema);
         if self.zone.is_none() || !operands.iter().any(|it| Type::of_expr(it, schema) == Local) {
             return false;
         }

@@ -75,7 +75,7 @@ impl ExprPlanner for Calendar {
         }
         let (mut left, mut right) = (Operand::new(raw.left, schema), Operand::new(raw.right, schema));
         if op.is_numerical_operators() && !self.is_druids && [left.kind, right.kind].contains(&Long) {
-            (left, right) = (keep_fraction(left), keep_fraction(right));
+            (left, right) = (keep_fraction(left, schema), keep_fraction(right, schema));
         }
         let kinds = [left.kind, right.kind];
         if !op.is_numerical_operators()

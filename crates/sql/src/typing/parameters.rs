@@ -8,9 +8,10 @@
 
 use super::{
     Type, element_of, is_spelled_out,
-    nested::calls::{HAS_ALL, OVERLAPS},
+    nested::calls::{HAS_ALL, MAKE_ARRAY, OVERLAPS},
     pass::{self, Scope},
-    shown_kind, subtypes,
+    shown_kind,
+    subtypes::{self, Subtype, number_of},
     values::nearest_kind,
 };
 use crate::{
@@ -28,11 +29,11 @@ use datafusion::{
     error::Result,
     logical_expr::{
         BinaryExpr, Expr, ExprSchemable, LogicalPlan,
-        Operator::{Minus, Modulo, Plus},
+        Operator::{Gt, GtEq, Lt, LtEq, Minus, Modulo, Plus},
         expr::{InSubquery, SetComparison},
     },
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 /// What a plan tells of a parameter.
 #[derive(Clone, Copy, Default)]
@@ -41,6 +42,9 @@ pub struct Inferred {
     /// Whether it is added to a sum or stands in for one, where PostgreSQL would take a `numeric`, is a result of a `CASE`, or has
     /// its type from afar.
     pub is_beside_sum: bool,
+    /// Whether it is ordered against a `JSON_VALUE`, which may be a number or a string.
+    pub is_beside_json: bool,
+    pub is_beside_local_time: bool,
 }
 
 /// What is inferred for each of a plan's `count` parameters.
@@ -64,7 +68,8 @@ pub fn infer(plan: &LogicalPlan, count: usize) -> Result<Vec<Inferred>> {
         }
     };
     let ids = (1..=count).map(|number| format!("${number}"));
-    let inferred = ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id) });
+    let inferred =
+        ids.map(|id| Inferred { kind: kind(&id), is_beside_sum: beside_sums.contains(&id), ..Inferred::default() });
     Ok(distant.complete(inferred.collect()))
 }
 
@@ -74,6 +79,8 @@ struct Distant {
     /// The parameters that must have the same type as each one.
     peers: BTreeMap<u32, Vec<u32>>,
     met: BTreeMap<u32, PostgresType>,
+    beside_json: BTreeSet<u32>,
+    beside_local_times: BTreeSet<u32>,
 }
 
 impl Distant {
@@ -84,18 +91,29 @@ impl Distant {
         }
     }
 
+    /// Passes what is known of some parameters on to their peers. The later entries come first.
+    fn spread<T: Copy>(&self, mut open: Vec<(u32, T)>) -> BTreeMap<u32, T> {
+        let mut found = BTreeMap::new();
+        while let Some((number, known)) = open.pop() {
+            if let Entry::Vacant(entry) = found.entry(number) {
+                entry.insert(known);
+                open.extend(self.peers.get(&number).into_iter().flatten().map(|peer| (*peer, known)));
+            }
+        }
+        found
+    }
+
     /// Fills in the types that the parameters' own uses have left open.
     fn complete(self, mut inferred: Vec<Inferred>) -> Vec<Inferred> {
         let own = (1..).zip(&inferred).filter_map(|(number, it)| Some((number, it.kind?)));
-        let (mut open, mut seen): (Vec<_>, _) = (self.met.into_iter().chain(own).collect(), BTreeSet::new());
-        while let Some((number, kind)) = open.pop() {
-            let Some(parameter) = inferred.get_mut(number as usize - 1).filter(|_| seen.insert(number)) else {
-                continue;
-            };
-            if parameter.kind.is_none() {
-                *parameter = Inferred { kind: Some(kind), is_beside_sum: true };
+        let kinds = self.spread(self.met.clone().into_iter().chain(own).collect());
+        let beside_json = self.spread(self.beside_json.iter().map(|number| (*number, ())).collect());
+        for (number, parameter) in (1..).zip(&mut inferred) {
+            parameter.is_beside_local_time = self.beside_local_times.contains(&number);
+            parameter.is_beside_json = beside_json.contains_key(&number);
+            if let (None, Some(kind)) = (parameter.kind, kinds.get(&number)) {
+                (parameter.kind, parameter.is_beside_sum) = (Some(*kind), true);
             }
-            open.extend(self.peers.get(&number).into_iter().flatten().map(|peer| (*peer, kind)));
         }
         inferred
     }
@@ -165,10 +183,11 @@ pub fn quantities(plan: &LogicalPlan) -> Result<BTreeSet<String>> {
     Ok(ids)
 }
 
-/// The expression itself, or what it chooses among.
+/// The expression itself, or what it chooses among. An array's elements do not have its type.
 fn possible_values(expr: &Expr) -> Vec<&Expr> {
     let choices = subtypes::choices(expr);
-    if choices.is_empty() { vec![expr] } else { choices.into_iter().flat_map(possible_values).collect() }
+    let is_array = matches!(expr, Expr::ScalarFunction(call) if call.name() == MAKE_ARRAY);
+    if choices.is_empty() || is_array { vec![expr] } else { choices.into_iter().flat_map(possible_values).collect() }
 }
 
 /// The type that values of these types all become, unless it is an interval.
@@ -222,6 +241,14 @@ impl Inference<'_> {
             Expr::Case(it) => it.expr.iter().chain(it.when_then_expr.iter().map(|it| &it.0)).map(|it| &**it).collect(),
             _ => Vec::new(),
         });
+        match term {
+            Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right }) => self.order(&[left, right]),
+            Expr::Between(it) => self.order(&[&it.expr, &it.low, &it.high]),
+            Expr::SetComparison(SetComparison { expr, op: Lt | LtEq | Gt | GtEq, subquery, .. }) => {
+                self.order(&[expr, &Expr::ScalarSubquery(subquery.clone())])
+            }
+            _ => {}
+        }
         match term {
             Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Date => {
                 self.note(&it.expr, Some(PostgresType::DATE))
@@ -280,8 +307,12 @@ impl Inference<'_> {
 
     /// `takes` gives the type of each argument that is not listed here.
     fn visit_call(&mut self, name: &str, arguments: &[Expr], takes: impl Fn(usize) -> Option<ColumnType>) {
-        let schema = self.scope.schema;
-        let beside = || arguments.iter().filter_map(|it| it.get_type(schema).ok()).find(|it| !it.is_null());
+        let scope = self.scope;
+        let typed = || arguments.iter().filter(|it| scope.open_parameter(it).is_none());
+        let beside = || typed().filter_map(|it| it.get_type(scope.schema).ok()).find(|it| !it.is_null());
+        if name == "array_concat" {
+            self.meet(&Vec::from_iter(arguments.iter().filter(|it| !matches!(it, Expr::Placeholder(_)))));
+        }
         for (place, argument) in arguments.iter().enumerate() {
             if !matches!(argument, Expr::Placeholder(_)) && self.scope.open_parameter(argument).is_none() {
                 continue;
@@ -298,7 +329,7 @@ impl Inference<'_> {
                     beside().map(|it| shown_kind(&it))
                 }
                 ("any_equals" | "scalar_in_array" | "array_prepend", 0)
-                | ("array_offset_of" | "array_ordinal_of", 1) => {
+                | ("array_append" | "array_offset_of" | "array_ordinal_of", 1) => {
                     beside().and_then(|it| element_of(&it).map(shown_kind))
                 }
                 _ => takes(place),
@@ -317,6 +348,21 @@ impl Inference<'_> {
     fn use_as(&mut self, value: &Expr, kind: ColumnType) {
         if let Some(number) = self.scope.open_parameter(value).filter(|_| !postgres_type(kind).is_array()) {
             self.distant.met.entry(number).or_insert(postgres_type(kind));
+        }
+    }
+
+    /// Notes that these values are ordered against each other.
+    fn order(&mut self, values: &[&Expr]) {
+        let scope = self.scope;
+        let is_json = |it: &&Expr| match it {
+            Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least") => {
+                call.args.iter().any(|it| scope.subtype(it) == Subtype::JsonScalar)
+            }
+            _ => scope.subtype(it) == Subtype::JsonScalar,
+        };
+        if values.iter().any(is_json) {
+            let values = values.iter().filter(|it| !is_json(it)).copied().flat_map(possible_values);
+            self.distant.beside_json.extend(values.filter_map(|it| number_of(it).or_else(|| scope.open_parameter(it))));
         }
     }
 
@@ -376,6 +422,9 @@ impl Inference<'_> {
                 .all(|it| kind(it) == Type::Local || self.scope.is_from_date(it))
                 .then_some(PostgresType::TIMESTAMP),
         };
+        if typed().any(|it| kind(it) == Type::Local) {
+            self.distant.beside_local_times.extend(values.iter().copied().filter_map(number_of));
+        }
         for value in values {
             self.note(value, finer);
             if let (Expr::Placeholder(placeholder), Some(PostgresType::INT8)) = (value, finer) {

@@ -53,6 +53,11 @@ impl<'a> Scope<'a> {
         Self { schema, inputs: &[], outer: &[], subqueries: &[] }
     }
 
+    /// The part of this scope that one of the node's inputs gives.
+    pub fn of_input(self, place: usize) -> Self {
+        Self { schema: &self.inputs[place].schema, inputs: &self.inputs[place..=place], ..self }
+    }
+
     /// What is known of `expr`, if it is a column or a subquery's value.
     pub fn look_up(self, expr: &Expr) -> Option<Facts> {
         Some(match expr {
@@ -147,6 +152,7 @@ pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
         let guard = |term| Ok(Transformed::yes(whole_numbers::guard_term(term, scope, shows_totals)));
         let read = |term| Ok(Transformed::yes(read_json_scalar(term, scope)));
         let node = whole_numbers::guard_union(node, scope);
+        let node = if dialect.is_druids { node } else { json_scalars::compare_join_keys(node, scope) };
         let compare = |term| match dialect.is_druids {
             true => Ok(Transformed::no(term)),
             false => json_scalars::compare(term, scope).map(Transformed::yes),

@@ -166,9 +166,7 @@ impl Scope<'_> {
         };
         let chosen = choices(expr);
         match expr {
-            Expr::Placeholder(it) if it.field.as_ref().is_none_or(|it| it.data_type().is_null()) => {
-                it.id.strip_prefix('$')?.parse().ok()
-            }
+            Expr::Placeholder(it) if it.field.as_ref().is_none_or(|it| it.data_type().is_null()) => number_of(expr),
             Expr::Alias(it) => self.open_parameter(&it.expr),
             _ if !chosen.is_empty() => {
                 let mut found = None;
@@ -294,6 +292,12 @@ impl Scope<'_> {
             _ => subtype,
         }
     }
+}
+
+/// The number of a parameter, counted from 1.
+pub fn number_of(parameter: &Expr) -> Option<u32> {
+    let Expr::Placeholder(it) = parameter else { return None };
+    it.id.strip_prefix('$')?.parse().ok()
 }
 
 pub fn is_json_value(expr: &Expr) -> bool {

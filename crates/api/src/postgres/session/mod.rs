@@ -18,6 +18,7 @@ use crate::{ApiError, Code, buffer::off_network_thread};
 use arrow_schema::SchemaRef;
 use baton_pg_catalog::Type;
 use baton_sql::{Description, Rows};
+use baton_types::time_text::without_offset;
 use baton_types::{Value, in_flight};
 use futures::future::OptionFuture;
 use pgwire::messages::{
@@ -387,27 +388,31 @@ impl Session {
         if let Some(inference) = statement.inference.take_if(|_| may_change) {
             statement.types.clone_from(&inference.declared);
             statement.quantities.clear();
+            statement.beside_json.clear();
+            statement.clocks.clear();
         }
+        let mut noted = (Default::default(), Default::default());
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
             (_, Some(sql)) => {
-                let Description { mut schema, parameters, long_quantities, .. } =
+                let Description { mut schema, parameters, long_quantities, places, .. } =
                     self.runner.describe(&sql, &statement.types).await?;
                 if let Some(widened) = self.last_fractions.widen(&sql, &parameters)
                     && let Ok(description) = self.runner.describe(&sql, &widened).await
                 {
                     schema = description.schema;
                 }
-                statement.quantities.extend(long_quantities);
+                noted = (long_quantities, places);
                 (parameters, Some(schema))
             }
             (Command::Declare { query, .. } | Command::Copy(query, _) | Command::Change(_, Some(query)), _) => {
                 let description = self.runner.describe(query, &statement.types).await?;
-                statement.quantities.extend(description.long_quantities);
+                noted = (description.long_quantities, description.places);
                 (description.parameters, None)
             }
             (Command::Fetch { cursor, .. }, _) => (Vec::new(), self.cursor(cursor)?.schema().cloned()),
             _ => (statement.types.iter().map(|it| it.or(Some(Type::TEXT))).collect(), None),
         };
+        statement.note(noted.0, noted.1);
         if statement.inference.is_none() && statement.command.sql().is_some() && types != statement.types {
             let inference = Inference { declared: statement.types.clone(), definitions: definitions.into() };
             statement.inference = Some(Arc::new(inference));
@@ -457,6 +462,15 @@ impl Session {
         };
         let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| {
             let is_binary = values::is_binary(&bind.parameter_format_codes, place);
+            if statement.beside_json.contains(&place) && bytes.as_deref().is_some_and(fractions::is_json_number) {
+                return fractions::read_quantity(bytes.as_deref(), Some(Type::INT8), false);
+            }
+            if statement.clocks.contains(&place)
+                && !is_binary
+                && let Some(clock) = bytes.as_deref().and_then(|it| without_offset(str::from_utf8(it).ok()?))
+            {
+                return Argument::read(Some(clock.as_bytes()), Type::TIMESTAMP, false, zone);
+            }
             if statement.quantities.contains(&place) {
                 return fractions::read_quantity(bytes.as_deref(), statement.types[place], is_binary);
             }

@@ -58,6 +58,10 @@ fn without_costly_conditions(scan: &TableScan) -> (TableScan, f64) {
     (wider, if costly.is_empty() { 1.0 } else { KEPT_BY_FILTER })
 }
 
+fn fits_inline(rows: &RecordBatch, most_rows: u64) -> bool {
+    execute::bytes(rows) as u64 <= MAX_INLINE_BYTES && rows.num_rows() as u64 <= most_rows
+}
+
 fn is_same_scan(left: &Operator, right: &Operator) -> bool {
     matches!((left, right), (Operator::Scan { scan, is_below_joins }, Operator::Scan { scan: other, is_below_joins: too })
         if (scan, is_below_joins) == (other, too))
@@ -67,7 +71,12 @@ impl Driver<'_> {
     /// Has an entry for each node.
     pub(super) async fn survey(&self) -> std::result::Result<Vec<Option<Source>>, Stop> {
         let survey = async |operator: &Operator| match operator {
-            Operator::Scan { scan, is_below_joins } => self.survey_scan(scan, *is_below_joins).await.map(Some),
+            Operator::Scan { scan, is_below_joins } => {
+                let uses = self.outline.nodes.iter().filter(|it| is_same_scan(&it.operator, operator)).count();
+                let is_shared = uses > 1 && scan.is_divisible();
+                let most_inline = if is_shared { FEW_ROWS } else { self.scaled(FEW_ROWS) };
+                self.survey_scan(scan, *is_below_joins, most_inline).await.map(Some)
+            }
             Operator::SystemTable(name) => Ok(Some(self.inline(&self.snapshot.system_table(name).await?, 1.0)?)),
             _ => Ok(None),
         };
@@ -83,16 +92,17 @@ impl Driver<'_> {
         Ok(places.into_iter().map(|place| sources[place].clone()).collect())
     }
 
-    fn fits_inline(&self, rows: &RecordBatch) -> bool {
-        execute::bytes(rows) as u64 <= MAX_INLINE_BYTES && rows.num_rows() as u64 <= self.scaled(FEW_ROWS)
-    }
-
     fn inline(&self, rows: &RecordBatch, share: f64) -> Result<Source> {
         let estimate = Estimate { rows: rows.num_rows() as f64, share };
         Ok(Source { estimate, read_rows: 0, columns: rows.num_columns(), inline: Some(self.stages.inline(rows)?) })
     }
 
-    async fn survey_scan(&self, scan: &TableScan, is_below_joins: bool) -> std::result::Result<Source, Stop> {
+    async fn survey_scan(
+        &self,
+        scan: &TableScan,
+        is_below_joins: bool,
+        most_inline: u64,
+    ) -> std::result::Result<Source, Stop> {
         let may_join_rows = is_below_joins
             && !self.is_costly
             && self.snapshot.table(&scan.table).is_some_and(|table| table.keep.raw.is_none());
@@ -110,7 +120,7 @@ impl Driver<'_> {
         let read_rows = selected.or(all).unwrap_or(0);
         if scan.is_divisible() || read_rows <= self.scaled(MAX_INLINE_ROWS) {
             match self.probes.scan_if_few_groups(scan, self.snapshot).await {
-                Ok(Some(rows)) if self.fits_inline(&rows) => return Ok(self.inline(&rows, share)?),
+                Ok(Some(rows)) if fits_inline(&rows, most_inline) => return Ok(self.inline(&rows, share)?),
                 Ok(_) | Err(QueryError::TooLarge(_)) => {}
                 Err(error) => return Err(error.into()),
             }
