@@ -11,4 +11,4 @@ a remainder is an error. Sums and differences stay longs, since a double would r
 
 **Test.** The script of this name.
 
-**Cost.** A query that relied on the truncation needs `RETURNING BIGINT`. Days that 0.4.0 rolled up keep its meaning.
+**Cost.** A query that relied on the truncation needs `RETURNING BIGINT`. Days that 0.4.0 rolled up give `rows_gone` for it.

@@ -79,6 +79,11 @@ struct Distant {
     /// The parameters that must have the same type as each one.
     peers: BTreeMap<u32, Vec<u32>>,
     met: BTreeMap<u32, PostgresType>,
+    /// Those among which the greatest or the least is chosen.
+    ordered: BTreeSet<u32>,
+    /// Those that are computed with, or join other values. Text that is only compared is converted rightly, for each use by itself.
+    computed: BTreeSet<u32>,
+    used_as_text: BTreeSet<u32>,
     beside_json: BTreeSet<u32>,
     beside_local_times: BTreeSet<u32>,
 }
@@ -103,15 +108,27 @@ impl Distant {
         found
     }
 
+    /// Of two types, a parameter gets the one that loses nothing. Such a long may have a fraction.
+    fn meets(&mut self, number: u32, kind: PostgresType) {
+        let known = self.met.entry(number).or_insert(kind);
+        if kind == PostgresType::INT8 && *known == PostgresType::FLOAT8 || *known == PostgresType::DATE {
+            *known = kind;
+        }
+    }
+
     /// Fills in the types that the parameters' own uses have left open.
     fn complete(self, mut inferred: Vec<Inferred>) -> Vec<Inferred> {
         let own = (1..).zip(&inferred).filter_map(|(number, it)| Some((number, it.kind?)));
         let kinds = self.spread(self.met.clone().into_iter().chain(own).collect());
-        let beside_json = self.spread(self.beside_json.iter().map(|number| (*number, ())).collect());
+        let [beside_json, ordered, computed, used_as_text] =
+            [&self.beside_json, &self.ordered, &self.computed, &self.used_as_text]
+                .map(|numbers| self.spread(numbers.iter().map(|number| (*number, ())).collect()));
+        let needs_type =
+            |it: &u32| ordered.contains_key(it) || computed.contains_key(it) && !used_as_text.contains_key(it);
         for (number, parameter) in (1..).zip(&mut inferred) {
             parameter.is_beside_local_time = self.beside_local_times.contains(&number);
             parameter.is_beside_json = beside_json.contains_key(&number);
-            if let (None, Some(kind)) = (parameter.kind, kinds.get(&number)) {
+            if let (None, Some(kind)) = (parameter.kind, kinds.get(&number).filter(|_| needs_type(&number))) {
                 (parameter.kind, parameter.is_beside_sum) = (Some(*kind), true);
             }
         }
@@ -215,6 +232,7 @@ impl Inference<'_> {
                 let branches = it.inputs.iter().zip(scope.inputs).map(|(branch, columns)| {
                     (columns.facts[place].open_parameter, branch.schema().field(place).data_type().clone())
                 });
+                self.distant.computed.extend(scope.inputs.iter().filter_map(|it| it.facts[place].open_parameter));
                 self.meet_types(branches.collect())
             }),
             LogicalPlan::Limit(it) => {
@@ -225,6 +243,15 @@ impl Inference<'_> {
     }
 
     fn visit(&mut self, term: &Expr) {
+        let name = match term {
+            Expr::ScalarFunction(call) => call.name(),
+            Expr::AggregateFunction(call) => call.func.name(),
+            Expr::WindowFunction(call) => call.fun.name(),
+            _ => "",
+        };
+        if matches!(name, "greatest" | "least" | "min" | "max") {
+            self.distant.ordered.extend(self.scope.open_parameter(term));
+        }
         self.unify(&subtypes::choices(term), true);
         self.take_type_among(&subtypes::choices(term));
         if let Expr::Case(_) = term {
@@ -347,7 +374,8 @@ impl Inference<'_> {
     /// Notes that a value is used as one of this type, if it is taken from parameters without a type.
     fn use_as(&mut self, value: &Expr, kind: ColumnType) {
         if let Some(number) = self.scope.open_parameter(value).filter(|_| !postgres_type(kind).is_array()) {
-            self.distant.met.entry(number).or_insert(postgres_type(kind));
+            self.distant.meets(number, postgres_type(kind));
+            self.distant.computed.insert(number);
         }
     }
 
@@ -381,7 +409,10 @@ impl Inference<'_> {
             // The parameters in an array are its elements.
             let kind = shown_kind(element_of(own).and(element_of(&widest)).unwrap_or(&widest));
             if kind != ColumnType::String {
-                self.distant.met.entry(number).or_insert(postgres_type(kind));
+                self.distant.meets(number, postgres_type(kind));
+                self.distant.computed.extend(element_of(own).map(|_| number));
+            } else {
+                self.distant.used_as_text.insert(number);
             }
         }
     }

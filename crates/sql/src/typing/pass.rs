@@ -9,7 +9,7 @@ use crate::{
     Dialect,
     functions::{self, NAMED, conversion::WHOLE_QUOTIENT},
     parse::bounds,
-    pushdown::corrects_unusual_values,
+    pushdown::has_functions_of_0_4_1,
     typing::nested::typed::read_scalar,
 };
 use baton_types::{
@@ -172,7 +172,7 @@ fn read_json_scalar(mut term: Expr, scope: Scope) -> Expr {
     // This is a column, since any other JSON scalar is divided as a double. What uses the quotient has been planned for a long.
     if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut term
         && (is_json_long(left) || is_json_long(right))
-        && corrects_unusual_values()
+        && has_functions_of_0_4_1()
     {
         return functions::call(WHOLE_QUOTIENT, None, vec![mem::take(left), mem::take(right)]);
     }

@@ -19,7 +19,7 @@ use crate::{
     error::invalid,
     functions::{self, conversion::*},
     optimizer::exact::WIDE_INTEGER,
-    pushdown::corrects_unusual_values,
+    pushdown::has_functions_of_0_4_1,
 };
 use baton_types::Zone;
 use datafusion::{
@@ -154,7 +154,7 @@ impl Converter<'_> {
     /// Whether `text` is a choice of `JSON_VALUE` in a product or a quotient, such as a price. It keeps a fraction, as a bare
     /// `JSON_VALUE` does.
     fn is_json_factor(self, text: &Expr, op: Operator) -> bool {
-        (op == Operator::Multiply || op == Operator::Divide && corrects_unusual_values())
+        (op == Operator::Multiply || op == Operator::Divide && has_functions_of_0_4_1())
             && Scope::of_schema(self.schema).subtype(text) == Subtype::JsonScalar
     }
 

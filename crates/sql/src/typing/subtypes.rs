@@ -162,7 +162,7 @@ impl Scope<'_> {
             let first = arguments.first()?;
             // A bare parameter is the whole array there.
             let has_elements = PASSING_ELEMENTS.contains(&name) && !matches!(first, Expr::Placeholder(_));
-            (has_elements || PICKING.contains(&name)).then(|| self.open_parameter(first))?
+            (has_elements || name == NAMED || PICKING.contains(&name)).then(|| self.open_parameter(first))?
         };
         let chosen = choices(expr);
         match expr {
