@@ -20,4 +20,4 @@ less than one undo period ahead (`gaining_within`). Its first second of gain is 
 **Test.** The script of this name, and `clocks_that_stay_ahead_gain_no_more_than_the_undo_period`.
 
 **Cost.** After outages that add up to more than `--expiry-undo`, deletion stays late until `baton table set-clock`. If clocks were ahead from a table's creation
-and are put right, rows that expired meanwhile stay hidden until an event arrives, the retention is changed, or the start is given up.
+and are put right, rows that expired meanwhile stay hidden until an event arrives, the retention is lengthened, or the start is given up.

@@ -205,7 +205,7 @@ impl Table {
         self.keeping_expired_rows_hidden(self.expiry.after(tick, self.expiry_rules()))
     }
 
-    /// Keeps `visible_from` from moving back over rows that have expired by measured time since the clock's start. If rows
+    /// Keeps `visible_from` from moving back over rows that have expired by the clock's start and measured time. If rows
     /// would come back that were too old at that start already, it may be the start that was wrong, so all come back.
     /// Rows in the wall clock's future do not count for that, since they do not bear it out.
     fn keeping_expired_rows_hidden(&self, next: Expiry) -> Expiry {
@@ -213,7 +213,7 @@ impl Table {
         let (rules, measured) = (self.expiry_rules(), clock.measured_time());
         let held = rules.retained_from(measured.end).min(self.expiry.visible_from);
         let retained_at_start = rules.retained_from(measured.start);
-        let shows_expired_rows = self.may_have_rows_between(next.visible_from.max(retained_at_start), held);
+        let shows_expired_rows = self.may_have_rows_between(next.visible_from, held);
         let is_borne_out = || self.may_have_rows_between(next.visible_from, retained_at_start.min(clock.wall()));
         if shows_expired_rows && !is_borne_out() {
             return Expiry { visible_from: held, ..next };
@@ -281,7 +281,7 @@ impl Table {
         let mut next = self.expiry.clone();
         next.follow(clock, self.expiry_rules());
         next.accepted_when_declared = next.accepted_from;
-        self.set_expiry(next, step)
+        self.set_expiry(self.keeping_expired_rows_hidden(next), step)
     }
 
     /// Updates closing and expiry after the table has been declared anew, in place of `before`. See
