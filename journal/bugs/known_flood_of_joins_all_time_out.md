@@ -13,3 +13,9 @@ would be too low for a large cluster or too high for slow joins.
 **Test.** The script of this name, and the tests in `places.rs`.
 
 **Cost.** A burst that needs over half of its timeout to drain now gets some 429s. Speed not measured.
+
+**Later: a fault in a flood.** With no excuse for any join that was let in, 11 of the simulation's 200 seeds from 2000 failed, each while one node was killed, paused or cut off.
+A burst took all spare places within seconds, and places were added until joins took half of their time, so a lost server made all of them late together.
+Now a tenant's burst gets one spare place, until its joins have run for an eighth of their time. Places are added below an eighth, and halved above a third.
+Then 4 seeds failed. All 200 gave 2% fewer answers (8,484 against 8,643), and a fifth more refusals. The rest stays open, since a broker cannot foresee a fault.
+The test is `a_burst_takes_only_one_spare_place_until_it_proves_slow`.

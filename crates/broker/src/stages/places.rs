@@ -43,9 +43,13 @@ pub(crate) struct Place {
 }
 
 impl State {
-    fn try_start(&mut self, number: u64, tenant: u64) -> bool {
+    fn try_start(&mut self, number: u64, tenant: u64, time: Duration) -> bool {
         let is_first = self.waiting.keys().next() == Some(&number);
-        let may_take_spare = self.waiting.len() == 1 || self.running.values().all(|(other, _)| *other != tenant);
+        // A burst would take all spare places before anything is known of how long its queries take.
+        let is_new = |(other, since): &&(u64, Instant)| *other == tenant && since.elapsed() < time / 8;
+        let is_in_burst = self.running.values().filter(is_new).count() > FIRST_PLACES;
+        let may_take_spare =
+            self.waiting.len() == 1 && !is_in_burst || self.running.values().all(|(other, _)| *other != tenant);
         let places = if may_take_spare { self.limit + SPARE_PLACES } else { self.limit * usize::from(is_first) };
         let starts = self.running.len() < places;
         if starts {
@@ -78,7 +82,7 @@ impl Places {
         let longest_wait = || time.saturating_sub(self.state.lock().usual * TIME_MARGIN).clamp(time / 4, time / 2);
         while arrived.elapsed() <= longest_wait() {
             let freed = self.freed.notified();
-            if self.state.lock().try_start(number, tenant) {
+            if self.state.lock().try_start(number, tenant, time) {
                 self.freed.notify_waiters();
                 return Ok(place);
             }
@@ -89,7 +93,8 @@ impl Places {
 }
 
 impl Drop for Place {
-    /// While all places are taken, a query that took over half of its time halves them, and one that took under a quarter adds one.
+    /// While all places are taken, a query that took over a third of its time halves them, and one that took under an eighth adds one.
+    /// That leaves the running ones time to make a lost server's rows again.
     fn drop(&mut self) {
         let mut state = self.places.state.lock();
         state.waiting.remove(&self.number);
@@ -98,7 +103,7 @@ impl Drop for Place {
             let (took, had) = (since.elapsed(), self.deadline - since);
             state.usual = (state.usual * 3 + took) / 4;
             state.limit =
-                if took > had / 2 { state.limit.div_ceil(2) } else { state.limit + usize::from(took < had / 4) };
+                if took > had / 3 { state.limit.div_ceil(2) } else { state.limit + usize::from(took < had / 8) };
         }
         self.places.freed.notify_waiters();
     }
@@ -152,6 +157,15 @@ mod tests {
             places.enter(1, TIME).await
         };
         assert!(tokio::join!(join_all((0..SPARE_PLACES).map(run)), latecomer).1.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_takes_only_one_spare_place_until_it_proves_slow() {
+        let (places, began, mut running) = (Arc::<Places>::default(), Instant::now(), Vec::new());
+        for nth in 0..FIRST_PLACES + 2 {
+            running.push(places.enter(1, TIME).await.unwrap());
+            assert_eq!(began.elapsed() >= TIME / 8, nth > FIRST_PLACES);
+        }
     }
 
     #[tokio::test(start_paused = true)]
