@@ -45,6 +45,10 @@ kernel's boot time does not outlast the reboot that makes clocks wrong.
 - A backlog is fooled if wrong stamps are the majority for a quarter of `within`, and have become the past when they are read. Nothing tells that from a pause.
 - In a backlog, a late record just after a pause looks like a right one after stamps from the future. After a single stamp, or once late ones have ended the candidate,
   its id may be forgotten early. After a batch from the future, the ids of the next 16 stamps are kept for too long if the fetched records end there.
+- In a backlog, a wrong stamp can be less than 10 s old when it is read. The ids after it are then kept from it on, for up to `within` too long, and a true event may be dropped.
+  A check that allowed only the guide's former 2.5 s failed in 2 of 150 seeds from 53000. Giving up such a stamp once later ones go on 2.5 s below it mended 53112, but not 53004, whose checkpoint
+  ended there. It was taken out, since no rule can tell: one live record, followed by a slow producer's late ones, gives the same stamps at the same time of reading. There the ids must be kept
+  from the live stamp, or repeats count twice.
 - An id from the future is kept until its file expires, which is at least ten seconds beyond `within`.
 - A copy that is itself stamped more than `within` after its original counts, as the guide's rule says.
 - Kafka's records without a stamp go by when they are read, since nothing else is known of them.

@@ -69,24 +69,27 @@ pub fn check_answers<Rows: Iterator<Item = Row>>(
                 has_the_right_rows(model, rows_at(answered.version), asked, answered)?;
                 is_as_fresh_as_it_says(cluster, history, model, asked, answered)?;
             }
-            if let Some(excuse) = excuse_of_flood(asked) {
+            if let Some(excuse) = excuse_of_flood(history, asked, calm) {
                 cluster.world.count(excuse);
                 return Ok(());
             }
             match (cluster.scenario.gentle, asked.at >= calm + RECOVERY) {
                 (_, true) if asked.at >= calm + RECOVERY + VISIBLE_WHEN_HEALTHY => {
-                    is_complete_and_fresh(history, model, asked, VISIBLE_WHEN_HEALTHY)
+                    is_complete_and_fresh(cluster, history, model, asked, VISIBLE_WHEN_HEALTHY)
                 }
-                (true, _) if cluster.scenario.zone_cut => is_complete_and_fresh(history, model, asked, RECOVERY),
-                (true, _) => is_complete_and_fresh(history, model, asked, VISIBLE_ACROSS_A_FAULT),
-                (_, true) => is_complete_and_fresh(history, model, asked, RECOVERY),
+                (true, _) if cluster.scenario.zone_cut => {
+                    is_complete_and_fresh(cluster, history, model, asked, RECOVERY)
+                }
+                (true, _) => is_complete_and_fresh(cluster, history, model, asked, VISIBLE_ACROSS_A_FAULT),
+                (_, true) => is_complete_and_fresh(cluster, history, model, asked, RECOVERY),
                 _ if cluster.scenario.outages == Some(Outages::Alone) => outlasts_the_sequence(model, asked),
                 _ => Ok(()),
             }
         };
         checks().map_err(in_context)?;
     }
-    floods_are_refused(history, calm)
+    floods_are_refused(history, calm)?;
+    if cluster.scenario.gentle { floods_are_refused(history, Duration::ZERO) } else { Ok(()) }
 }
 
 fn counts_every_record(cluster: &Cluster, model: &Model) -> Result<(), Violation> {
@@ -212,24 +215,34 @@ fn has_the_right_rows(
     Err(Violation { checker, what })
 }
 
-fn is_in_flood(asked: &Asked) -> bool {
-    matches!(asked.shape, Shape::Join(Join::InStages { .. })) && asked.joins_beside >= FLOOD
+fn is_in_stages(asked: &Asked) -> bool {
+    matches!(asked.shape, Shape::Join(Join::InStages { .. }))
 }
 
-/// A broker cannot know how long a join will take, so a few that it lets in may be too late.
-fn floods_are_refused(history: &History, calm: Duration) -> Result<(), Violation> {
-    let outcomes = || history.queries.iter().filter(|it| is_in_flood(it) && it.at >= calm).map(|it| &it.outcome);
+fn is_in_flood(asked: &Asked) -> bool {
+    is_in_stages(asked) && asked.joins_beside >= FLOOD
+}
+
+/// A broker cannot foresee a fault, so a few joins that it lets in may be too late, until the cluster has recovered.
+fn floods_are_refused(history: &History, since: Duration) -> Result<(), Violation> {
+    let outcomes = || history.queries.iter().filter(|it| is_in_flood(it) && it.at >= since).map(|it| &it.outcome);
     let late = outcomes().filter(|it| matches!(it, Err(QueryError::Deadline))).count();
     let answered = outcomes().flatten().count();
     ensure!(late <= answered, AVAILABLE, "in a flood, {late} joins were too late, and only {answered} were answered");
     Ok(())
 }
 
-/// Why the query may have failed, if it was part of a flood.
-fn excuse_of_flood(asked: &Asked) -> Option<&'static str> {
+/// Why the query may have failed, if it was part of a flood. It may be refused only for the sake of others that were answered.
+fn excuse_of_flood(history: &History, asked: &Asked, calm: Duration) -> Option<&'static str> {
+    let is_rival = |other: &&Asked| is_in_stages(other) && other.at.abs_diff(asked.at) <= asked.options.timeout;
+    let has_answered_rival = || history.queries.iter().filter(is_rival).any(|other| other.outcome.is_ok());
     match asked.outcome {
-        Err(QueryError::Overloaded(_)) if is_in_flood(asked) => Some("joins refused in a flood"),
-        Err(QueryError::Deadline) if is_in_flood(asked) => Some("joins too late in a flood"),
+        Err(QueryError::Overloaded(_)) if is_in_flood(asked) && has_answered_rival() => {
+            Some("joins refused in a flood")
+        }
+        Err(QueryError::Deadline) if is_in_flood(asked) && asked.at < calm => {
+            Some("joins too late in a flood among faults")
+        }
         _ => None,
     }
 }
@@ -247,7 +260,13 @@ fn outlasts_the_sequence(model: &Model, asked: &Asked) -> Result<(), Violation> 
     Ok(())
 }
 
-fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within: Duration) -> Result<(), Violation> {
+fn is_complete_and_fresh(
+    cluster: &Cluster,
+    history: &History,
+    model: &Model,
+    asked: &Asked,
+    within: Duration,
+) -> Result<(), Violation> {
     if matches!(asked.outcome, Err(QueryError::RowsGone(_))) && !asked.options.allow_partial {
         return Ok(());
     }
@@ -270,9 +289,10 @@ fn is_complete_and_fresh(history: &History, model: &Model, asked: &Asked, within
         ensure!(*at + within > asked.at, FRESH, "it lacks offset {offset} of partition {partition}, logged at {at:?}");
     }
     let alarm = answered.stale.as_ref().filter(|stale| can_wait || stale.lag.is_some() || !has_new_broker);
-    // Nor can any broker know that of a topic's first records, which may be older than the table.
-    let has_unread_start =
-        beyond(history, model, answered.version).any(|(_, index, it)| index == 0 && it.fingerprint != 0);
+    // Nor can any broker know that of a topic's first records, which may be older than the table. Those of an added partition cannot be.
+    let has_unread_start = cluster.scenario.kafka
+        && beyond(history, model, answered.version)
+            .any(|(partition, index, _)| index == 0 && partition.0 < cluster.scenario.partitions);
     let alarm = alarm.filter(|stale| stale.lag.is_some() || !has_unread_start);
     ensure!(alarm.is_none() || seems_within > STALE_AFTER, STALE, "a false alarm: {alarm:?}");
     Ok(())

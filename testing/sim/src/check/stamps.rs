@@ -7,6 +7,10 @@ use baton_types::{Millis, Partition};
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 const WRONG_STAMPS: &str = "a record with a wrong timestamp affects no other";
+/// The guide allows a stamp that is this far ahead of the others to pass for a right one.
+const PLAUSIBLE_LEAD: Millis = 2_500;
+/// And one that is at most this old when it is read, and within the window.
+const PLAUSIBLE_AGE: Millis = 10_000;
 
 #[derive(Default)]
 pub struct Stamps {
@@ -20,7 +24,7 @@ struct Seen {
     last: Millis,
     /// The highest stamp that was not ahead when it was logged.
     newest_right: Millis,
-    /// The highest stamp that was not ahead when it was read. In a backlog, nothing tells it from a right one among late ones.
+    /// The highest stamp that was right, or that the guide allows to pass for that in a backlog.
     newest_plausible: Millis,
     /// A short window may have forgotten this much before it was lengthened.
     may_forget_before: Millis,
@@ -45,7 +49,9 @@ impl Stamps {
             seen.newest_right = seen.newest_right.max(seen.last);
             seen.may_forget_before = seen.may_forget_before.max(seen.last - self.within);
         }
-        if !record.is_stamped_ahead || seen.last <= read_at {
+        let seems_live = read_at - seen.last <= self.within.min(PLAUSIBLE_AGE);
+        let seems_right = seen.last <= read_at && (seems_live || seen.last <= seen.newest_right + PLAUSIBLE_LEAD);
+        if !record.is_stamped_ahead || seems_right {
             seen.newest_plausible = seen.newest_plausible.max(seen.last);
         }
     }

@@ -87,7 +87,7 @@ fn estimates_read_exactly_the_rows_of_their_samples() {
     // Only every third seed rolls up, and only one of those in 16 has a masked leaf of a sample.
     let end = FIRST_SAMPLE_SEED + SAMPLE_SEEDS;
     let rolling_up = (end..end + 2 * SAMPLE_SEEDS).filter(|seed| seed.is_multiple_of(3));
-    assert_promises_hold((FIRST_SAMPLE_SEED..end).chain(rolling_up), &MUST_HAPPEN_TO_SAMPLES, 4);
+    assert_promises_hold((FIRST_SAMPLE_SEED..end).chain(rolling_up), &MUST_HAPPEN_TO_SAMPLES, 7);
 }
 
 #[test]
@@ -128,7 +128,7 @@ fn repeats_are_dropped_across_partitions_while_a_topic_grows() {
     assert_promises_hold(
         REROUTING_SEEDS.start..REROUTING_SEEDS.start + 48,
         &["repeats of other partitions dropped"],
-        50,
+        150,
     );
 }
 
@@ -166,7 +166,7 @@ fn the_promises_hold_when_panels_compare_periods_and_read_ahead() {
         "tenants' answers that shared nothing",
     ];
     for first in [0, FIRST_ROLL_UP_SEED, FIRST_BUSY_SEED + 30_000].map(|it| it + COMPARISON_SEEDS.start) {
-        assert_promises_hold(first..first + 16, &must_happen, 10);
+        assert_promises_hold(first..first + 16, &must_happen, 20);
     }
 }
 
@@ -193,7 +193,7 @@ fn joins_are_right_by_look_ups_and_in_stages() {
         [0, FIRST_ROLL_UP_SEED + DASHBOARD_SEEDS.start, FIRST_BUSY_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED]
             .map(|range| range + JOIN_SEEDS.start)
     {
-        assert_promises_hold(first..first + 24, &must_happen, 5);
+        assert_promises_hold(first..first + 24, &must_happen, 15);
     }
 }
 
