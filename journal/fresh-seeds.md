@@ -20,8 +20,10 @@ Each was replayed there with a log of its requests.
 | 0574506e | 10007: 7,219 of the first 7,300 | 16 |
 | c64c1ed4, just before it was rebased | 20011: 1,415 | 10 |
 | d1c59666 | 30013: 2,675 | 0 |
+| c014e745 | 40009: over 2,000, and stopped before 3,000 | 3 |
 
-The last two had [excuses for lateness](#late-answers-and-events) that have since been taken out, so they count too few failures.
+At c014e745, 5348304 and 3248613 passed a query's deadline, and in 9667208 most joins of a flood were late. None was traced. They pass after the fixes for cold reads and floods, which proves little.
+The second and third had [excuses for lateness](#late-answers-and-events) that have since been taken out, so they count too few failures.
 
 | Seeds | Failure | Verdict |
 |---|---|---|
@@ -40,16 +42,14 @@ The last two had [excuses for lateness](#late-answers-and-events) that have sinc
 
 ## Late answers and events
 
-K49 and K50 stay open: 7 of the 7,219 seeds at 0574506e, all with 24 partitions. Those that were traced made steady progress, but too slowly. A query with 2 s read hundreds of small
+K49 and K50 showed in 7 of the 7,219 seeds at 0574506e, all with 24 partitions. Those that were traced made steady progress, but too slowly. A query with 2 s read hundreds of small
 files, or an ingester needed more than 15 s for a backlog of minutes.
 
-CI's own seeds 8017 and 849901 passed at 45233d44, and fail so at 4b85aed7, where runs with row filters had changed. Both read cold rows of 24 partitions,
-on servers that all have 16 KB for reading from deep storage. In 8017, one took 2.8 s or more for 124 files.
-After 90aa54a9, 849901 passes again, and 849997 misses such a deadline, which was not traced. All three still run, and are marked as expected to fail by a deadline.
-Whether margins in all seeds have made that more frequent was not measured.
+CI's own seeds 8017, 849901 and 849997 missed such deadlines for a while, and were marked as expected to. [Cold reads were then mended](bugs/sim_cold_reads_of_many_files_miss_deadlines.md),
+and the marks are gone. Late events were not worked on.
 
 Two excuses were tried: for a deadline if servers had read for three quarters of the query's time, and for a backlog that shrank five times as fast as it had grown.
-A second reader found that both loosen the former limits, so they were taken out. No change to Baton was tried.
+A second reader found that both loosen the former limits, so they were taken out.
 
 Analysts wait for their answers in two seeds of five. Nothing is a flood there, so those keep the former check.
 
