@@ -163,13 +163,13 @@ fn with_originals(node: LogicalPlan, stored: &Places, names: &AliasGenerator) ->
 
 /// Whether [`original`] can tell which long a value is. If so, adds the columns that it passes on to `read`.
 fn can_follow(value: &Expr, schema: &DFSchema, read: &mut Vec<Column>) -> bool {
-    fn follow(value: &Expr, schema: &DFSchema, read: &mut Vec<Column>) -> bool {
+    fn follow(value: &Expr, read: &mut Vec<Column>) -> bool {
         let choices = subtypes::choices(value);
         match value {
             Expr::Column(column) => read.push(column.clone()),
             Expr::ScalarSubquery(_) => return false,
-            Expr::Alias(it) => return follow(&it.expr, schema, read),
-            _ if !choices.is_empty() => return choices.into_iter().all(|it| follow(it, schema, read)),
+            Expr::Alias(it) => return follow(&it.expr, read),
+            _ if !choices.is_empty() => return choices.into_iter().all(|it| follow(it, read)),
             _ => return subtypes::passed_on_mut(&mut value.clone()).is_empty(),
         }
         true
@@ -179,7 +179,7 @@ fn can_follow(value: &Expr, schema: &DFSchema, read: &mut Vec<Column>) -> bool {
     let can = value.get_type(schema).is_ok_and(|kind| kind.is_floating())
         && !value.is_volatile()
         && !has_subquery(value)
-        && follow(value, schema, &mut own);
+        && follow(value, &mut own);
     read.extend(own.into_iter().filter(|_| can));
     can
 }

@@ -106,6 +106,7 @@ pub(crate) struct Pool {
 }
 
 /// How one attempt at a job ended.
+#[expect(clippy::large_enum_variant, reason = "it is returned once for each task, and never stored")]
 enum Attempt {
     Finished(Result<(Outcome, Option<Rows>), QueryError>),
     OutOfMemory,
