@@ -7,23 +7,9 @@ use tracing::field::display;
 
 /// It comes before the commit, so that no crash leaves a change without its line.
 pub(crate) fn note(base: &Catalog, draft: &Draft) {
-    use TableOp::*;
-    let is_change = |op: &Op| {
-        matches!(
-            op,
-            Op::CreateTable(_)
-                | Op::CreateTableAgain(..)
-                | Op::Relation(_)
-                | Op::Table(
-                    _,
-                    FinishLoad { .. }
-                        | FinishReplay(_)
-                        | Delete { .. }
-                        | Forget { .. }
-                        | Rollback(_)
-                        | UpdateIfUnchanged { .. }
-                )
-        )
+    let is_change = |op: &Op| match op {
+        Op::Table(_, op) => name_of(op).is_some(),
+        op => matches!(op, Op::CreateTable(_) | Op::CreateTableAgain(..) | Op::Relation(_)),
     };
     if !draft.ops().iter().any(is_change) {
         return;
@@ -31,34 +17,40 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
     let (version, mut fences) = (draft.catalog().version, BTreeMap::<TableId, Vec<Offset>>::new());
     note_creations(base, draft.catalog());
     for op in draft.ops() {
-        let mut began = None;
         let Op::Table(id, op) = op else { continue };
         let Some(table) = base.tables.get(id) else { continue };
         let saved = fences.entry(*id).or_insert_with(|| table.fence());
-        let (change, fence, spec) = match op {
-            Checkpoint(checkpoint) => {
+        let (replacement, spec) = match op {
+            TableOp::Checkpoint(checkpoint) => {
                 if let Some(saved) = saved.get_mut(checkpoint.partition.0 as usize) {
                     *saved = checkpoint.offsets.end;
                 }
                 continue;
             }
-            FinishLoad { load, .. } => match table.loads.get(load).filter(|load| load.replace.is_some()) {
-                Some(load) => {
-                    began = Some(display(load.began));
-                    ("replacement", &load.fence, None)
-                }
-                None => ("load", &*saved, None),
-            },
-            FinishReplay(_) => ("replay", &*saved, None),
-            Delete { .. } | Forget { .. } => ("deletion", &*saved, None),
-            Rollback(_) => ("rollback", &*saved, None),
-            UpdateIfUnchanged { spec, .. } if *spec != table.spec => ("update", &*saved, Some(spec)),
-            _ => continue,
+            TableOp::FinishLoad { load, .. } => (table.loads.get(load).filter(|load| load.replace.is_some()), None),
+            TableOp::UpdateIfUnchanged { spec, .. } if *spec == table.spec => continue,
+            TableOp::UpdateIfUnchanged { spec, .. } => (None, Some(spec)),
+            _ => (None, None),
         };
-        let (offsets, file) = (table.describe_fence(fence), spec.map(|spec| display(file_of(spec))));
+        let Some(change) = replacement.map(|_| "replacement").or(name_of(op)) else { continue };
+        let offsets = table.describe_fence(replacement.map_or(saved, |load| &load.fence));
+        let (began, file) = (replacement.map(|load| display(load.began)), spec.map(|spec| display(file_of(spec))));
         let start_offsets = spec.and_then(|spec| new_starts(spec, Some(&table.spec))).map(display);
         tracing::info!(table = %table.spec.name, %change, %version, %offsets, began, start_offsets, file, "changing rows");
     }
+}
+
+/// What the guide calls an op that a restore must repeat. The others happen again by themselves, or stop a partition until they do.
+fn name_of(op: &TableOp) -> Option<&'static str> {
+    Some(match op {
+        TableOp::FinishLoad { .. } => "load",
+        TableOp::FinishReplay(_) => "replay",
+        TableOp::ForgetRejects(_) => "discard",
+        TableOp::Delete { .. } | TableOp::Forget { .. } => "deletion",
+        TableOp::Rollback(_) => "rollback",
+        TableOp::UpdateIfUnchanged { .. } => "update",
+        _ => return None,
+    })
 }
 
 /// A table that a statement makes counts from the moment at which it gets its name.
