@@ -210,6 +210,8 @@ impl Table {
     /// The closing as this clock and the table file have it. If the list has changed, every day without a leaf gets
     /// the new one.
     pub(crate) fn closing_at(&self, clock: Option<PacedClock>, has_new_list: bool, version: Version) -> Closing {
+        // A held table is repeating the changes of an earlier time, at which its days may have been open.
+        let clock = clock.filter(|_| !self.is_held());
         let horizon = clock.map_or(Interval::ALL.from, |clock| raw_from(&self.spec, clock.irreversible_now()));
         let mut next = Closing::clone(&self.closing);
         if horizon == next.closed_before && !has_new_list {

@@ -613,6 +613,10 @@ impl Draft {
         &self.next
     }
 
+    pub fn nonce(&self) -> u64 {
+        self.commit.nonce
+    }
+
     pub fn ops(&self) -> &[Op] {
         &self.commit.ops
     }

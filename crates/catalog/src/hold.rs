@@ -2,7 +2,7 @@
 //! the first time. See docs/guides/catalog.md.
 
 use crate::{Load, Refusal, Table, Tail, commit::require, tombstone::fence_of};
-use baton_types::{Interval, Offset, Partition};
+use baton_types::{Interval, Offset, Partition, Version};
 use std::sync::Arc;
 
 impl Tail {
@@ -17,13 +17,14 @@ impl Table {
         self.tails.first().is_some_and(|tail| tail.held_at.is_some())
     }
 
-    pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>) -> Result<(), Refusal> {
+    pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>, version: Version) -> Result<(), Refusal> {
         let (given, partitions) = (offsets.as_ref().map_or(0, Vec::len), self.tails.len());
         require!(given <= partitions, Invalid, "there are {given} offsets, but the table has {partitions} partitions");
         require!(offsets.is_none() || partitions > 0, Stale, "the table has no partition yet; see `baton status`");
         for (index, tail) in self.tails.iter_mut().map(Arc::make_mut).enumerate() {
             tail.held_at = offsets.as_ref().map(|all| all.get(index).map_or(Offset(0), |it| tail.our_offset(*it)));
         }
+        self.closing = Arc::new(self.closing_at(self.expiry.clock, false, version));
         self.note_heirs_due_at_hold();
         self.restart_readers();
         if self.replacements_begun_at_hold().next().is_some() {

@@ -36,9 +36,9 @@ impl TryFrom<String> for TableIdentity {
 }
 
 impl Table {
-    /// A table from before format 10 has none, unless it has `dedupe`.
-    pub fn identity(&self) -> Option<TableIdentity> {
-        self.id_routing.map(|(key, _)| TableIdentity { id: self.id, secret: key.0 })
+    /// Before format 10, a table without `dedupe` has no secret yet, so any `random` one will do.
+    pub fn identity(&self, random: u64) -> TableIdentity {
+        TableIdentity { id: self.id, secret: self.id_routing.map_or(random, |(key, _)| key.0) }
     }
 }
 

@@ -337,7 +337,7 @@ impl Table {
             TableOp::Seal { partition, epoch, offsets, files } => self.seal(partition, epoch, offsets, files, step),
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
-            TableOp::Hold(offsets) => self.hold(offsets),
+            TableOp::Hold(offsets) => self.hold(offsets, step.version),
             TableOp::Settle { partition, epoch, conventions } => {
                 self.settle_conventions(partition, epoch, conventions, step)
             }

@@ -15,7 +15,7 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         return;
     }
     let (version, mut fences) = (draft.catalog().version, BTreeMap::<TableId, Vec<Offset>>::new());
-    note_creations(base, draft.catalog());
+    note_creations(base, draft);
     for op in draft.ops() {
         let Op::Table(id, op) = op else { continue };
         let Some(table) = base.tables.get(id) else { continue };
@@ -36,7 +36,9 @@ pub(crate) fn note(base: &Catalog, draft: &Draft) {
         let offsets = table.describe_fence(replacement.map_or(saved, |load| &load.fence));
         let (began, file) = (replacement.map(|load| display(load.began)), spec.map(|spec| display(file_of(spec))));
         let start_offsets = spec.and_then(|spec| new_starts(spec, Some(&table.spec))).map(display);
-        tracing::info!(table = %table.spec.name, %change, %version, %offsets, began, start_offsets, file, "changing rows");
+        // The load of a statement ends with the commit that gives its table its name.
+        let name = &draft.catalog().tables.get(id).unwrap_or(table).spec.name;
+        tracing::info!(table = %name, %change, %version, %offsets, began, start_offsets, file, "changing rows");
     }
 }
 
@@ -54,12 +56,13 @@ fn name_of(op: &TableOp) -> Option<&'static str> {
 }
 
 /// A table that a statement makes counts from the moment at which it gets its name.
-fn note_creations(base: &Catalog, next: &Catalog) {
+fn note_creations(base: &Catalog, draft: &Draft) {
+    let next = draft.catalog();
     let has = |catalog: &Catalog, id| catalog.tables.contains_key(&id) && !catalog.is_unfinished(id);
     for table in next.tables.values().filter(|table| !has(base, table.id) && has(next, table.id)) {
-        let (spec, version, identity) = (&table.spec, next.version, table.identity().map(display));
+        let (spec, version, identity) = (&table.spec, next.version, table.identity(draft.nonce()));
         let (start_offsets, file) = (new_starts(spec, None).map(display), file_of(spec));
-        tracing::info!(table = %spec.name, change = %"creation", %version, identity, start_offsets, %file, "changing rows");
+        tracing::info!(table = %spec.name, change = %"creation", %version, %identity, start_offsets, %file, "changing rows");
     }
 }
 

@@ -100,7 +100,8 @@ impl<'a> Forgotten<'a> {
         let Function::ApproxDistinct(Expr::Case(arms, column)) = function else { return Ok(None) };
         let plain = Function::ApproxDistinct(Expr::clone(column));
         // Of a key, the `CASE` is computed like any other.
-        if super::stored_in(section, &plain)?.is_none() {
+        let is_key = section.definition().is_some_and(|summary| summary.keys().contains(column));
+        if is_key || super::stored_in(section, &plain)?.is_none() {
             return Ok(None);
         }
         let bind = |(arm, _): &'a (Filter, Expr)| {

@@ -91,7 +91,13 @@ thread_local!(static CHECKING: Cell<Option<&'static Schema>> = const { Cell::new
 impl Format {
     /// Whether every node that reads this format understands all of `value`. It costs nothing unless an upgrade is under way.
     pub fn check(self, value: &impl Serialize) -> Result<(), NeedsUpgrade> {
-        static PARSED: LazyLock<[Schema; SCHEMAS.len()]> = LazyLock::new(|| SCHEMAS.map(Schema::parse));
+        static PARSED: LazyLock<[Schema; SCHEMAS.len()]> = LazyLock::new(|| {
+            let mut parsed = SCHEMAS.map(Schema::parse);
+            for schema in &mut parsed[usize::from(Format::V0_4.0 - Format::PREVIOUS.0)..] {
+                schema.functions.extend(crate::scan::Claim::CALLS);
+            }
+            parsed
+        });
         if self >= Self::NEWEST {
             return Ok(());
         }

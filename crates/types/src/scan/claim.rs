@@ -17,6 +17,9 @@ pub struct Claim<'a> {
 }
 
 impl Claim<'_> {
+    /// The calls that claims are stored as. They are no functions of SQL.
+    pub(crate) const CALLS: [&'static str; 2] = [CLAIM, ANY];
+
     /// The claim as an expression whose values are of this type.
     pub fn to_expr(self, kind: ColumnType) -> Expr {
         let call = |name: &str, argument| {
