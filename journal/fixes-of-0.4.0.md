@@ -55,7 +55,16 @@ The record of clients' requests under faults (`core_record_under_faults.py`) sho
 The three searches of 2311b43c were thin. That of the clients and loads found four bugs, each seen once, of which two have scripts and two are in the known issues.
 That of the core only took the record above, and that of the operator's tools ran nothing. No independent check has tried 980d50fa or 70e104e0, and their cost to the main job was not timed.
 
+Four searches at c014e745 found 29 bugs: 11 in the restore, nine in queries and loads, eight beside the fixes for keys, and one in roll-ups. One of them checked records of 161,000 answers under 532 faults.
+It covered about 70 promises, but not the loss of power, an old disk of the log, or erased bytes on disks. Three checks of the fixes at ec576274 found 20 more.
+No independent check has tried the fixes after ec576274, nor a32be183. Those of the restore's guide were again mostly steps that a new rule made impossible.
+
 ## Tests that were changed
+
+A second reader went through about 60 changed tests and checkers at 32df4689. No promise had left PROMISES.md. These had become looser, and are strict again: the seeds that were expected to be late,
+the script of large batches' memory, and the generated `LATEST`. The simulation still excuses a wrong stamp that is under 10 s old, which is [an open bug](bugs/keys_recent_wrong_stamp_in_backlog_drops_event.md),
+and a join that times out in a flood during a fault. The reader also found that retention.md excepts clocks that creep ahead, which 0.4.0 did not.
+The checker of `core_record_under_faults` missed a planted mix that the next change hid. It now asks after each change, plants five kinds of mix in every replacement, and checks what is called expired.
 
 A second reader found these as strict as before: the transactions in `clients.py` and `statements.py`, the cases and `lowered.txt`, `reference.rs`, `families.rs`, `turns.rs`,
 `hostile.rs`, `samples.rs`, `lake.rs`, the simulation's tenants, and the scripts of the lost snapshot, the changelog's step and the two listed differences from Druid.
@@ -101,6 +110,9 @@ The last whole run failed in seed 849997 (above) and in three scripts. `known_la
 Before the finish, a join's narrowed scan was refused for a field that is only logged, which
 `sql_upgrade_breaks_views_with_loose_names` caught. Another script wrote to a partition that Kafka's broker did not know yet. After their repair, the nearest checks ran again, and not all.
 In those, `core_new_nodes_need_a_word_for_their_cluster` could not tell once, since its set-up removed a folder that a node had not made yet. That is mended.
+
+CI failed at deb40b94 in `keys_ids_without_timestamps_cannot_be_rebuilt`, under load. A rebuild missed a run of equal stamps, which `keys_rebuild_of_ids_misses_stamps` now shows every time.
+At 994b0147 it failed in `summaries_agree_with_their_rows`, for [a bug that a fix had brought](bugs/core_distinct_of_a_case_fails_on_a_key_of_nulls.md).
 
 ## Not done
 
