@@ -1,10 +1,13 @@
-//! Bounds how many large batches are inflated at once in this process. A turn covers them only once their topic is known
+//! Bounds how many large batches are inflated at once in this process. A turn covers them only once their partition is known
 //! to have some (see `prefetch.rs`). One that finds no slot is fetched again later.
 
 use parking_lot::{Condvar, Mutex};
 use std::{
-    sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
-    time::Duration,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
 };
 
 /// A reader that verifies its log holds one batch while it fetches the next.
@@ -13,6 +16,8 @@ const MIN_SLOTS: usize = 2;
 pub const MEMORY_PER_SLOT: u64 = 128 << 20;
 /// A thread of librdkafka waits this long for a slot. Its connection stands still meanwhile.
 const SLOT_TIMEOUT: Duration = Duration::from_millis(250);
+/// A reader expects large batches for at least this long after it has met one.
+const LINGER: Duration = Duration::from_secs(30);
 
 static SLOTS: AtomicUsize = AtomicUsize::new(MIN_SLOTS);
 static TAKEN: Mutex<usize> = Mutex::new(0);
@@ -29,6 +34,38 @@ pub struct LargeBatches {
     pub were_met: AtomicBool,
     /// How many have found no slot, and are yet to be reported as failed.
     pub postponed: AtomicUsize,
+}
+
+/// Whether one partition has large batches. Only a client that reads nothing else can tell.
+#[derive(Default)]
+pub struct Expectation {
+    /// The reports of the reader's last such client. They outlast it, since it may have failed for want of a slot.
+    reports: Arc<LargeBatches>,
+    last_met: Option<Instant>,
+}
+
+impl Expectation {
+    /// Goes by the `reports` of a new client from now on.
+    pub fn watch(&mut self, reports: Arc<LargeBatches>) {
+        self.take_report(Instant::now());
+        self.reports = reports;
+    }
+
+    pub fn are_expected(&self) -> bool {
+        self.last_met.is_some() || self.reports.were_met.load(Relaxed)
+    }
+
+    /// Says that the reader has had records, or has caught up. Only that ends an expectation, however long it waits for a turn.
+    pub fn note_reading(&mut self, now: Instant) {
+        self.take_report(now);
+        self.last_met.take_if(|met| now.duration_since(*met) >= LINGER);
+    }
+
+    fn take_report(&mut self, now: Instant) {
+        if self.reports.were_met.swap(false, Relaxed) {
+            self.last_met = Some(now);
+        }
+    }
 }
 
 /// The right to hold one large batch.
@@ -57,5 +94,25 @@ impl Drop for Slot {
     fn drop(&mut self) {
         *TAKEN.lock() -= 1;
         FREED.notify_one();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_expectation_outlasts_its_client_and_ends_only_by_reading() {
+        let (mut batches, client) = (Expectation::default(), Arc::<LargeBatches>::default());
+        batches.watch(client.clone());
+        assert!(!batches.are_expected());
+        client.were_met.store(true, Relaxed);
+        assert!(batches.are_expected());
+        batches.watch(Arc::default());
+        let now = Instant::now();
+        batches.note_reading(now);
+        assert!(batches.are_expected());
+        batches.note_reading(now + LINGER);
+        assert!(!batches.are_expected());
     }
 }

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 /// The memory of one turn: a full queue with its bookkeeping, one more reply from Kafka, and the fetch that is made of them.
 const TURN_BYTES: u64 = 16 << 20;
-/// The same in a topic with large batches: one in the queue, and the next.
+/// The same in a partition with large batches: one in the queue, and the next.
 const LARGE_TURN_BYTES: u64 = 2 * MEMORY_PER_SLOT;
 /// While memory is short, a turn ends this long after its consumer has got going. Opening one again usually takes a small share of that.
 const TURN_LENGTH: Duration = Duration::from_secs(2);

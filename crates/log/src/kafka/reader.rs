@@ -13,6 +13,7 @@
 
 use super::{
     cluster::{TIMEOUT, run_blocking},
+    large_batches::Expectation,
     native::{Description, Failure, Item, NO_LEADER},
     prefetch::{Buffers, Prefetch},
     quota::WITHHELD_FOR_GOOD,
@@ -25,7 +26,7 @@ use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
 use baton_types::{Millis, Offset, Offsets, Partition, shaping::Envelope};
 use bytes::Bytes;
 use std::{
-    sync::{Arc, LazyLock, atomic::Ordering::Relaxed},
+    sync::{Arc, LazyLock},
     time::{Duration, Instant},
 };
 use tokio::{
@@ -46,8 +47,6 @@ const IDLE_CHECK_AFTER: Duration = Duration::from_secs(2);
 const IDLE_DESCRIPTION_AGE: Duration = Duration::from_secs(1);
 /// A consumer that nobody has emptied for this long may be filling up.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
-/// A topic's readers expect large batches for this long after one of them has met one.
-const LARGE_BATCH_LINGER: Duration = Duration::from_secs(30);
 /// A fetch of this size says that its consumer has a backlog, or so many events that it soon could.
 const BUSY_BYTES: usize = 512 << 10;
 /// A reader that has waited this long for memory fails the fetch, so that the operator sees why it is not reading.
@@ -115,6 +114,7 @@ pub fn start(
         own_client_until: Instant::now(),
         poll_interval: Duration::ZERO,
         prefetch: Prefetch::new(buffers),
+        large_batches: Expectation::default(),
         last_bytes: 0,
         last_arrival: Instant::now(),
         loss: None,
@@ -148,6 +148,7 @@ struct ReaderTask {
     /// The poll interval of the next fetch. It is zero while more records are waiting.
     poll_interval: Duration,
     prefetch: Prefetch,
+    large_batches: Expectation,
     /// The bytes of the last fetch. The next is likely to have as many, and is not copied as it grows to that.
     last_bytes: usize,
     /// When records were last collected.
@@ -250,7 +251,7 @@ impl ReaderTask {
         if let Some(loss) = &self.loss {
             return Err(loss.clone());
         }
-        if self.prefetch.resize_turns(self.expects_large_batches()) {
+        if self.prefetch.resize_turns(self.large_batches.are_expected()) {
             self.close().await;
         }
         let fetched = self.fetch().await;
@@ -280,6 +281,9 @@ impl ReaderTask {
             self.prefetch.note_progress(true);
         }
         let has_caught_up = self.at.next >= end;
+        if has_caught_up || !fetched.records.is_empty() {
+            self.large_batches.note_reading(Instant::now());
+        }
         // A change of client verifies the log again, which is not worth it under a quota.
         let may_share = has_caught_up && !self.wants_own_client() && !self.at.topic.cluster.connector.quota.is_tight();
         let is_misplaced = if is_shared { self.wants_own_client() } else { may_share };
@@ -309,18 +313,7 @@ impl ReaderTask {
         let last = self.at.bookmarks.as_slice().last();
         let is_dear_to_verify =
             last.is_some_and(|last| self.at.next.0.saturating_sub(last.offset.0) > MAX_SHARED_BACKLOG);
-        Instant::now() < self.own_client_until || is_dear_to_verify || self.expects_large_batches()
-    }
-
-    fn expects_large_batches(&self) -> bool {
-        let mut last = self.at.topic.had_large_batch.lock();
-        // What a shared client has met may be another topic's.
-        if let Some(Session { consumer, .. }) = self.session.as_ref().filter(|it| !it.consumer.is_shared())
-            && consumer.client.context().large_batches.were_met.swap(false, Relaxed)
-        {
-            *last = Some(Instant::now());
-        }
-        last.is_some_and(|at| at.elapsed() < LARGE_BATCH_LINGER)
+        Instant::now() < self.own_client_until || is_dear_to_verify || self.large_batches.are_expected()
     }
 
     /// Closes the consumer unless it has a turn. A shared one is always closed: a record that waits in a shared client keeps
@@ -356,7 +349,17 @@ impl ReaderTask {
         } else if !self.prefetch.wait_for_turn(TURN_TIMEOUT).await {
             return Err(self.at.topic.unavailable("it waits its turn while other partitions fill --kafka-memory"));
         }
-        let opened = self.blocking(move |at| at.open(is_shared, &topic)).await;
+        let log = topic.identity;
+        let opened = match self.blocking(move |at| at.consumer(is_shared, &topic)).await {
+            Ok(consumer) => {
+                // What a shared client meets may be another partition's.
+                if !is_shared {
+                    self.large_batches.watch(consumer.client.context().large_batches.clone());
+                }
+                self.blocking(move |at| at.verify(consumer, log)).await
+            }
+            Err(error) => Err(error),
+        };
         self.prefetch.note_progress(false);
         if opened.is_err() || self.wants_own_client() {
             // The leader has just answered, so a failure may be the shared client's, whose knowledge can be out of date.

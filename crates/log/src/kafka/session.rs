@@ -48,15 +48,15 @@ pub struct Position {
 }
 
 impl Position {
-    /// Opens a consumer at this position.
-    pub fn open(&self, is_shared: bool, topic: &Description) -> Result<Session, LogError> {
+    /// Makes a consumer of the partition, which [`Self::verify`] puts at this position.
+    pub fn consumer(&self, is_shared: bool, topic: &Description) -> Result<Consumer, LogError> {
         let Topic { cluster, name, .. } = &*self.topic;
         let consumer = if is_shared {
             cluster.shared_consumer(name, self.partition, topic.partitions())
         } else {
             cluster.own_consumer(name, self.partition)
         };
-        self.verify(consumer.map_err(|why| self.topic.unavailable(why))?, topic.identity)
+        consumer.map_err(|why| self.topic.unavailable(why))
     }
 
     /// Checks that the log goes on from `next`, and puts the consumer there.

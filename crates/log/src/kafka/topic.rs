@@ -19,13 +19,11 @@ pub struct Topic {
     pub name: String,
     /// When a description was last asked for with success, and the answer.
     last: Mutex<Option<(Instant, Description)>>,
-    /// When a reader last met a large batch in it.
-    pub had_large_batch: Mutex<Option<Instant>>,
 }
 
 impl Topic {
     pub fn new(cluster: Arc<Cluster>, name: &str) -> Self {
-        Self { cluster, name: name.into(), last: Mutex::default(), had_large_batch: Mutex::default() }
+        Self { cluster, name: name.into(), last: Mutex::default() }
     }
 
     /// Describes the topic, by a request that was sent after this call began or less than `age` before.
