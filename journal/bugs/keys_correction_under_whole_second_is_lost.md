@@ -6,7 +6,7 @@
 
 **Cause.** Only a fraction of exactly three digits counted as rounded. The PostgreSQL port leaves zeros out, and drivers add some.
 
-**Fix.** An inserted version counts as rounded if its finer digits are all 0, and a loaded one if it has at most three.
+**Fix.** An inserted or loaded version counts as rounded if its finer digits are all 0.
 
 **Test.** The script of this name.
 

@@ -11,4 +11,4 @@ version to the query as a last column. Turning the values into text was rejected
 
 **Test.** The script of this name.
 
-**Cost.** A pass over the text of an `INSERT` into such a table. A time that the query computes, or takes from a subquery, still has only milliseconds.
+**Cost.** A pass over the text of an `INSERT` into such a table. A time that the query computes, or takes through a join, still has only milliseconds.

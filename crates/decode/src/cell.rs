@@ -247,7 +247,7 @@ impl Input {
         }
     }
 
-    /// The nanoseconds that [`Self::time`] drops. `None` if the value is no time, or is loaded and written in milliseconds.
+    /// The nanoseconds that [`Self::time`] drops. `None` if the value is no time, or is loaded and a whole millisecond.
     fn nanos<'a>(&self, value: Value, text: impl Fn() -> Cow<'a, str>) -> Option<i64> {
         if self.kind.is_number() {
             let (count, unit) = match value {
@@ -258,8 +258,7 @@ impl Input {
             let settled = self.settled_unit.filter(|_| self.unit().is_none())?;
             return (i128::from(count) * i128::from(unit.nanos())).checked_rem_euclid(settled.into())?.try_into().ok();
         }
-        let of_number =
-            |unit: TimeUnit, number: &str| unit.read_nanos(number).filter(|it| *it != 0 || unit != TimeUnit::Milli);
+        let of_number = |unit: TimeUnit, number: &str| unit.read_nanos(number);
         let nanos = match (value, &self.format) {
             (Value::Time(count, unit) | Value::ConnectTime(count, unit), _) => {
                 of_number(unit, itoa::Buffer::new().format(count))
@@ -275,8 +274,8 @@ impl Input {
                 }
             }
         };
-        // Only a load may have a version that a query has rounded.
-        nanos.or((self.provenance != Provenance::Load).then_some(0))
+        // Only a load may have a version that a query has rounded. Parquet's writers and Python pad that with zeros.
+        nanos.filter(|it| *it != 0).or((self.provenance != Provenance::Load).then_some(0))
     }
 
     /// Applies a number's `format` to the text of a string. The record's own numbers have no separators.

@@ -1,12 +1,13 @@
 //! Carries the digits below a millisecond past the query of an `INSERT`, since SQL's timestamps have none.
 //!
 //! A table with a key ranks its version by them, and refuses them in its key. They are known for a column of text, and for a
-//! literal or a parameter that is at most cast to a timestamp. The version's then go through the query as a further, last column.
+//! literal or a parameter that is at most cast to a timestamp, in the query or in its [`only_source`]. The version's then go
+//! through the query as a further, last column.
 
 use super::{
     columns::filled,
     invalid,
-    syntax::{List, lists},
+    syntax::{List, Source, lists, lists_of, only_source},
 };
 use crate::{
     ApiError,
@@ -21,6 +22,9 @@ use baton_types::{
     time_text::read_nanos,
 };
 use std::{collections::BTreeSet, sync::Arc};
+
+/// The name of the further column.
+const CARRIED: &str = "\"(nanoseconds)\"";
 
 /// What may stand around a value that keeps its digits in PostgreSQL.
 const WORDS_OF_CASTS: [&str; 15] = [
@@ -75,23 +79,48 @@ impl FineTimes {
             },
             None => value.string(),
         };
-        let (filled, mut ends) = (filled(names, table), Vec::new());
-        for List { items, end, is_row } in lists(query) {
-            let mut of_version = 0;
-            for (item, to) in items.into_iter().zip(&filled) {
-                let Some(to) = to.filter(|it| self.counts(&it.name)) else { continue };
-                let nanos = cast_value(Tokens::within(query, item)).and_then(text_of).and_then(|it| finer_digits(&it));
-                self.refuse_in_key(&to.name, nanos)?;
-                of_version = nanos.filter(|_| self.is_version(&to.name)).unwrap_or(of_version);
+        let counting = |(place, to): (usize, Option<&DeclaredColumn>)| {
+            to.filter(|it| self.counts(&it.name)).map(|it| (place, it.name.clone()))
+        };
+        let places: Vec<_> = filled(names, table).into_iter().enumerate().filter_map(counting).collect();
+        let additions_to = |lists: Vec<List>, places: &[(usize, String)]| {
+            let mut ends = Vec::new();
+            for List { items, end, is_row } in lists {
+                let mut of_version = 0;
+                for (item, to) in places.iter().filter_map(|(place, to)| Some((items.get(*place)?.clone(), to))) {
+                    let value = cast_value(Tokens::within(query, item));
+                    let nanos = value.and_then(text_of).and_then(|it| finer_digits(&it));
+                    self.refuse_in_key(to, nanos)?;
+                    of_version = nanos.filter(|_| self.is_version(to)).unwrap_or(of_version);
+                }
+                ends.push((end, is_row, of_version));
             }
-            ends.push((end, is_row, of_version));
+            if ends.iter().all(|(.., nanos)| *nanos == 0) {
+                ends.clear();
+            }
+            let addition = |(end, is_row, nanos)| match is_row {
+                true => (end, format!(", {nanos}")),
+                false => (end, format!(", {nanos} AS {CARRIED} ")),
+            };
+            Ok::<Vec<_>, ApiError>(ends.into_iter().map(addition).collect())
+        };
+        let mut additions = additions_to(lists(query), &places)?;
+        if let Some(source) = only_source(query) {
+            let inside = |(place, to): &(usize, String)| Some((place_in(&source, query, *place)?, to.clone()));
+            let places: Vec<_> = places.iter().filter_map(inside).collect();
+            let inner = additions_to(lists_of(Tokens::within(query, source.query.clone())), &places)?;
+            if !inner.is_empty() {
+                let ends = source.names.iter().map(|(_, end)| *end);
+                let ends = ends.chain((!source.is_whole).then_some(source.selected.end));
+                additions = inner.into_iter().chain(ends.map(|end| (end, format!(", {CARRIED} ")))).collect();
+                additions.sort_by_key(|(end, _)| *end);
+            }
         }
-        self.is_carried = ends.iter().any(|(.., nanos)| *nanos > 0);
+        self.is_carried = !additions.is_empty();
         let with_column = || {
             let (mut text, mut copied) = (String::new(), 0);
-            for (end, is_row, nanos) in ends {
-                let alias = if is_row { "" } else { " AS \"(nanoseconds)\" " };
-                text += &format!("{}, {nanos}{alias}", &query[std::mem::replace(&mut copied, end)..end]);
+            for (end, addition) in additions {
+                text.extend([&query[std::mem::replace(&mut copied, end)..end], &addition]);
             }
             text + &query[copied..]
         };
@@ -145,8 +174,22 @@ fn finer_digits(time: &str) -> Option<i64> {
     read_nanos(time).filter(|nanos| *nanos > 0)
 }
 
+/// The place of the source's column that is selected at this `place`, if that is at most cast.
+fn place_in(source: &Source, query: &str, place: usize) -> Option<usize> {
+    if source.is_whole {
+        return Some(place);
+    }
+    let (item, (names, _)) = (source.selected.items.get(place)?, source.names.last()?);
+    let mut words: Vec<_> = Tokens::within(query, item.clone()).collect();
+    if let Some(dot) = words.iter().position(|it| it.is(".")) {
+        words.drain(dot.checked_sub(1)?..=dot);
+    }
+    let name = if let [name] = words[..] { name } else { cast_value(words.into_iter())? };
+    names.iter().position(|it| it.text.trim_matches('"') == name.text.trim_matches('"'))
+}
+
 /// The one token of a list's item, apart from casts to a timestamp and an alias.
-fn cast_value(item: Tokens<'_>) -> Option<Token<'_>> {
+fn cast_value<'a>(item: impl Iterator<Item = Token<'a>>) -> Option<Token<'a>> {
     let mut others = item.filter(|token| !WORDS_OF_CASTS.iter().any(|it| token.is(it)));
     let (value, next) = (others.next()?, others.next());
     let is_name = |it: Token| it.text.starts_with(|first: char| first.is_alphabetic() || matches!(first, '_' | '"'));
@@ -171,12 +214,19 @@ mod tests {
             "VALUES (1, ?~), (2, CAST(? AS TIMESTAMP)^)",
             "VALUES (1, $2^), (2, $1 -- a comment\n~)",
             "SELECT k, $2::timestamptz AS v ^@FROM t UNION ALL SELECT 1, '#'::date ~@ORDER BY 1",
+            "(SELECT 1, '#' AS group ^@) UNION ALL (SELECT k, offset ~@FROM t WHERE k = ALL (SELECT 1))",
+            "WITH w AS (SELECT 1) (SELECT 1, $2 ^@OFFSET 0)",
+            "VALUES ROW(1, $2^), ROW(2, $1~)",
+            "SELECT * FROM (VALUES (1, $2^), (2, $1~)) AS g (k, v%) WHERE k > 0",
+            "WITH g (v, k%) AS (VALUES ($2, 1^)) SELECT k, g.v::timestamp %FROM g",
+            "SELECT k, MAX(v) FROM (VALUES (1, $2)) g (k, v) GROUP BY k",
             "VALUES (1, TIMESTAMP '#' + INTERVAL '1' DAY), (2, TIMESTAMP '2026-01-01 10:00:00.123000')",
         ] {
             let query = query.replace('#', fine);
             let wanted = query.replace('^', ", 123000").replace('~', ", 0").replace('@', " AS \"(nanoseconds)\" ");
+            let wanted = wanted.replace('%', &format!(", {CARRIED} "));
             let mut times = FineTimes { keys: BTreeSet::new(), version: Some("v".into()), is_carried: false };
-            let carried = times.carry(&query.replace(['^', '~', '@'], ""), &parameters, &names, &table).unwrap();
+            let carried = times.carry(&query.replace(['^', '~', '@', '%'], ""), &parameters, &names, &table).unwrap();
             assert_eq!(carried, query.contains('^').then_some(wanted));
         }
     }

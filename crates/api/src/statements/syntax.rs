@@ -110,21 +110,92 @@ pub struct List {
 }
 
 pub fn lists(query: &str) -> Vec<List> {
-    let (mut tokens, mut found, mut depth) = (Tokens::new(query), Vec::new(), 0);
+    lists_of(Tokens::new(query))
+}
+
+pub fn lists_of(mut tokens: Tokens) -> Vec<List> {
+    // The depth leaves out the brackets around a branch or the whole query.
+    let (mut found, mut depth) = (Vec::new(), 0);
     while tokens.eat("(") {}
     while let Some(token) = tokens.next() {
-        depth += nesting(token);
-        if depth == 0 && token.is("select") {
+        depth = (depth + nesting(token)).max(0);
+        if depth > 0 {
+            continue;
+        }
+        if token.is("select") {
             tokens.eat_any(&["distinct", "all"]);
             found.push(read_list(&mut tokens, false));
-        } else if depth == 0 && token.is("values") {
-            while tokens.eat_any(&["(", ") , ("]) {
+        } else if token.is("values") {
+            while tokens.eat_any(&["(", ") , (", "row (", ") , row ("]) {
                 found.push(read_list(&mut tokens, true));
             }
             tokens.eat(")");
+        } else if ["union", "intersect", "except", ")"].iter().any(|it| token.is(it)) {
+            tokens.eat_any(&["distinct", "all"]);
+            if starts_query(tokens.clone()) {
+                while tokens.eat("(") {}
+            }
         }
     }
     found
+}
+
+/// The subquery or `WITH` query that is the only source of a `SELECT` which neither groups nor has branches.
+pub struct Source<'a> {
+    pub query: Range<usize>,
+    /// The names that its columns are given, with the last list's counting, and where each list's closing bracket is.
+    pub names: Vec<(Vec<Token<'a>>, usize)>,
+    pub selected: List,
+    /// Whether the `SELECT` has only a `*`.
+    pub is_whole: bool,
+}
+
+pub fn only_source(query: &str) -> Option<Source<'_>> {
+    let (mut tokens, mut names, mut named) = (Tokens::new(query), Vec::new(), None);
+    let names_in = |part: Range<usize>| {
+        (Tokens::within(query, part.clone()).filter(|it| !it.is(",")).collect::<Vec<_>>(), part.end)
+    };
+    if tokens.eat("with") {
+        let name = tokens.next()?;
+        names.extend(bracketed(&mut tokens).map(names_in));
+        tokens.eat("as").then_some(())?;
+        named = Some((name, bracketed(&mut tokens)?));
+    }
+    tokens.eat_any(&["select distinct", "select all", "select"]).then_some(())?;
+    let (start, selected) = (tokens.offset(), read_list(&mut tokens, false));
+    let words: Vec<_> = Tokens::within(query, start..selected.end).map(|it| it.text).collect();
+    let is_whole = matches!(words[..], ["*"] | [_, ".", "*"]);
+    let has_other = |pair: &[&str]| matches!(pair, ["," | ".", "*"]) || pair[0].eq_ignore_ascii_case("select");
+    (tokens.eat("from") && (is_whole || !words.windows(2).any(has_other))).then_some(())?;
+    let is_named = named.is_some();
+    let inner = match named {
+        Some((name, inner)) => (tokens.next()?.name() == name.name()).then_some(inner)?,
+        None => bracketed(&mut tokens).filter(|it| starts_query(Tokens::within(query, it.clone())))?,
+    };
+    let is_over = |it: &Tokens| it.peek().is_none() || it.clone().eat_any(&[";", "where", "order by", "limit"]);
+    if !is_over(&tokens) {
+        tokens.eat("as");
+        identifier(&mut tokens).ok()?;
+        names.extend(bracketed(&mut tokens).map(names_in));
+    }
+    let mut depth = 0;
+    let is_more = |token: Token| {
+        depth += nesting(token);
+        // A subquery that reads the `WITH` query too would meet a further column.
+        is_named && token.is("select")
+            || depth == 0 && ["group", "union", "intersect", "except"].iter().any(|it| token.is(it))
+    };
+    (is_over(&tokens) && !tokens.any(is_more)).then_some(Source { query: inner, names, selected, is_whole })
+}
+
+/// Consumes a pair of brackets if one comes next, and returns what is inside.
+fn bracketed(tokens: &mut Tokens) -> Option<Range<usize>> {
+    let (start, mut depth) = (tokens.eat("(").then(|| tokens.offset())?, 1);
+    let end = tokens.find(|token| {
+        depth += nesting(*token);
+        depth == 0
+    });
+    Some(start..end?.start)
 }
 
 /// The items of [`lists`] that are one token, but for a sign, brackets or an alias. Each comes with the place of its column.
@@ -144,18 +215,27 @@ fn nesting(token: Token) -> i32 {
     i32::from(token.is("(") || token.is("[")) - i32::from(token.is(")") || token.is("]"))
 }
 
+/// The next token, unless it ends an item of a list. Some words that start a clause may also be a column's name.
+fn next_of_item<'a>(tokens: &Tokens<'a>) -> Option<Token<'a>> {
+    let mut ahead = tokens.clone();
+    let token = ahead.next()?;
+    let is = |words: &[&str]| words.iter().any(|it| token.is(it));
+    let is_count = |it: Token| it.text.starts_with(|first: char| first.is_ascii_digit() || "$?(".contains(first));
+    let ends = is(&[",", ")", ";", "from", "where", "union", "intersect", "except", "having"])
+        || is(&["order", "group"]) && ahead.eat("by")
+        || is(&["fetch"]) && ahead.eat_any(&["first", "next"])
+        || is(&["limit", "offset"]) && (ahead.eat_any(&["all", "null", "cast"]) || ahead.next().is_some_and(is_count));
+    (!ends).then_some(token)
+}
+
 /// Consumes a list of values up to its end.
 fn read_list(tokens: &mut Tokens, is_row: bool) -> List {
-    const ENDS: [&str; 11] =
-        [",", ")", ";", "from", "where", "union", "intersect", "except", "order", "limit", "group"];
     let (mut list, mut had_star) = (List { items: Vec::new(), end: 0, is_row }, false);
     loop {
         let (mut depth, mut item, mut last) = (0, None::<Range<usize>>, None::<Token>);
-        // No list ends in `IS DISTINCT FROM`, `WITHIN GROUP` or `t.order`.
-        let goes_on = |last: Option<Token>| last.is_some_and(|it| it.is("distinct") || it.is("within") || it.is("."));
-        while let Some(token) =
-            tokens.peek().filter(|it| depth > 0 || goes_on(last) || !ENDS.iter().any(|end| it.is(end)))
-        {
+        // No list ends in `IS DISTINCT FROM`, `AS union` or `t.where`.
+        let goes_on = |last: Option<Token>| last.is_some_and(|it| it.is("distinct") || it.is("as") || it.is("."));
+        while let Some(token) = if depth > 0 || goes_on(last) { tokens.peek() } else { next_of_item(tokens) } {
             tokens.next();
             (depth, last) = (depth + nesting(token), Some(token));
             item = Some(item.map_or(token.start, |it| it.start)..token.end());

@@ -49,7 +49,7 @@ impl<'a> BaseKeys<'a> {
         let deletion = self.deletion(change);
         for (file, keys) in (0..).zip(&mut self.rows) {
             if let Some((row, rank)) = keys.find(key.clone()) {
-                return Some((Rank::of(rank).with_deletion_of(deletion.unwrap_or_default()), Place { file, row }));
+                return Some((Rank::of(rank).with_beside(deletion.unwrap_or_default()), Place { file, row }));
             }
         }
         Some((deletion?, Place::NONE))

@@ -40,13 +40,14 @@ impl Replay {
             }
         };
 
-        // A key with a row has an entry too, at the lowest version, if it had a record without a value. If that row goes now, the two become one.
+        // A key with a row has an entry too, at the lowest version, if it had a record without a value, or a correction.
+        // If that row goes now, the two become one.
         let mut beside_rows = BTreeMap::new();
         for it in self.changed_keys.iter().flatten() {
             if !self.has_row(it.place) {
                 add(it.id, it.rank, now);
-            } else if it.rank.deleted_at != 0 {
-                beside_rows.insert((it.id.high, it.id.low), (Rank::lowest().with_deletion_of(it.rank), now));
+            } else if let Some(beside) = it.rank.beside_row() {
+                beside_rows.insert((it.id.high, it.id.low), (beside, now));
             }
         }
         for file in &self.base.deletions {
@@ -82,7 +83,7 @@ impl Replay {
                         .filter(|(id, _)| still_win || !self.has_changed(*id));
                     for (id, rank) in deleted {
                         let (earlier, _) = beside_rows.remove(&(id.high, id.low)).unwrap_or_default();
-                        add(id, rank.with_deletion_of(earlier), now);
+                        add(id, rank.with_beside(earlier), now);
                     }
                     Ok(())
                 })?;

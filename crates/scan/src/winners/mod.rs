@@ -84,7 +84,7 @@ impl Winner {
         if former.rank.outranks(rank) || loses_tie {
             return None;
         }
-        Some((Self { id, rank: rank.after_deletion_of(former.rank), place }, effect == Effect::Sets && !is_deleted))
+        Some((Self { id, rank: rank.succeeding(former.rank), place }, effect == Effect::Sets && !is_deleted))
     }
 }
 

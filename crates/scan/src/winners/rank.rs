@@ -19,6 +19,7 @@ pub(super) struct Rank {
     pub deleted_at: Millis,
     pub deleted_in: u16,
     /// Whether it is a loaded change whose version was written with only milliseconds, as those of queries and exports are.
+    /// As a winner, it has the `nanos` of the change that it tied with, which its own row lacks.
     pub is_rounded: bool,
 }
 
@@ -66,17 +67,38 @@ impl Rank {
     }
 
     #[inline]
-    pub fn with_deletion_of(self, other: Self) -> Self {
+    fn with_deletion_of(self, other: Self) -> Self {
         Self { deleted_at: other.deleted_at, deleted_in: other.deleted_in, ..self }
     }
 
     /// As [`Self::with_deletion_of`], for a change that is saved later. If it follows that record in its partition, the record was
     /// not logged after it, whatever its producer's clock said.
     #[inline]
-    pub fn after_deletion_of(self, other: Self) -> Self {
+    fn after_deletion_of(self, other: Self) -> Self {
         let follows = self.logged_at > 0 && self.partition == other.deleted_in;
         let deleted_at = if follows { other.deleted_at.min(self.logged_at) } else { other.deleted_at };
         Self { deleted_at, ..self.with_deletion_of(other) }
+    }
+
+    /// Its rank once it has beaten `former`.
+    #[inline]
+    pub fn succeeding(self, former: Self) -> Self {
+        let nanos = if self.is_rounded && self.version == former.version { former.nanos } else { self.nanos };
+        Self { nanos, ..self.after_deletion_of(former) }
+    }
+
+    /// What a winner's row does not tell of it, if anything. A base has that among its deletions, at the lowest version.
+    pub fn beside_row(self) -> Option<Self> {
+        let nanos = if self.is_rounded { self.nanos } else { 0 };
+        (nanos != 0 || self.deleted_at != 0).then(|| Self { nanos, ..Self::lowest().with_deletion_of(self) })
+    }
+
+    /// A row's rank, with what [`Self::beside_row`] has given.
+    #[inline]
+    pub fn with_beside(self, beside: Self) -> Self {
+        let rank = self.with_deletion_of(beside);
+        let has_nanos = beside.version == Self::lowest().version && beside.nanos != 0;
+        if has_nanos { Self { nanos: beside.nanos, is_rounded: true, ..rank } } else { rank }
     }
 
     /// It outranks nothing.

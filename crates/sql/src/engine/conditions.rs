@@ -9,6 +9,7 @@ use baton_types::{
     QueryError, TableSpec,
     scan::{Expr, Filter},
 };
+use datafusion::sql::sqlparser::ast::{self, DataType};
 use std::sync::Arc;
 
 impl Engine {
@@ -48,7 +49,9 @@ impl Engine {
 
     /// An expression over one of the table's rows, as a scan would compute it.
     pub(crate) fn value(&self, text: &str, table: &TableSpec) -> Result<Expr, QueryError> {
-        crate::run::workers::with_deep_stack(|| for_table(table, || self.plans.planner.value(text, table)))
+        crate::run::workers::with_deep_stack(|| {
+            for_table(table, || self.plans.planner.value(cut_to_milliseconds(text).as_deref().unwrap_or(text), table))
+        })
     }
 
     /// [`Self::value`] for a client's text, within the limits of a query.
@@ -58,6 +61,17 @@ impl Engine {
             None => self.value(text, table),
         }
     }
+}
+
+/// A cast to `TIMESTAMP(3)` compiles as any other to a timestamp, through which a key or a version sees its field's finer digits.
+/// So if that is a formula's last step, this spells out that they are dropped.
+fn cut_to_milliseconds(text: &str) -> Option<String> {
+    let mut last = &crate::parse::expression(text).ok()?;
+    while let ast::Expr::Nested(inner) = last {
+        last = inner;
+    }
+    matches!(last, ast::Expr::Cast { data_type: DataType::Timestamp(Some(3), _), .. })
+        .then(|| format!("DATE_TRUNC('millisecond', {text}\n)"))
 }
 
 /// Compiles for the format of the table's cluster.
