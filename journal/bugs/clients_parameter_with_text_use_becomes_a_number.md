@@ -6,8 +6,8 @@
 
 **Cause.** A use as text was not noted.
 
-**Fix.** One that is only compared, or also meets a string, stays text. Open: one that `TO_TIMESTAMP` reads, or that a `UNION` joins to numbers, must still be a number, as in PostgreSQL.
+**Fix.** One that is only compared, or also meets a string, stays text. So does one that `TO_TIMESTAMP` reads. One that a `UNION` joins to numbers is a string if its value is no number.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None.
+**Cost.** A driver that converts its values to the described types, as asyncpg does, needs `$1::text` for a word in such a `UNION`.

@@ -6,7 +6,7 @@
 
 **Cause.** The reader listed the numbers that are misread.
 
-**Fix.** It lists those that are not: milliseconds of 1800 to 1961 and of 1990 to 2286, the ends of all time, and for tables whose times are counters, numbers below
+**Fix.** It lists those that are not: milliseconds until 1961 and from 1990 on, unless they could be microseconds, nanoseconds or a date with its time, and for tables whose times are counters, numbers below
 1,900 and whole hours of the first eleven days.
 
 **Test.** The script of this name. `files.rs` now writes its end of 9,999 ms as a time.

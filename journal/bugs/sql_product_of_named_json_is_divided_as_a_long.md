@@ -6,8 +6,8 @@
 
 **Cause.** The remainder is checked only where the column itself is the operand.
 
-**Fix.** Open. None has been tried yet.
+**Fix.** The typing pass follows such a long through arithmetic, choices, sums and subqueries, to [its quotients](sql_rounded_quotient_of_named_json_is_refused.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
-**Cost.** None.
+**Cost.** A query that relied on the truncation needs `RETURNING BIGINT`.

@@ -19,6 +19,9 @@ CASES = [
     ("TO_TIMESTAMP(q) FROM p", "2026-01-03 10:00"),
     ("id FROM t, p WHERE id = q OR code LIKE '%%' || q || '%%'", "b"),
     ("id FROM t UNION ALL SELECT q FROM p", "Total"),
+    ("id FROM t UNION ALL SELECT q FROM p", ""),
+    ("TO_TIMESTAMP(q) FROM p", "1767225600"),
+    ("id FROM t, p WHERE __time < TO_TIMESTAMP(q)", "2026-01-03 10:00"),
 ]
 
 

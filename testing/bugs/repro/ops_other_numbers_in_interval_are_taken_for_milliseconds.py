@@ -11,6 +11,7 @@ MISREAD = [
     "0/9999", "2026-01-01/9999", "260101/2026-07-01", "2601011200/2026-07-01", "260101120000/2026-07-01", "01012026/2026-07-01",
     "2026001/2026-07-01", "46023/2026-07-01", "1767600000/2026-07-01", "946684800/2026-07-01", "0/99991231",
     "2024-01-01/1735689600000000", "2024-01-01/1735689600000000000", "2024-01-01/20250101000000",
+    "2024-01-01/20250101000000000", "0/315532800000000",
 ]
 
 
@@ -24,6 +25,10 @@ def main():
         for interval in "0/1000", "0/86400000", "0/1735689600000", "1767225600000/253402300800000":
             status, reply = c.call("/v1/tables/t/delete", {"interval": interval})
             promised(status == 200, f"the deletion of {interval} got {status} {reply}")
+        for end in 2**53 - 1, 32503680000000, 8640000000000000, 9999999999999999, 99999999999999, 2**62 - 1, 2**63 - 1:
+            for interval in f"2026-01-01/{end}", f"{-end - 1}/2025-01-01":
+                status, reply = c.call("/v1/tables/t/delete", {"interval": interval})
+                promised(status == 200, f"the deletion of {interval} got {status} {reply}")
         left = c.rows("SELECT n FROM t")
         promised(left == [[2025]], f"the deletions left {left}")
 

@@ -12,10 +12,7 @@ use axum::{
 use baton_broker::Stale;
 use baton_catalog::Table;
 use baton_types::{
-    Budget, Interval, Millis, Missing, QueryError, Version,
-    convert::{LIKELY_TIMES, PLAUSIBLE_TIMES},
-    in_flight::Reservation,
-    time,
+    Budget, Interval, Millis, Missing, QueryError, Version, convert::LIKELY_TIMES, in_flight::Reservation, time,
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -313,13 +310,19 @@ pub fn interval(text: &str) -> Result<Interval, ApiError> {
 /// Whether this is a number that could mean anything but milliseconds: a year, a date without hyphens, or a count of another unit.
 fn is_easily_misread(text: &str) -> bool {
     let Ok(number) = text.parse::<Millis>() else { return false };
-    let Interval { from, to } = Interval::ALL;
-    let is_open_end = [Millis::MIN, from, to - 1, to, Millis::MAX].contains(&number);
-    // From 1990 on, and from 1800 to 1961. Dates with a time of day have 14 digits, or are smaller.
-    let is_epoch = [LIKELY_TIMES.start..10_000_000_000_000, PLAUSIBLE_TIMES.start..-to / time::SECOND];
+    let to = Interval::ALL.to;
+    // Druid's eternity is half of all longs.
+    let is_open_end = [Millis::MIN / 2, Millis::MAX / 2].contains(&number);
+    let size = number.saturating_abs();
+    let is_in_finer_unit =
+        (to + 1..LIKELY_TIMES.end * 1000).contains(&size) || LIKELY_TIMES.contains(&(size / 1_000_000));
+    // A date with a time of day has 14 digits, or 17 with milliseconds.
+    let is_date = [10_000_000_000, 10_000_000_000_000].iter().any(|it| (1900..2200).contains(&(number / it)));
+    // From 1990 on, and until 1961. Seconds and shorter dates lie between.
+    let is_epoch = !((-to / time::SECOND..LIKELY_TIMES.start).contains(&number) || is_in_finer_unit || is_date);
     // For tables whose times are counters.
     let is_small = (-1900..1900).contains(&number) || (0..1_000_000_000).contains(&number) && number % time::HOUR == 0;
-    !(is_open_end || is_small || is_epoch.iter().any(|it| it.contains(&number)))
+    !(is_open_end || is_small || is_epoch)
 }
 
 pub fn missing(missing: &[Missing]) -> Value {

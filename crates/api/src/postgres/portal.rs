@@ -52,6 +52,8 @@ pub struct Statement {
     pub beside_json: BTreeSet<usize>,
     /// See [`baton_sql::Places::clocks`].
     pub clocks: BTreeSet<usize>,
+    /// See [`baton_sql::Places::words`].
+    pub words: BTreeSet<usize>,
     /// The result's columns as the statement was described to the client. Every later result must match them.
     pub promised: Option<SchemaRef>,
     /// The columns as one of its portals was last described. Drivers read the later portals by those too, so a result
@@ -78,6 +80,7 @@ impl Statement {
             quantities: BTreeSet::new(),
             beside_json: BTreeSet::new(),
             clocks: BTreeSet::new(),
+            words: BTreeSet::new(),
             promised: None,
             last_described: Arc::default(),
             bytes,
@@ -101,6 +104,7 @@ impl Statement {
         self.quantities.extend(quantities);
         self.beside_json.extend(places.beside_json);
         self.clocks.extend(places.clocks);
+        self.words.extend(places.words);
     }
 
     pub fn told(self) -> Self {

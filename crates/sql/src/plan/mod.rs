@@ -258,6 +258,7 @@ impl Planner {
         let beside_json = (0..count).filter(|place| inferred[*place].is_beside_json).filter(is_open_text).collect();
         let is_open_clock = |place: &usize| known(*place).is_none() && parameters[*place] == Some(Type::TIMESTAMP);
         let clocks = (0..count).filter(|place| inferred[*place].is_beside_local_time).filter(is_open_clock).collect();
+        let words = (0..count).filter(|place| inferred[*place].may_be_word && known(*place).is_none()).collect();
         // No slot has the type of an interval. The caller writes it into the text, and describes that.
         let slot = |kind: &Option<Type>| match *kind {
             None | Some(Type::INTERVAL) => Argument::Slot(None),
@@ -277,7 +278,7 @@ impl Planner {
             schema,
             parameters,
             long_quantities,
-            places: crate::Places { beside_sums, beside_json, clocks, intervals },
+            places: crate::Places { beside_sums, beside_json, clocks, words, intervals },
             reads: resolved.named,
         })
     }

@@ -16,6 +16,7 @@ mod dates;
 pub mod decimals;
 pub mod frames;
 pub mod intervals;
+mod json_quotients;
 mod json_scalars;
 pub mod literals;
 pub mod local_times;

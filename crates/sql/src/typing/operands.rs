@@ -4,6 +4,7 @@ use super::{
     Calendar, Operand,
     Type::{self, *},
     intervals, is_spelled_out,
+    json_quotients::{TAKING_LONGS, divide_as_longs},
     literals::{keep_fraction, read_quoted_numbers, spells_number},
     spelled,
     strings::{Converter, call, either, to_text},
@@ -101,6 +102,9 @@ impl ExprPlanner for Calendar {
                 *argument = cast(mem::take(argument), kind.arrow());
             }
         };
+        if TAKING_LONGS.contains(&raw.func.name()) {
+            raw.args.iter_mut().for_each(|it| divide_as_longs(it, converter));
+        }
         let mut takes_text = false;
         match (raw.func.name(), &mut raw.args[..]) {
             ("upper" | "lower" | "btrim" | "ltrim" | "rtrim", _) => takes_text = true,

@@ -45,6 +45,8 @@ pub struct Inferred {
     /// Whether it is ordered against a `JSON_VALUE`, which may be a number or a string.
     pub is_beside_json: bool,
     pub is_beside_local_time: bool,
+    /// Whether it has its type only from a `UNION`, which would also take a string.
+    pub may_be_word: bool,
 }
 
 /// What is inferred for each of a plan's `count` parameters.
@@ -81,7 +83,9 @@ struct Distant {
     met: BTreeMap<u32, PostgresType>,
     /// Those among which the greatest or the least is chosen.
     ordered: BTreeSet<u32>,
-    /// Those that are computed with, or join other values. Text that is only compared is converted rightly, for each use by itself.
+    /// Those that a `UNION` joins to other values.
+    united: BTreeSet<u32>,
+    /// Those that are computed with. Text that is only compared is converted rightly, for each use by itself.
     computed: BTreeSet<u32>,
     used_as_text: BTreeSet<u32>,
     beside_json: BTreeSet<u32>,
@@ -120,16 +124,18 @@ impl Distant {
     fn complete(self, mut inferred: Vec<Inferred>) -> Vec<Inferred> {
         let own = (1..).zip(&inferred).filter_map(|(number, it)| Some((number, it.kind?)));
         let kinds = self.spread(self.met.clone().into_iter().chain(own).collect());
-        let [beside_json, ordered, computed, used_as_text] =
-            [&self.beside_json, &self.ordered, &self.computed, &self.used_as_text]
+        let [beside_json, ordered, computed, united, used_as_text] =
+            [&self.beside_json, &self.ordered, &self.computed, &self.united, &self.used_as_text]
                 .map(|numbers| self.spread(numbers.iter().map(|number| (*number, ())).collect()));
-        let needs_type =
-            |it: &u32| ordered.contains_key(it) || computed.contains_key(it) && !used_as_text.contains_key(it);
+        let is_used = |it: &u32| computed.contains_key(it) || united.contains_key(it);
+        let needs_type = |it: &u32| ordered.contains_key(it) || is_used(it) && !used_as_text.contains_key(it);
         for (number, parameter) in (1..).zip(&mut inferred) {
             parameter.is_beside_local_time = self.beside_local_times.contains(&number);
             parameter.is_beside_json = beside_json.contains_key(&number);
             if let (None, Some(kind)) = (parameter.kind, kinds.get(&number).filter(|_| needs_type(&number))) {
                 (parameter.kind, parameter.is_beside_sum) = (Some(*kind), true);
+                parameter.may_be_word =
+                    united.contains_key(&number) && !computed.contains_key(&number) && !ordered.contains_key(&number);
             }
         }
         inferred
@@ -232,7 +238,7 @@ impl Inference<'_> {
                 let branches = it.inputs.iter().zip(scope.inputs).map(|(branch, columns)| {
                     (columns.facts[place].open_parameter, branch.schema().field(place).data_type().clone())
                 });
-                self.distant.computed.extend(scope.inputs.iter().filter_map(|it| it.facts[place].open_parameter));
+                self.distant.united.extend(scope.inputs.iter().filter_map(|it| it.facts[place].open_parameter));
                 self.meet_types(branches.collect())
             }),
             LogicalPlan::Limit(it) => {
@@ -251,6 +257,9 @@ impl Inference<'_> {
         };
         if matches!(name, "greatest" | "least" | "min" | "max") {
             self.distant.ordered.extend(self.scope.open_parameter(term));
+        }
+        if let (Expr::ScalarFunction(call), "time_parse") = (term, name) {
+            self.distant.used_as_text.extend(call.args.first().and_then(|it| self.scope.open_parameter(it)));
         }
         self.unify(&subtypes::choices(term), true);
         self.take_type_among(&subtypes::choices(term));

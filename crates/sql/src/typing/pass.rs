@@ -1,13 +1,13 @@
 //! The typing pass. It goes through a plan once, from the leaves up, and tells each node what is known of the columns that it reads.
 
 use super::{
-    Type, json_scalars, map_keeping_names,
+    Type, json_quotients, json_scalars, map_keeping_names,
     subtypes::{self, Facts, Subtype},
     whole_numbers,
 };
 use crate::{
     Dialect,
-    functions::{self, NAMED, conversion::WHOLE_QUOTIENT},
+    functions::{self, NAMED},
     parse::bounds,
     pushdown::has_functions_of_0_4_1,
     typing::nested::typed::read_scalar,
@@ -23,7 +23,7 @@ use datafusion::{
     },
     error::Result,
     logical_expr::{
-        BinaryExpr, Cast, Distinct, Expr, LogicalPlan, Operator, Subquery, TryCast,
+        Cast, Distinct, Expr, LogicalPlan, Operator, Subquery, TryCast,
         utils::{grouping_set_to_exprlist, merge_schema},
     },
 };
@@ -139,14 +139,19 @@ fn walk_within(node: LogicalPlan, outer: &[Columns], visit: &mut Visit) -> Resul
 /// Makes the conversions that go by a [`Subtype`], in a plan whose types are resolved. The totals that a summary keeps are not shown,
 /// and so are not checked.
 pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
-    let mut reads_text = false;
+    let (mut reads_text, mut follows_path, mut divides) = (false, false, false);
     bounds::for_each_term(&plan, |term| {
-        reads_text |= subtypes::follows_json_path(term)
-            || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating());
+        follows_path |= subtypes::follows_json_path(term);
+        divides |= matches!(term, Expr::BinaryExpr(it) if it.op == Operator::Divide);
+        reads_text |= follows_path || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating());
     })?;
     if !reads_text {
         return Ok(plan);
     }
+    let plan = match follows_path && divides && has_functions_of_0_4_1() {
+        true => json_quotients::settle(plan, !dialect.is_summary && !dialect.is_inserted)?,
+        false => plan,
+    };
     walk(plan, &mut |node, scope| {
         let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
         let guard = |term| Ok(Transformed::yes(whole_numbers::guard_term(term, scope, shows_totals)));
@@ -165,17 +170,6 @@ pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
 /// If `term` reads a JSON scalar as a number or a boolean, makes it do so by JSON's rules.
 fn read_json_scalar(mut term: Expr, scope: Scope) -> Expr {
     let is_json = |value: &Expr| scope.subtype(value) == Subtype::JsonScalar;
-    let is_json_long = |value: &Expr| {
-        matches!(value, Expr::TryCast(TryCast { expr: read, .. })
-            if matches!(&**read, Expr::ScalarFunction(call) if call.name() == DIGITS_TO_WHOLE_PART && is_json(&call.args[0])))
-    };
-    // This is a column, since any other JSON scalar is divided as a double. What uses the quotient has been planned for a long.
-    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = &mut term
-        && (is_json_long(left) || is_json_long(right))
-        && has_functions_of_0_4_1()
-    {
-        return functions::call(WHOLE_QUOTIENT, None, vec![mem::take(left), mem::take(right)]);
-    }
     let read_as = |cast: &mut Expr, kinds: &[Type]| {
         if let Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }) = cast
             && kinds.contains(&Type::of(field.data_type()))

@@ -233,7 +233,10 @@ impl Converter<'_> {
             let millis = functions::library_call("round", vec![seconds * lit(1e3), lit(3_i64)]);
             time(functions::library_call("floor", vec![millis]))
         };
-        Ok(match self.kind(&seconds) {
+        // A column without a type may stand for a parameter, whose value will be either.
+        let is_named = matches!(seconds, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_));
+        let kind = Some(self.kind(&seconds)).filter(|it| *it != Type::Null || !is_named);
+        Ok(match kind.unwrap_or(Text) {
             Time | Type::Local | Type::Date | Type::Midnight => {
                 return Err(invalid("TO_TIMESTAMP takes seconds or a string, not a time"));
             }

@@ -25,6 +25,8 @@ pub struct Facts {
     is_sum: bool,
     /// Whether it is a date or a time that is computed from one, which to those clients has no zone.
     is_from_date: bool,
+    /// See [`Scope::is_json_long`].
+    pub is_json_long: bool,
     /// See [`Scope::open_parameter`].
     pub open_parameter: Option<u32>,
 }
@@ -36,6 +38,7 @@ impl Facts {
         let either = |left: Self, right: Self| Self {
             subtype: left.subtype.max(right.subtype),
             may_be_from_json: left.may_be_from_json || right.may_be_from_json,
+            is_json_long: left.is_json_long || right.is_json_long,
             is_sum: left.is_sum || right.is_sum,
             is_from_date: left.is_from_date && right.is_from_date,
             open_parameter: left
@@ -84,7 +87,7 @@ pub fn is_marked(expr: &Expr) -> bool {
 }
 
 /// The aggregates and window functions that return one of the values of their first argument.
-const PICKING: [&str; 9] =
+pub const PICKING: [&str; 9] =
     ["mode", "percentile_disc", "min", "max", "first_value", "last_value", "nth_value", "lag", "lead"];
 
 const CHOOSING: [&str; 5] = ["coalesce", "greatest", "least", "nullif", MAKE_ARRAY];
@@ -151,6 +154,7 @@ impl Scope<'_> {
             subtype: self.subtype(expr),
             may_be_from_json: self.may_be_from_json(expr),
             is_sum: self.is_sum(expr),
+            is_json_long: self.is_json_long(expr),
             is_from_date: self.is_from_date(expr),
             open_parameter: self.open_parameter(expr),
         }

@@ -390,6 +390,7 @@ impl Session {
             statement.quantities.clear();
             statement.beside_json.clear();
             statement.clocks.clear();
+            statement.words.clear();
         }
         let mut noted = (Default::default(), Default::default());
         let (types, promised) = match (&statement.command, self.query_of(&statement.command)?) {
@@ -479,6 +480,12 @@ impl Session {
                 kind => kind,
             };
             Argument::read(bytes.as_deref(), kind, is_binary, zone)
+        };
+        let argument = |(place, bytes): (usize, &Option<bytes::Bytes>)| match argument((place, bytes)) {
+            Err(_) if statement.words.contains(&place) && !values::is_binary(&bind.parameter_format_codes, place) => {
+                Argument::read(bytes.as_deref(), Type::TEXT, false, zone)
+            }
+            read => read,
         };
         let bytes = bind.parameters.iter().flatten().map(|it| it.len()).sum();
         let arguments =
