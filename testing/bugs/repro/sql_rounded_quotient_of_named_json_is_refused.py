@@ -13,7 +13,7 @@ A, T = "JSON_VALUE(j, '$.a')", "JSON_VALUE(j, '$.t')"
 NAMED = f"(SELECT {A} AS a, {T} AS ms, n, s FROM t)"
 AS_IF_BARE = [
     "FLOOR({} / 2)", "FLOOR((0 - {}) / 2)", "CEIL({} / 2)", "ROUND({} / 2)", "ROUND(100 * {} / n, 1)", "CAST({} / 2 AS BIGINT)",
-    "CAST(({} / 2) AS BIGINT)", "CAST({} / 2 * 2 AS BIGINT)", "CAST({} / 2 AS DOUBLE)", "{} / 2 * 1.5", "AVG({} / 2)",
+    "CAST(({} / 2) AS BIGINT)", "DIV({}, 2)", "CAST({} / 2 * 2 AS BIGINT)", "CAST({} / 2 AS DOUBLE)", "{} / 2 * 1.5", "AVG({} / 2)",
     "100 * {} / n", "({} + 2) / 2", "COALESCE(n / NULLIF({} + 1, 0), 0)", "SUM({} * 100) / SUM(n)", "n / 2 + {} / 2",
 ]
 

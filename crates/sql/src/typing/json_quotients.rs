@@ -125,16 +125,12 @@ impl Scope<'_> {
                 return functions::call(WHOLE_QUOTIENT, None, vec![mem::take(left), mem::take(right)]);
             }
             Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
-                if field.data_type().is_floating() && self.has_quotient(expr) =>
+                if matches!(Type::of(field.data_type()), Type::Long | Type::Double) && self.has_quotient(expr) =>
             {
-                self.keep_fractions(expr)
+                let is_exact = field.data_type().is_integer() && self.ends_in_quotient(expr);
+                if is_exact { self.drop_fractions(expr) } else { self.keep_fractions(expr) }
             }
             Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
-                (NAMED, [Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }), _])
-                    if Type::of(field.data_type()) == Type::Long && self.has_quotient(expr) =>
-                {
-                    if self.ends_in_quotient(expr) { self.drop_fractions(expr) } else { self.keep_fractions(expr) }
-                }
                 // This is `TO_TIMESTAMP`, whose seconds may have a fraction.
                 (OF_MILLIS, [Expr::Cast(Cast { expr: millis, .. })]) if self.has_quotient(millis) => {
                     self.keep_fractions(millis);
