@@ -62,9 +62,10 @@ No independent check has tried the fixes after ec576274, nor a32be183. Those of 
 ## Tests that were changed
 
 A second reader went through about 60 changed tests and checkers at 32df4689. No promise had left PROMISES.md. These had become looser, and are strict again: the seeds that were expected to be late,
-the script of large batches' memory, and the generated `LATEST`. The simulation still excuses a wrong stamp that is under 10 s old, which is [an open bug](bugs/keys_recent_wrong_stamp_in_backlog_drops_event.md),
+and the script of large batches' memory. The generated joins still have `LATEST_BY` where they had `LATEST`, which is refused there now. The simulation still excuses a wrong stamp that is under 10 s old, which is [an open bug](bugs/keys_recent_wrong_stamp_in_backlog_drops_event.md),
 and a join that times out in a flood during a fault. The reader also found that retention.md excepts clocks that creep ahead, which 0.4.0 did not.
 The checker of `core_record_under_faults` missed a planted mix that the next change hid. It now asks after each change, plants five kinds of mix in every replacement, and checks what is called expired.
+That change, the stricter checks of a1705330 and the new oracle for floats each had a second reader. The new checker has run whole only on c014e745.
 
 A second reader found these as strict as before: the transactions in `clients.py` and `statements.py`, the cases and `lowered.txt`, `reference.rs`, `families.rs`, `turns.rs`,
 `hostile.rs`, `samples.rs`, `lake.rs`, the simulation's tenants, and the scripts of the lost snapshot, the changelog's step and the two listed differences from Druid.
@@ -112,7 +113,7 @@ Before the finish, a join's narrowed scan was refused for a field that is only l
 In those, `core_new_nodes_need_a_word_for_their_cluster` could not tell once, since its set-up removed a folder that a node had not made yet. That is mended.
 
 CI failed at deb40b94 in `keys_ids_without_timestamps_cannot_be_rebuilt`, under load. A rebuild missed a run of equal stamps, which `keys_rebuild_of_ids_misses_stamps` now shows every time.
-At 994b0147 it failed in `summaries_agree_with_their_rows`, for [a bug that a fix had brought](bugs/core_distinct_of_a_case_fails_on_a_key_of_nulls.md).
+At 994b0147 it failed in `summaries_agree_with_their_rows`, for [a bug that a fix had brought](bugs/core_distinct_of_a_case_fails_on_a_key_of_nulls.md). `known_large_kafka_batches_outgrow_memory` missed its minute again, so it stays open.
 
 ## Not done
 

@@ -18,6 +18,8 @@ A turn that had all of the memory also ended when nobody was waiting.
 Now a turn counts from its first records, lasts four times as long as it took to get them (2 to 10 s), and ends only for a waiter. On four cores of a busy machine the topic took 29 s and 521 MiB,
 against 36 s and 534 MiB before, in one run each. The same records in small batches took 12 s.
 
-**Test.** The script of this name, and `a_turn_is_not_used_up_by_its_start_and_ends_only_for_a_waiter`.
+**The slowness is still open.** In the next run of CI, beside three builds, the topic again took over a minute, at 474 MiB. Each turn still inflates a batch twice before it reads on.
+
+**Test.** The script of this name, which is expected to fail for its time, but fails CI if the memory overflows. Also `a_turn_is_not_used_up_by_its_start_and_ends_only_for_a_waiter`.
 
 **Cost.** Such partitions are read one at a time for each 512 MiB of `--kafka-memory`. Where a consumer is slow to open, others wait up to 10 s for its turn to end, and not 2 s.
