@@ -57,7 +57,8 @@ That of the core only took the record above, and that of the operator's tools ra
 
 Four searches at c014e745 found 29 bugs: 11 in the restore, nine in queries and loads, eight beside the fixes for keys, and one in roll-ups. One of them checked records of 161,000 answers under 532 faults.
 It covered about 70 promises, but not the loss of power, an old disk of the log, or erased bytes on disks. Three checks of the fixes at ec576274 found 20 more.
-No independent check has tried the fixes after ec576274, nor a32be183. Those of the restore's guide were again mostly steps that a new rule made impossible.
+A short check of the repairs at 75da1978 found three, two of which had come with a fix. No independent check has run a32be183, cbddfeec, 067c2c64, 1c44c3b0, 6b298a35 or f217774c,
+nor 8e0dc3d9 under wrong clocks, and dc1849fe only by one of its scripts.
 
 ## Tests that were changed
 
