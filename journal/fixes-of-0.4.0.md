@@ -4,19 +4,19 @@
 
 ## What they cost the main job
 
-92073b48 and 4b85aed7 ran in turn, three times each, on 32 cores of an AMD EPYC: `scripts/soak BATON 60 full`, and `scripts/soak BATON 45 portal`.
+92073b48 and 994b0147 ran in turn, three times each, on 32 cores of an AMD EPYC: `scripts/soak BATON 60 full`, and `scripts/soak BATON 45 portal`.
 No checked answer was wrong (61 and 85 in each run), and no query failed. These are medians and ranges, in milliseconds.
 
 | | Full, before | Full, after | Portal, before | Portal, after |
 |---|---|---|---|---|
-| CPU a query | 2.71 (2.38–2.91) | 3.06 (2.42–3.07) | 5.15 (4.26–5.27) | 5.12 (4.16–5.49) |
-| Dashboards' p50 | 1.02 (0.78–1.08) | 1.13 (0.87–1.19) | 4.37 (3.24–4.47) | 4.06 (3.06–4.78) |
-| Dashboards' p99 | 6.13 (5.03–6.20) | 6.24 (5.03–6.32) | 11.3 (7.9–19.4) | 10.6 (7.9–14.4) |
-| Analysts' p99 | 31.8 (31.0–35.8) | 33.1 (25.8–34.2) | 39.4 (29.3–48.4) | 35.3 (25.9–39.7) |
-| Until visible, p99 | 1,177 (1,172–1,182) | 1,178 (1,175–1,179) | 1,200 (1,194–1,200) | 1,196 (1,185–1,200) |
+| CPU a query | 2.43 (2.38–2.46) | 2.45 (2.37–2.52) | 4.43 (4.19–4.46) | 4.31 (4.27–4.46) |
+| Dashboards' p50 | 0.86 (0.80–0.91) | 0.84 (0.81–0.86) | 3.46 (3.11–3.49) | 3.24 (3.18–3.32) |
+| Dashboards' p99 | 5.13 (5.01–5.46) | 4.77 (4.58–5.15) | 9.13 (8.04–9.45) | 8.38 (8.10–8.51) |
+| Analysts' p99 | 27.9 (27.0–30.4) | 25.1 (24.1–27.8) | 31.0 (29.8–34.0) | 31.4 (29.6–31.7) |
+| Until visible, p99 | 1,175 (1,167–1,179) | 1,175 (1,160–1,179) | not kept | not kept |
 
-The plain job took more CPU in each pair, by 1.5, 12.9 and 5.4%. The host was not steady, least of all in the second pair, so the size of that cost is not settled.
-An earlier, quieter comparison with 62618bfc gave 2.50 against 2.50 for the plain job, and 4.37 against 4.61 for the portal.
+All ranges overlap. A whole run, with its loading and checking, took 2.4% more CPU: 457 s (443–464) against 447 s (437–449).
+At 4b85aed7, on a host that was not steady, the plain job had taken 1.5 to 12.9% more in each pair.
 Neither load reads Kafka, so the checks of Kafka's keys and the committed offsets are not measured. Nor was it measured by itself what a tenant's sum of doubles
 costs now that it reads raw rows. That may be many times as much.
 
