@@ -116,6 +116,11 @@ In those, `core_new_nodes_need_a_word_for_their_cluster` could not tell once, si
 CI failed at deb40b94 in `keys_ids_without_timestamps_cannot_be_rebuilt`, under load. A rebuild missed a run of equal stamps, which `keys_rebuild_of_ids_misses_stamps` now shows every time.
 At 994b0147 it failed in `summaries_agree_with_their_rows`, for [a bug that a fix had brought](bugs/core_distinct_of_a_case_fails_on_a_key_of_nulls.md). `known_large_kafka_batches_outgrow_memory` missed its minute again, so it stays open.
 
+The run at 75da1978 was stopped unfinished, since the host took 40% and more of the virtual machine's CPU time. Its lints, clippy, debug tests, upgrade audit, and the seeds of keys, repeats and joins had passed.
+Of about 480 scripts, three failed: `known_clock_wrong_until_after_saving` (0 of 100 events were left), `scan_wide_pivot_fills_the_disk` and `known_unknown_schema_ids`. Four could not tell:
+`keys_hot_key_outgrows_memory`, `access_subjects_push_out_others_keys`, `core_dead_worker_gives_500` and `access_tables_kafka_mechanism_wins_by_chance`. All seven had passed at 994b0147, and passed in one further run on the idle machine.
+The first is a loss, and its cause was not traced.
+
 ## Not done
 
 [The outcomes](../testing/bugs/0.4.0/OUTCOMES.md) say which known bugs and weak checks are still open, among them the large runs' failures. About 11,300 fresh seeds ran
