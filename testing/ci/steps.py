@@ -19,7 +19,7 @@ BUGS = "scripts/python testing/bugs/run --fast --logs target/ci/bugs"
 V0_3_1 = "scripts/released-binary 0cc2578"
 BUILT = ["build", "python"]
 # The reproductions run without a network, so all that they need is fetched first.
-FETCHED = [*BUILT, "kafka", "last-release", "release-0.3.1"]
+FETCHED = [*BUILT, "kafka", "last-release", "release-0.4.0", "release-0.3.1"]
 
 STEPS = [
     # What ships is tested, because the optimiser has been wrong before (journal/bugs.md). `cargo run` is how the README starts it.
@@ -27,6 +27,7 @@ STEPS = [
     Step("python", Cores.ALL, [], "scripts/python --version"),
     Step("kafka", Cores.ALL, ["build"], 'coproc target/release/baton-testkit kafka; read -r <&"$COPROC"; kill $!; wait $!'),
     Step("last-release", 8, [], "scripts/released-binary"),
+    Step("release-0.4.0", 8, [], "scripts/released-binary 92073b48"),
     Step("release-0.3.1", 8, [], V0_3_1),
     # These need no release build, and use the time that it leaves idle.
     Step("debug-build", 16, [], f"nice {DEBUG_TESTS} --no-run"),

@@ -2,4 +2,4 @@ apiVersion: v2
 name: baton
 description: A distributed real-time column store. It needs Kafka, etcd and a bucket, which this chart does not install.
 type: application
-version: 0.4.1-dev
+version: 0.5.0-dev

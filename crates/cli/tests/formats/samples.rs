@@ -17,7 +17,7 @@ use std::{
     process::Command,
 };
 
-const RELEASES: [&str; 4] = ["0.2", "0.3", "0.3.1", "0.4"];
+const RELEASES: [&str; 5] = ["0.2", "0.3", "0.3.1", "0.4", "0.4.1"];
 /// These rounded every quantile.
 const WITH_COARSE_SKETCHES: [&str; 2] = ["0.2", "0.3"];
 /// As in `scripts/make-release-sample`.
@@ -95,7 +95,11 @@ fn a_released_cluster_gives_the_same_answers_before_and_after_its_upgrade_is_fin
             |status: &Value| status["tables"].as_array().is_some_and(|it| it.iter().all(|it| it["lag"] == 0));
         assert_eq!(
             wait_for("the log to be read", || Some(status(&cluster)).filter(has_read_log))["format"],
-            json!(if release == "0.4" { Format::V0_4 } else { Format::PREVIOUS })
+            json!(match release {
+                "0.4.1" => Format::V0_4_1,
+                "0.4" => Format::V0_4,
+                _ => Format::PREVIOUS,
+            })
         );
         require_answers(&cluster, release);
 

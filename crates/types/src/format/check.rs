@@ -14,7 +14,7 @@ use std::{
 
 /// The schema of each format that a running cluster can have, from [`Format::PREVIOUS`] on, but for the newest.
 const SCHEMAS: [&str; (Format::NEWEST.0 - Format::PREVIOUS.0) as usize] =
-    [include_str!("schema-0.3.1.txt"), include_str!("schema-0.4.txt")];
+    [include_str!("schema-0.3.1.txt"), include_str!("schema-0.4.txt"), include_str!("schema-0.4.1.txt")];
 
 /// The error for a value that uses a field, variant or function which some nodes may not know yet.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

@@ -24,10 +24,11 @@ impl Format {
     pub const V0_3_1: Self = Self(8);
     pub const V0_4: Self = Self(9);
     pub const V0_4_1: Self = Self(10);
+    pub const V0_5: Self = Self(11);
 
     /// This build reads every format from the oldest to the newest.
     pub const OLDEST: Self = Self::V0_2;
-    pub const NEWEST: Self = Self::V0_4_1;
+    pub const NEWEST: Self = Self::V0_5;
 
     /// The oldest format that a running cluster can have, and whose nodes work together with this build. An older catalog
     /// is raised to it before any role uses it (`coordinator/src/upgrade.rs`).
@@ -156,6 +157,7 @@ pub type Since0_3 = Since<{ Format::V0_3.0 }>;
 pub type Since0_3_1 = Since<{ Format::V0_3_1.0 }>;
 pub type Since0_4 = Since<{ Format::V0_4.0 }>;
 pub type Since0_4_1 = Since<{ Format::V0_4_1.0 }>;
+pub type Since0_5 = Since<{ Format::V0_5.0 }>;
 
 impl<const FORMAT: u8> Since<FORMAT> {
     pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {

@@ -44,14 +44,17 @@ pub enum Decoding {
     /// In a `json` column, a number that a double would round becomes a string.
     V0_4,
     V0_4_1,
+    V0_5,
 }
 
 impl Decoding {
-    pub const NEWEST: Self = Self::V0_4_1;
+    pub const NEWEST: Self = Self::V0_5;
 
     /// The newest that all nodes of a cluster with this format know.
     pub fn of(format: Format) -> Self {
-        if format >= Format::V0_4_1 {
+        if format >= Format::V0_5 {
+            Self::V0_5
+        } else if format >= Format::V0_4_1 {
             Self::V0_4_1
         } else if format >= Format::V0_4 {
             Self::V0_4
