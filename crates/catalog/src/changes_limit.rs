@@ -4,10 +4,11 @@
 //! older rewrites more files.
 
 use crate::Catalog;
-use baton_types::Format;
+use baton_types::{Format, TableId};
 use std::sync::Arc;
 
 /// This has room for about 400,000 checkpoints of punctual events, which a thousand partitions make in seven minutes.
+/// The remembered ticks of all tables may take as much again.
 const MAX_BYTES: usize = 32 << 20;
 /// The changes are measured once in this many commits, since that walks through them all.
 const MEASURED_EVERY: u64 = 64;
@@ -21,17 +22,28 @@ impl Catalog {
         }
         // Only its changes tell a table what was deleted after such records. No more of them can arise.
         let tables = self.tables.values().filter(|table| !table.has_records_from_before_0_3_1());
-        let mut sizes: Vec<_> = tables.map(|table| (table.changes.bytes(), table.id)).collect();
-        sizes.sort_unstable();
-        let mut room = MAX_BYTES;
-        for (done, (bytes, id)) in sizes.iter().enumerate() {
-            let share = room / (sizes.len() - done);
-            if *bytes > share {
-                Arc::make_mut(&mut self.tables[id]).changes.forget_oldest(bytes - share);
-            }
-            room -= share.min(*bytes);
+        for (id, excess) in excesses(tables.map(|table| (table.changes.bytes(), table.id)).collect()) {
+            Arc::make_mut(&mut self.tables[&id]).changes.forget_oldest(excess);
+        }
+        for (id, excess) in excesses(self.tables.values().filter_map(|it| Some((it.live()?.bytes(), it.id))).collect())
+        {
+            Arc::make_mut(&mut self.tables[&id]).changes.live.iter_mut().for_each(|live| live.free(excess));
         }
     }
+}
+
+/// By how many bytes each table is over its fair share of [`MAX_BYTES`], if it is.
+fn excesses(mut sizes: Vec<(usize, TableId)>) -> Vec<(TableId, usize)> {
+    sizes.sort_unstable();
+    let (mut room, mut excesses) = (MAX_BYTES, Vec::new());
+    for (done, &(bytes, id)) in sizes.iter().enumerate() {
+        let share = room / (sizes.len() - done);
+        if bytes > share {
+            excesses.push((id, bytes - share));
+        }
+        room -= share.min(bytes);
+    }
+    excesses
 }
 
 #[cfg(test)]

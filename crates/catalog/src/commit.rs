@@ -107,7 +107,7 @@ pub enum TableOp {
         leader: Option<NodeId>,
         follower: Option<NodeId>,
     },
-    /// Saves the next events of a partition, and so moves `saved`.
+    /// Saves the next events of a partition, and so moves `saved`. From format 11 on, ingesters send [`Self::SaveTick`] instead.
     Checkpoint(Checkpoint),
     /// Swaps the checkpoints of `offsets` for segments with the same rows, and so moves `sealed`.
     Seal {
@@ -330,6 +330,9 @@ pub enum TableOp {
     HoldBefore(Vec<Offset>, crate::AutomaticChange),
     /// Repeats a change in a table that has been read up to its hold.
     Repeat(crate::AutomaticChange),
+    /// Saves the checkpoints of several partitions, all or none, under the table's next tick number.
+    SaveTick(crate::NewTick),
+    Live(crate::LiveOp),
 }
 
 /// Why an op changed nothing.

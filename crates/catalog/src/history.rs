@@ -193,6 +193,7 @@ impl Table {
                 });
             }
         }
+        self.changes.loaded(files.values().flat_map(|file| file.spans.iter()));
         if let Some(sampled) = sampled {
             self.add_sampled_time(sampled, step.version);
         }

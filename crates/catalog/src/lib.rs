@@ -29,6 +29,8 @@ mod insert;
 mod keyed;
 mod landmark;
 mod leaves;
+mod live;
+mod live_plan;
 mod loaded_objects;
 mod log_clock;
 mod log_time;
@@ -56,6 +58,7 @@ mod source;
 mod summaries;
 mod table;
 mod tail;
+mod ticks;
 mod timeline;
 mod tombstone;
 mod user;
@@ -80,6 +83,8 @@ pub use insert::Insert;
 pub use keyed::{Fold, Keyed, SparedChanges};
 pub use landmark::{GroupOffset, Landmark, LandmarkChange, Landmarks};
 pub use leaves::has_buckets_made_of;
+pub use live::{Live, LiveHolder, LiveOp, SavedTick};
+pub use live_plan::LiveRows;
 pub use loaded_objects::{Loaded, ObjectName, ObjectTag, ObjectTags};
 pub use log_clock::{LogClock, ReaderClock, RecordTime, StampDoubts};
 pub use log_time::{ClockReading, LogTime};
@@ -106,6 +111,7 @@ pub use tail::{
     Checkpoint, Cutoff, FormerLog, KeyFormatChange, LogIdentity, Merge, NewRun, Rewrite, RowDigest, Skip, Stop, Tail,
     TailEntry,
 };
+pub use ticks::{NewTick, Slices};
 pub use timeline::{Holders, Origin, SegmentEntry, Timeline};
 pub use tombstone::{Cause, Tombstone};
 pub use user::{Grant, Right, Trust, User, UserLimits, UserOp};

@@ -163,7 +163,7 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
             );
             Ok(())
         }
-        TableOp::Checkpoint(it) if it.records.is_some() && table.covers_records_of(catalog.version) => {
+        _ if op.checkpoints().iter().any(|it| it.records.is_some()) && table.covers_records_of(catalog.version) => {
             Err(Refusal::NextCommit)
         }
         TableOp::FinishLoad { load, .. } => table.loads.get(load).map_or(Ok(()), |it| table.require_new_objects(it)),

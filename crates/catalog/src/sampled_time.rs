@@ -80,6 +80,7 @@ impl Table {
 
     pub(crate) fn add_sampled_time(&mut self, SampledLoad { interval, one_in }: SampledLoad, version: Version) {
         self.changes.rewritten(version, interval.into());
+        self.changes.loaded([interval].into_iter());
         Arc::make_mut(&mut self.sampled).push(SampledTime { time: interval.into(), one_in, version });
         self.tidy_sampled_time();
     }

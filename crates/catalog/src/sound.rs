@@ -53,6 +53,7 @@ fn is_tiled(tail: &Tail) -> bool {
 fn table(table: &Table) -> Result<(), Refusal> {
     spec(&table.spec)?;
     table.check_keyed()?;
+    table.check_live()?;
     require!(!table.physical.layouts.is_empty(), Invalid, "the table has no layout");
     require!(table.tails.iter().all(|tail| is_tiled(tail)), Invalid, "a tail has a gap or an overlap");
     let in_tails = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);

@@ -1,8 +1,8 @@
 //! One table's state, and the record of what changed in it lately.
 
 use crate::{
-    Closing, EarlierDefinition, Expiry, KeptRejects, Keyed, Origin, Physical, RecordFile, Refusal, RequestKey,
-    Rerouting, RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
+    Closing, EarlierDefinition, Expiry, KeptRejects, Keyed, Live, NewTick, Origin, Physical, RecordFile, Refusal,
+    RequestKey, Rerouting, RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
     commit::{Step, require},
     loaded_objects::{LoadedObjects, ObjectTags},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
@@ -12,7 +12,8 @@ use baton_types::{
     Content, FileId, FileRef, Format, Interval, Intervals, LoadId, Millis, Offset, Offsets, Partition, SegmentMeta,
     TableId, TableSpec, Version,
     dedupe::{IdKey, Routing},
-    format::{Since0_3, Since0_3_1, Since0_4},
+    format::{Since0_3, Since0_3_1, Since0_4, Since0_5},
+    live::TickNumber,
     sample::ValueRanges,
 };
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
@@ -341,7 +342,9 @@ impl Table {
             }
             TableOp::TopicPartitions { topic, count } => self.add_topic_partitions(topic, count, step),
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
-            TableOp::Checkpoint(checkpoint) => self.checkpoint(checkpoint, step),
+            TableOp::Checkpoint(it) => self.save_tick(NewTick { checkpoints: vec![it], slices: None }, step),
+            TableOp::SaveTick(tick) => self.save_tick(tick, step),
+            TableOp::Live(op) => self.change_live(op, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
             TableOp::Rewrite(rewrite) => self.rewrite_entry(rewrite, step),
             TableOp::ForgetRejects(before) => {
@@ -416,10 +419,15 @@ pub(crate) struct Changes {
     /// Oldest first. Invariant: every change after `complete_after` is here.
     recent: Vector<Change>,
     complete_after: Version,
+    #[serde(with = "Since0_5")]
+    pub next_tick: TickNumber,
+    /// It is here so that no change can pass it by.
+    #[serde(with = "Since0_5")]
+    pub live: Option<Live>,
 }
 
 /// One change to the rows that a table has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub version: Version,
     /// The time in which rows changed.
@@ -454,6 +462,13 @@ impl Changes {
         self.push(Change { version, spans, appended: None, only_removes: true });
     }
 
+    /// Notes the time in which a load has brought rows, or has said that some are lacking.
+    pub fn loaded(&mut self, spans: impl Iterator<Item = Interval>) {
+        if let Some(live) = &mut self.live {
+            live.note_loaded(spans);
+        }
+    }
+
     /// Turns the changes of `version` into one that has rewritten all time. Returns whether there were any.
     pub fn rewrite_all_time(&mut self, version: Version) -> bool {
         let count = self.recent.iter().rev().take_while(|it| it.version == version).count();
@@ -481,6 +496,9 @@ impl Changes {
     }
 
     fn push(&mut self, change: Change) {
+        if let (Some(live), None) = (&mut self.live, &change.appended) {
+            live.note_revision(&change);
+        }
         self.recent.push_back(change);
         if self.recent.len() > CHANGES_KEPT {
             self.forget_oldest(1);

@@ -16,6 +16,7 @@ pub mod json;
 mod key_format;
 pub mod keyed;
 mod layout;
+pub mod live;
 pub mod number_text;
 pub mod panics;
 mod row_mark;

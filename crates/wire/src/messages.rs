@@ -10,6 +10,7 @@ use crate::{
     KeepLookup, KeepRuns, LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin,
     Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
+use crate::{CommitTick, FetchSlice, ListTicks, PushSlice};
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
@@ -136,6 +137,13 @@ requests! {
     PauseTasks -> ();
     // To brokers and coordinators
     GetNewestWhole -> bytes::Bytes;
+    // To the coordinator
+    CommitTick -> crate::TickOutcome;
+    // To servers
+    PushSlice -> ();
+    ListTicks -> Version;
+    // To ingesters
+    FetchSlice -> Option<bytes::Bytes>;
 }
 
 impl Request {

@@ -116,8 +116,10 @@ impl Table {
             Delete { interval, filter, .. } | Forget { interval, filter, .. } => {
                 Delete { interval, filter, probe: None }
             }
-            Checkpoint(ref checkpoint) => {
-                if let Some(file) = &checkpoint.file {
+            Live(_) => return refused("has no live shards"),
+            Checkpoint(_) | SaveTick(_) => {
+                for checkpoint in op.checkpoints() {
+                    let Some(file) = &checkpoint.file else { continue };
                     self.keyed_mut().note_arrival(&file.spans, step);
                     self.keyed_mut().commits.insert((checkpoint.partition, checkpoint.offsets.end), step.version);
                 }
