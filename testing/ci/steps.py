@@ -69,6 +69,6 @@ STEPS = [
     Step("audit-retention", 2, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --retention 4"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
-    Step("bench", 2, ["kafka"], "scripts/soak target/release/baton 10 kafka && scripts/soak target/release/baton 10 small-portal"),
+    Step("bench", 2, ["kafka"], " && ".join(f"scripts/soak target/release/baton 10 {it}" for it in ("kafka", "small-portal", "small-production"))),
     Step("tutorial", 2, ["build"], "scripts/check-tutorial"),
 ]

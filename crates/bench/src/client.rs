@@ -6,7 +6,7 @@ use baton_types::TableSpec;
 use bytes::Bytes;
 use reqwest::{RequestBuilder, StatusCode, header::CONTENT_TYPE};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use serde_json::Value;
+use serde_json::{Value, value::RawValue};
 use std::{
     collections::BTreeMap,
     ffi::OsStr,
@@ -44,6 +44,14 @@ pub struct Request {
     /// Is sent in place of the admin's token.
     #[serde(skip)]
     pub token: Option<Arc<str>>,
+}
+
+/// A complete answer. It is left unparsed, since most are only timed.
+pub struct Reply {
+    pub body: Bytes,
+    pub is_exact: bool,
+    /// It has no rows, or only zeros and nulls.
+    pub is_empty: bool,
 }
 
 /// The low and the high end around an estimated cell.
@@ -113,15 +121,19 @@ impl Client {
         &self.urls[self.turn.fetch_add(1, Ordering::Relaxed) % self.urls.len()]
     }
 
-    /// The body of a complete answer. It is left unparsed, since most are only timed.
-    pub async fn sql(&self, request: &Request) -> Result<Bytes, Failure> {
+    pub async fn sql(&self, request: &Request) -> Result<Reply, Failure> {
         #[derive(Deserialize)]
-        struct Outline {
+        struct Outline<'a> {
             complete: bool,
+            exact: bool,
+            #[serde(borrow)]
+            rows: &'a RawValue,
         }
         let post = |url: &str| self.http.post(format!("{url}/v1/sql")).json(request);
         let body = self.send(request.session, request.token.as_deref(), post).await?;
-        if parse::<Outline>(&body)?.complete { Ok(body) } else { Err(Failure::Partial) }
+        let Outline { complete, exact, rows } = parse(&body)?;
+        let is_empty = !rows.get().bytes().any(|byte| matches!(byte, b'1'..=b'9' | b'"'));
+        complete.then_some(Reply { body, is_exact: exact, is_empty }).ok_or(Failure::Partial)
     }
 
     /// Appends to the built-in log, and returns the offset of the first event.
@@ -196,6 +208,6 @@ impl Client {
     }
 }
 
-pub fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Failure> {
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Failure> {
     serde_json::from_slice(body).map_err(|error| Failure::Other(format!("an unreadable reply: {error}")))
 }

@@ -28,7 +28,7 @@ pub async fn create(client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
 }
 
 async fn replace(client: &Client, ledger: &Ledger, revision: u64) -> anyhow::Result<()> {
-    let (file, advertisers) = (tempfile::NamedTempFile::with_suffix(".csv")?, ledger.history.advertisers);
+    let (file, advertisers) = (tempfile::NamedTempFile::with_suffix(".csv")?, ledger.history.market.advertisers);
     let to = BufWriter::new(file.reopen()?);
     tokio::task::spawn_blocking(move || labels::write(advertisers, revision, to)).await??;
     let table = name(&ledger.table.name);
@@ -39,7 +39,7 @@ async fn replace(client: &Client, ledger: &Ledger, revision: u64) -> anyhow::Res
 /// The catalog's newest version, and the revision that the labels have in it.
 pub async fn revision(client: &Client, events: &str) -> Result<(u64, u64), Failure> {
     let query = format!(r#"SELECT MAX(revision) FROM "{}" WHERE owner = 'adv-1'"#, name(events));
-    let answer: Answer = client::parse(&client.sql(&Request { query, cache: true, ..Request::default() }).await?)?;
+    let answer: Answer = client::parse(&client.sql(&Request { query, cache: true, ..Request::default() }).await?.body)?;
     let revision = answer.rows.iter().flatten().next().and_then(|it| it.as_u64());
     Ok((answer.version(), revision.ok_or_else(|| Failure::Other("the labels have no rows".to_owned()))?))
 }

@@ -4,7 +4,7 @@ use crate::{
     Shard,
     client::{Client, Failure},
     dimension,
-    generate::Stream,
+    generate::{Cycle, Market, Stream},
     kafka,
     ledger::Ledger,
     now, share,
@@ -29,6 +29,7 @@ const MOST_EVENTS_AT_ONCE: u64 = 5_000;
 const EVENTS_PER_S_A_PRODUCER: usize = 100_000;
 /// It sends a request for each partition, five at a time. With hundreds, some partitions wait for seconds.
 const PARTITIONS_A_PRODUCER: usize = 40;
+const PRODUCTION_LATE_SHARE: f64 = 0.01;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args, Debug)]
@@ -39,9 +40,9 @@ pub struct StreamArgs {
     // This measures a stream with late events. Its effect was not measured on its own. It is zero because the default
     // stream is in order. Set it when the real stream has such events; the runs in journal/measurements/growth.md had
     // 0.01.
-    /// The share of events that are late
-    #[arg(long, default_value_t = 0.0, value_parser = share)]
-    late: f64,
+    /// The share of events that are late [default: 0, or 0.01 in the production mix]
+    #[arg(long, value_parser = share)]
+    late: Option<f64>,
     /// Late events are scattered evenly over this much of the past
     #[arg(long, default_value = "7d")]
     late_by: Span,
@@ -67,10 +68,10 @@ impl StreamArgs {
         let steady = Stream::steady(seed, now(), self.events_per_s, ledger.partitions);
         Ok(Stream {
             burst: self.burst,
-            late_share: self.late,
+            late_share: self.late.unwrap_or(if ledger.is_production() { PRODUCTION_LATE_SHARE } else { 0.0 }),
             late_by: self.late_by.0,
             first_offsets,
-            advertisers: ledger.history.advertisers,
+            market: Market { cycle: ledger.is_production().then_some(Cycle::LONG), ..ledger.history.market },
             repeat_share: ledger.table.dedupe.as_ref().map(|_| self.repeats),
             ..steady
         })

@@ -1,8 +1,7 @@
 //! The ground truth: everything that the table has been given, in a few hundred bytes.
 
 use crate::{
-    Shard,
-    generate::{Event, History, Stream},
+    generate::{History, Mix, Stream},
     portal,
 };
 use anyhow::Context;
@@ -51,40 +50,18 @@ impl Ledger {
         self.table.keep.raw.map_or(Interval::ALL.from, |raw| Level::Day.grain().floor(now - raw.0))
     }
 
-    /// Visits one shard of the `wanted` events within `window`, of the log up to `offsets`, and of the history unless that is sampled.
-    pub fn replay(
-        &self,
-        shard: Shard,
-        window: Interval,
-        offsets: &Offsets,
-        wanted: impl Fn(Event) -> bool,
-        mut visit: impl FnMut(Millis, Event),
-    ) {
-        let history = &self.history;
-        let replayed = window.intersect(Interval::new(self.complete_from(), history.to));
-        for number in shard.stretch_of(history.count_before(replayed.from)..history.count_before(replayed.to)) {
-            let event = history.event(number);
-            if wanted(event) {
-                visit(history.time(number), event);
-            }
-        }
-        for (&partition, &offset) in offsets.range(..self.partitions) {
-            let mut end = offset;
-            for stream in self.streams.iter().rev() {
-                let first = stream.first_offsets[partition];
-                let count = end.saturating_sub(first).min(stream.due_before(partition, window.to + stream.late_by));
-                end = end.min(first);
-                for index in shard.stretch_of(stream.due_before(partition, window.from)..count) {
-                    let number = stream.number(partition, index);
-                    let event = stream.event(number);
-                    if let Some(time) = wanted(event).then(|| stream.time(number)).filter(|time| window.contains(*time))
-                        && stream.repeated(number).is_none()
-                    {
-                        visit(time, event);
-                    }
-                }
-            }
-        }
+    pub fn is_production(&self) -> bool {
+        self.history.market.mix == Mix::Production
+    }
+
+    /// How many events of one of the streams lie below `offsets`, in each partition.
+    pub fn counts_below(&self, stream: usize, offsets: &Offsets) -> Vec<u64> {
+        let count = |partition: usize| {
+            let later = self.streams[stream + 1..].iter().map(|later| later.first_offsets[partition]);
+            let end = later.fold(offsets.get(&partition).copied().unwrap_or(0), u64::min);
+            end.saturating_sub(self.streams[stream].first_offsets[partition])
+        };
+        (0..self.partitions).map(count).collect()
     }
 
     /// When the oldest event beyond `offsets` is or was due, if the last stream has one.

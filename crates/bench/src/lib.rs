@@ -15,6 +15,7 @@ mod portal;
 mod report;
 
 use anyhow::Context;
+use ask::Results;
 use baton_types::{Millis, Span};
 use client::Client;
 use feed::Feed;
@@ -23,7 +24,8 @@ use std::{ops::Range, path::PathBuf, str::FromStr, time::SystemTime};
 
 /// Generates an ad exchange's events and queries, measures the answers, and checks them.
 ///
-/// On one machine: `load`, then `run`. On several: `load` and `plan`, copy the ledger to each, then `feed` and `ask`.
+/// On one machine: `load`, then `run`. On several: `load` and `plan`, copy the ledger to each, then `feed` and
+/// `ask --save`, and at last `judge`.
 #[derive(clap::Args, Debug)]
 pub struct Args {
     /// The brokers, separated by commas. Requests go to each in turn
@@ -74,13 +76,43 @@ enum Command {
         shard: Shard,
     },
     /// Ask queries, and check a sample of the answers against the ledger
-    Ask(ask::AskArgs),
+    Ask {
+        /// Ask at an Nth of every rate, as the Ith of N drivers
+        #[arg(long, value_name = "I/N", default_value = "0/1")]
+        shard: Shard,
+        #[command(flatten)]
+        ask: ask::AskArgs,
+    },
     /// Count and sum every event by the hour, once all streams have ended, and check that against the ledger
     Count {
         /// Check the Ith of N stretches of the history's hours. The last also has all later time
         #[arg(long, value_name = "I/N", default_value = "0/1")]
         shard: Shard,
+        // This switch is explained at `save` in ask/mod.rs.
+        /// Save the answer to this file, for `judge`
+        #[arg(long, value_name = "FILE")]
+        save: Option<PathBuf>,
     },
+    /// Print the waits that drivers have saved, as those of one. It needs no cluster
+    Report(SavedArgs),
+    /// Do as `report` does, and check the saved answers. It needs no cluster
+    Judge {
+        #[command(flatten)]
+        saved: SavedArgs,
+        /// After this long, begin only on answers of which no other of their kind has been checked
+        #[arg(long, default_value = "4m")]
+        within: Span,
+    },
+}
+
+#[derive(clap::Args, Debug)]
+struct SavedArgs {
+    /// What `--save` wrote
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Also print a line for each stretch of this length, such as 10s
+    #[arg(long)]
+    every: Option<Span>,
 }
 
 /// Fails if an answer was wrong. Slow and failed queries are results, not failures.
@@ -99,14 +131,17 @@ pub async fn run(Args { url, token_file, ledger: path, command }: Args) -> anyho
             ledger.write(&path)?;
         }
         Command::Feed { feed, shard } => Feed::start(&client, &Ledger::read(&path)?, &feed, shard)?.finish().await?,
-        Command::Ask(ask) => {
-            let ledger = Ledger::read(&path)?;
-            ask::drive(&client, &ledger, &ask).await?.check(ledger).await?;
+        Command::Ask { ask, shard } => {
+            ask::drive(&client, &Ledger::read(&path)?, &ask, shard).await?.finish(ask.save.as_deref()).await?;
         }
-        Command::Count { shard } => {
-            let (ledger, mut results) = (Ledger::read(&path)?, ask::Results::default());
-            results.count_everything(&client, &ledger, shard).await?;
-            results.check(ledger).await?;
+        Command::Count { shard, save } => {
+            let mut results = Results::new(&Ledger::read(&path)?);
+            results.count_everything(&client, shard).await?;
+            results.finish(save.as_deref()).await?;
+        }
+        Command::Report(saved) => Results::print_steps(&Results::report(&saved.files, saved.every)?),
+        Command::Judge { saved, within } => {
+            Results::judge(Results::report(&saved.files, saved.every)?, Some(within)).await?
         }
         Command::Run { stream, feed, ask } => {
             let mut ledger = Ledger::read(&path)?;
@@ -114,14 +149,15 @@ pub async fn run(Args { url, token_file, ledger: path, command }: Args) -> anyho
             ledger.write(&path)?;
             let mut feed = Feed::start(&client, &ledger, &feed, Shard::WHOLE)?;
             let mut results = tokio::select! {
-                results = ask::drive(&client, &ledger, &ask) => results?,
+                results = ask::drive(&client, &ledger, &ask, Shard::WHOLE) => results?,
                 Err(error) = feed.finish() => return Err(error),
             };
             ledger.streams.last_mut().expect("just pushed").end = feed.stop();
             ledger.write(&path)?;
             feed.finish().await?;
-            results.count_everything(&client, &ledger, Shard::WHOLE).await?;
-            results.check(ledger).await?;
+            results.ledger = ledger.into();
+            results.count_everything(&client, Shard::WHOLE).await?;
+            results.finish(ask.save.as_deref()).await?;
         }
     }
     Ok(())

@@ -4,7 +4,7 @@ use crate::{
     Shard,
     client::Client,
     dimension,
-    generate::{self, ADVERTISERS, History},
+    generate::{self, ADVERTISERS, Cycle, History, ID, Market, Mix},
     in_parallel, kafka,
     ledger::Ledger,
     now, portal,
@@ -26,10 +26,17 @@ use std::{
 const FILE_ROWS: u64 = 2_000_000;
 /// Bounds the temporary files, to about 2 GB.
 const FILES_PER_LOAD: usize = 32;
+const PRODUCTION_TENANTS: u32 = 100_000;
+const PRODUCTION_DEDUPE: Span = Span(10 * MINUTE);
 const STATUS_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Debug)]
 pub struct TableArgs {
+    // The production mix is the load by which Baton is judged. The simple one is the default, since it needs no admin's
+    // token and runs on a laptop. Choose the production mix to size a real cluster. See journal/production-mix.md.
+    /// Which events and queries. `production` implies --tenants 100000, --dedupe 10m, --joins and --row-filter
+    #[arg(long, default_value = "simple")]
+    mix: Mix,
     /// The table's name, which is also its Kafka topic
     #[arg(long, default_value = "events")]
     table: String,
@@ -70,8 +77,17 @@ pub struct TableArgs {
 }
 
 impl TableArgs {
+    fn is_production(&self) -> bool {
+        self.mix == Mix::Production
+    }
+
+    fn tenants(&self) -> Option<u32> {
+        self.tenants.or(self.is_production().then_some(PRODUCTION_TENANTS))
+    }
+
     pub fn spec(&self) -> anyhow::Result<TableSpec> {
         let partitions = self.kafka.is_none().then_some(self.partitions);
+        let dedupe = self.dedupe.or(self.is_production().then_some(PRODUCTION_DEDUPE));
         let mut spec = TableSpec {
             name: self.table.clone(),
             source: Source { kafka: self.kafka.clone(), partitions, ..Source::default() },
@@ -79,9 +95,9 @@ impl TableArgs {
             replicas: self.replicas,
             retention: self.retention,
             keep: Keep { local: self.keep_raw, raw: self.keep_raw, sample: None, tuned: self.keep_raw.is_some() },
-            tenant: self.tenants.map(|_| "advertiser".into()),
-            dedupe: self.dedupe.map(|within| Dedupe { by: vec!["event_id".into()], within }),
-            ..generate::table()
+            tenant: self.tenants().map(|_| "advertiser".into()),
+            dedupe: dedupe.map(|within| Dedupe { by: vec![ID.into()], within }),
+            ..generate::table(self.mix)
         };
         spec.summaries.retain(|_| !self.no_summaries);
         ensure!(
@@ -89,8 +105,8 @@ impl TableArgs {
             "--dedupe: give at least 1m, since repeats are 30 s apart"
         );
         let mut spec = json!(spec);
-        if let Some(columns) = spec["columns"].as_array_mut().filter(|_| self.dedupe.is_some()) {
-            columns.push(json!({"name": "event_id", "type": "long", "stored": false}));
+        if let Some(columns) = spec["columns"].as_array_mut().filter(|_| dedupe.is_some() && !self.is_production()) {
+            columns.push(json!({"name": ID, "type": "long", "stored": false}));
         }
         Ok(TableSpec::from_json(&spec.to_string())?)
     }
@@ -149,23 +165,29 @@ impl LoadArgs {
         let spec = self.table.spec()?;
         let to = self.end.unwrap_or_else(|| now() / SECOND * SECOND);
         let from = to - (self.days * DAY as f64).ceil() as Millis;
-        let (one_in, advertisers) = (self.sampled_one_in, self.table.tenants.unwrap_or(ADVERTISERS));
-        let history =
-            History { seed: self.seed, advertisers, rows: self.rows as u64 / u64::from(one_in), one_in, from, to };
+        let one_in = self.sampled_one_in;
+        // A sample's rows must be independent, or the bounds of its estimates would not hold.
+        let cycle = (self.table.is_production() && one_in == 1).then_some(Cycle::LONG);
+        let market = Market { advertisers: self.table.tenants().unwrap_or(ADVERTISERS), mix: self.table.mix, cycle };
+        let history = History { seed: self.seed, market, rows: self.rows as u64 / u64::from(one_in), one_in, from, to };
 
         let scratch = tempfile::tempdir()?;
         let folder = self.out.as_deref().unwrap_or(scratch.path());
         std::fs::create_dir_all(folder).with_context(|| format!("cannot create {}", folder.display()))?;
         std::fs::write(folder.join("table.json"), serde_json::to_vec_pretty(&spec)?)?;
         let ledger = match self.backfill {
-            true => Ledger { history, ..Ledger::read(ledger_path)? },
+            true => {
+                let ledger = Ledger::read(ledger_path)?;
+                ensure!(ledger.history.market.mix == market.mix, "--backfill: give the --mix that made the table");
+                Ledger { history, ..ledger }
+            }
             false => Ledger {
                 table: spec,
                 partitions: self.table.partitions as usize,
                 history,
                 streams: Vec::new(),
-                has_labels: self.joins,
-                portal_key: self.row_filter.then(rand::random),
+                has_labels: self.joins || self.table.is_production(),
+                portal_key: (self.row_filter || self.table.is_production()).then(rand::random),
             },
         };
         if self.out.is_none() && self.shard.index == 0 && !self.backfill {
@@ -224,7 +246,7 @@ async fn create(client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
         dimension::create(client, ledger).await?;
     }
     if let Some(key) = &ledger.portal_key {
-        portal::create(client, ledger, key).await.context("--row-filter needs a cluster with --admin-token-file")?;
+        portal::create(client, ledger, key).await.context("a row filter needs a cluster with --admin-token-file")?;
     }
     Ok(())
 }

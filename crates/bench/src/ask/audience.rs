@@ -1,15 +1,13 @@
 //! Who asks what, and when. It has no clock and does no I/O: a seed decides it all.
 
 use super::{
-    query::{ANALYST_OF_SAMPLES, Class, PANELS, Query, Test},
+    panels::{ANALYST_OF_SAMPLES, PAGE_PANELS, PAGES, PANELS},
+    query::{Class, Panel, Query, Test},
+    question::{Occasion, Page, Question},
     reach,
 };
-use crate::{
-    generate::{Event, Field},
-    ledger::Ledger,
-    portal::Issuer,
-    share,
-};
+use crate::{Shard, generate::Field, ledger::Ledger, portal::Issuer, share};
+use anyhow::ensure;
 use baton_types::{
     Interval, Millis, Span,
     time::{DAY, HOUR, MINUTE, SECOND},
@@ -18,6 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::{ops::Range, sync::Arc, time::Duration};
 
 const ANALYSTS_SHARE: f64 = 0.05;
+const VIEWERS: u32 = 2_000;
 /// A day counts as rolled up this long before it closes, so that it does not close under a query.
 const ROLL_UP_MARGIN: Millis = MINUTE;
 /// The rank of the advertiser that floods. It is large, so that its queries are costly.
@@ -27,13 +26,28 @@ const DASHBOARD_SPAN_WEIGHTS: [u32; 5] = [35, 25, 15, 15, 10];
 const ANALYST_SPAN_WEIGHTS: [u32; 5] = [15, 20, 20, 20, 25];
 const DASHBOARD_WEIGHTS: [(Class, u32); 3] = [(Class::Advertiser, 60), (Class::Publisher, 35), (Class::Exchange, 5)];
 
+/// What defines the production mix, beside its panels and its events. The shares are of all requests but the analysts'.
+pub mod production {
+    use super::*;
+
+    /// Tenants, and the exchange's own staff, who look at one publisher or at everything.
+    pub const WEIGHTS: [(Class, u32); 3] = [(Class::Advertiser, 95), (Class::Publisher, 3), (Class::Exchange, 2)];
+    pub const FIRST_OPENINGS: f64 = 0.1;
+    pub const AD_HOC: f64 = 0.02;
+    pub const ANALYSTS_PER_S: f64 = 75.0;
+    pub const REFRESH: Span = Span(30 * SECOND);
+}
+
 #[derive(clap::Args, Clone, Debug)]
 pub struct AudienceArgs {
     #[arg(long, value_delimiter = ',', default_value = "advertiser,publisher,exchange,analyst")]
     classes: Vec<Class>,
-    /// How many dashboards are open. Each keeps its tenant and its span, and has five panels
-    #[arg(long, default_value_t = 2_000, value_parser = clap::value_parser!(u32).range(1..))]
-    viewers: u32,
+    /// How many dashboards are open. Each keeps its tenant and its span, and has five panels [default: 2000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    viewers: Option<u32>,
+    /// Analysts ask this many queries a second, on top of --qps [default: 75 in the production mix, else 5% of --qps]
+    #[arg(long, value_name = "QPS")]
+    analysts: Option<u32>,
     // This and the next two are explained at `tenants` in load.rs.
     /// Have each dashboard refresh all its panels this often, such as 30s, and have as many viewers as the rate then needs
     #[arg(long, conflicts_with_all = ["viewers", "together"])]
@@ -77,27 +91,20 @@ pub struct AudienceArgs {
     /// Give every advertiser's and publisher's dashboard the tenant of this rank; 1 is the largest
     #[arg(long, value_name = "RANK")]
     tenant: Option<u32>,
-    /// Give each process that asks its own
+    /// Give each process that asks its own, unless it has a --shard
     #[arg(long, default_value_t = 1)]
     seed: u64,
-}
-
-#[derive(Clone, Debug)]
-pub struct Question {
-    pub class: Class,
-    pub query: Query,
-    /// The viewer has not shown this panel before.
-    pub first_opening: bool,
-    pub largest_tenant: bool,
-    pub floods: bool,
 }
 
 struct Viewer {
     class: Class,
     tenant: Option<Test>,
     span: Millis,
-    opened: [bool; PANELS],
+    panels: Vec<&'static Panel>,
+    opened: [bool; PAGE_PANELS],
     token: Option<Arc<str>>,
+    /// Decides the viewer's lists of values, and in the production mix the broker.
+    person: u64,
     /// When in its second a regular refresh is due.
     phase: Duration,
 }
@@ -107,6 +114,8 @@ pub struct Audience {
     /// Says how far back a window may reach.
     ledger: Ledger,
     allows_estimates: bool,
+    /// This process's part of the rates that all processes are given.
+    share: f64,
     random: StdRng,
     viewers: Vec<Viewer>,
     issuer: Option<Issuer>,
@@ -114,46 +123,99 @@ pub struct Audience {
 }
 
 impl Audience {
-    pub fn new(args: AudienceArgs, ledger: Ledger, allows_estimates: bool) -> Self {
-        let random = StdRng::seed_from_u64(args.seed);
+    pub fn new(args: AudienceArgs, ledger: Ledger, allows_estimates: bool, shard: Shard) -> anyhow::Result<Self> {
+        ensure!(
+            !ledger.is_production()
+                || (args.viewers, args.together, args.turnover + args.on_the_minute) == (None, false, 0.0),
+            "the production mix has its own viewers; leave out --viewers, --together, --turnover and --on-the-minute"
+        );
+        let random = StdRng::seed_from_u64(args.seed.wrapping_add((shard.index as u64) << 32));
         let issuer = ledger.portal_key.as_ref().filter(|_| !args.no_row_filter).map(Issuer::new);
         let flood_token = issuer.as_ref().map(|issuer| issuer.token(FLOODING_TENANT, 0));
-        Self { random, args, ledger, allows_estimates, viewers: Vec::new(), issuer, flood_token }
+        let share = 1.0 / shard.count as f64;
+        Ok(Self { random, args, ledger, allows_estimates, share, viewers: Vec::new(), issuer, flood_token })
     }
 
     /// Brings the viewers to the number that this rate calls for, and returns the seats of the new ones.
     pub fn seat_for(&mut self, qps: f64) -> Range<usize> {
-        let share = if self.args.classes.contains(&Class::Analyst) { 1.0 - ANALYSTS_SHARE } else { 1.0 };
-        let needed = |seconds| (qps * share * seconds as f64 / PANELS as f64).ceil() as usize;
-        let (before, wanted) = (self.viewers.len(), self.refresh_seconds().map_or(self.args.viewers as usize, needed));
+        let refreshes = self.share
+            * qps
+            * match self.ledger.is_production() {
+                true => 1.0 - production::FIRST_OPENINGS - production::AD_HOC,
+                false => 1.0 - self.analysts_share(),
+            };
+        let needed = |seconds| (refreshes * seconds as f64 / self.panels_a_page()).ceil() as usize;
+        let given = (self.share * f64::from(self.args.viewers.unwrap_or(VIEWERS))).ceil() as usize;
+        let (before, wanted) = (self.viewers.len(), self.refresh_seconds().map_or(given, needed));
         self.viewers.truncate(wanted);
-        let newcomers = Vec::from_iter((before..wanted).filter_map(|_| self.newcomer()));
+        let newcomers = Vec::from_iter((before..wanted).map_while(|seat| self.newcomer(seat)));
         self.viewers.extend(newcomers);
         before..self.viewers.len()
     }
 
-    fn refresh_seconds(&self) -> Option<usize> {
-        self.args.refresh.map(|span| (span.0 / SECOND).max(1) as usize)
+    pub fn refresh_seconds(&self) -> Option<usize> {
+        let span = self.args.refresh.or(self.ledger.is_production().then_some(production::REFRESH));
+        span.map(|span| (span.0 / SECOND).max(1) as usize)
+    }
+
+    fn weights(&self) -> [(Class, u32); 3] {
+        let weights = if self.ledger.is_production() { production::WEIGHTS } else { DASHBOARD_WEIGHTS };
+        weights.map(|(class, weight)| (class, if self.args.classes.contains(&class) { weight } else { 0 }))
+    }
+
+    fn has_page(&self, class: Class) -> bool {
+        self.ledger.is_production() && class == Class::Advertiser
+    }
+
+    /// On average.
+    fn panels_a_page(&self) -> f64 {
+        let panels =
+            |(class, weight): (Class, u32)| weight * if self.has_page(class) { PAGE_PANELS } else { PANELS } as u32;
+        let [panels, pages] =
+            [self.weights().map(panels), self.weights().map(|it| it.1)].map(|it| it.iter().sum::<u32>());
+        f64::from(panels.max(1)) / f64::from(pages.max(1))
+    }
+
+    /// The analysts' own rate, if they are no share of the others'.
+    fn analysts_per_s(&self) -> Option<f64> {
+        match self.args.classes.contains(&Class::Analyst) {
+            true => {
+                self.args.analysts.map(f64::from).or(self.ledger.is_production().then_some(production::ANALYSTS_PER_S))
+            }
+            false => Some(0.0),
+        }
+    }
+
+    fn analysts_share(&self) -> f64 {
+        self.analysts_per_s().map_or(ANALYSTS_SHARE, |_| 0.0)
     }
 
     /// All of one viewer's panels.
-    pub fn dashboard(&mut self, viewer: usize, now: Millis) -> Vec<Question> {
-        (0..PANELS).map(|panel| self.refresh(viewer, panel, now)).collect()
+    pub fn dashboard(&mut self, seat: usize, now: Millis) -> Vec<Question> {
+        let panels = self.viewers[seat].panels.len();
+        let page = self.ledger.is_production().then(|| Arc::new(Page::new(panels)));
+        (0..panels).map(|panel| Question { page: page.clone(), ..self.refresh(seat, panel, now) }).collect()
     }
 
     /// What is asked during the wall-clock second that starts at `second`, in order of time since then. Arrivals are
-    /// Poisson, but for regular refreshes. Newcomers, a flood and refreshes on the minute come on top of `qps`.
+    /// Poisson, but for regular refreshes. A flood, refreshes on the minute and those of `--turnover` come on top of `qps`.
     pub fn second(&mut self, second: Millis, qps: f64) -> Vec<(Duration, Question)> {
-        let analysts_qps = match (self.args.classes.contains(&Class::Analyst), self.viewers.is_empty()) {
-            (false, _) => 0.0,
-            (true, false) => qps * ANALYSTS_SHARE,
-            (true, true) => qps,
+        let qps = qps * self.share;
+        let (analysts_qps, qps) = match self.analysts_per_s() {
+            Some(own) => (own * self.share, qps),
+            None if self.viewers.is_empty() => (qps, 0.0),
+            None => (qps * ANALYSTS_SHARE, qps - qps * ANALYSTS_SHARE),
         };
         let mut asked: Vec<_> = self.arrivals(analysts_qps).into_iter().map(|at| (at, self.analyse(second))).collect();
         if !self.viewers.is_empty() {
-            self.watch(second, qps - analysts_qps, &mut asked);
+            self.watch(second, qps, &mut asked);
         }
-        for at in self.arrivals(self.args.flood.into()) {
+        if self.has_page(Class::Advertiser) && self.args.classes.contains(&Class::Advertiser) {
+            for at in self.arrivals(qps * production::AD_HOC) {
+                asked.push((at, self.explore(moment(second, at))));
+            }
+        }
+        for at in self.arrivals(f64::from(self.args.flood) * self.share) {
             asked.push((at, self.flood(second)));
         }
         asked.sort_by_key(|(at, _)| *at);
@@ -165,26 +227,31 @@ impl Audience {
         let mut ask = |at, questions: Vec<Question>| asked.extend(questions.into_iter().map(|question| (at, question)));
         let newcomers = count as f64 * self.args.turnover;
         let comings = match (self.args.on_the_minute > 0.0, second % MINUTE == 0) {
+            _ if self.ledger.is_production() => self.arrivals(qps * production::FIRST_OPENINGS / self.panels_a_page()),
             (false, _) => self.arrivals(newcomers / 60.0),
             (true, true) => vec![Duration::ZERO; newcomers as usize],
             (true, false) => Vec::new(),
         };
+        // Regular refreshes are made first, so that no newcomer's refresh is due before its opening.
+        if let Some(seconds) = self.refresh_seconds() {
+            // Neighbouring seats share a second, since their dashboards differ.
+            let turn = (second / SECOND) as usize % seconds;
+            for seat in count * turn / seconds..count * (turn + 1) / seconds {
+                let at = self.viewers[seat].phase;
+                ask(at, self.dashboard(seat, moment(second, at)));
+            }
+        }
         let mut punctual = vec![second % MINUTE == 0; (count as f64 * self.args.on_the_minute) as usize];
         for at in comings {
             let seat = self.random.random_range(0..count);
-            self.viewers[seat] = self.newcomer().expect("there are viewers");
-            ask(at, self.dashboard(seat, second));
+            self.viewers[seat] = self.newcomer(seat).expect("there are viewers");
+            ask(at, self.dashboard(seat, moment(second, at)));
             punctual.get_mut(seat).into_iter().for_each(|due| *due = false);
         }
         for viewer in (0..punctual.len()).filter(|viewer| punctual[*viewer]) {
             ask(Duration::ZERO, self.dashboard(viewer, second));
         }
-        if let Some(seconds) = self.refresh_seconds() {
-            // Neighbouring seats share a second, since their dashboards differ.
-            let turn = (second / SECOND) as usize % seconds;
-            for seat in count * turn / seconds..count * (turn + 1) / seconds {
-                ask(self.viewers[seat].phase, self.dashboard(seat, second));
-            }
+        if self.refresh_seconds().is_some() {
             return;
         }
         for at in self.arrivals(if self.args.together { qps / PANELS as f64 } else { qps }) {
@@ -203,9 +270,13 @@ impl Audience {
         std::iter::from_fn(next).collect()
     }
 
-    fn newcomer(&mut self) -> Option<Viewer> {
-        let weight = |(class, weight): &(Class, u32)| if self.args.classes.contains(class) { *weight } else { 0 };
-        let class = DASHBOARD_WEIGHTS.choose_weighted(&mut self.random, weight).ok()?.0;
+    fn newcomer(&mut self, seat: usize) -> Option<Viewer> {
+        let class = self.weights().choose_weighted(&mut self.random, |it| it.1).ok()?.0;
+        Some(self.viewer(class, seat))
+    }
+
+    /// A tenant has as many viewers as its share of the events calls for.
+    fn viewer(&mut self, class: Class, seat: usize) -> Viewer {
         let field = match class {
             Class::Advertiser => Some(Field::Advertiser),
             Class::Publisher => Some(Field::Publisher),
@@ -217,61 +288,69 @@ impl Audience {
             (Some(issuer), Some(Test::Is(Field::Advertiser, rank))) => Some(issuer.token(rank, person)),
             _ => None,
         };
-        Some(Viewer { class, tenant, token, phase, span: self.span(DASHBOARD_SPAN_WEIGHTS), opened: [false; PANELS] })
+        let panels = if self.has_page(class) {
+            PAGES[self.random.random_range(0..PAGES.len())].iter().collect()
+        } else {
+            let joined = |place| class.joined_panel(seat, place).filter(|_| self.ledger.has_labels);
+            (0..PANELS).map(|place| joined(place).unwrap_or(&class.panels()[place])).collect()
+        };
+        let span = self.span(DASHBOARD_SPAN_WEIGHTS);
+        Viewer { class, tenant, token, person, phase, panels, span, opened: [false; PAGE_PANELS] }
     }
 
-    fn refresh(&mut self, viewer: usize, panel: usize, now: Millis) -> Question {
-        let mut window = self.window(now, self.viewers[viewer].span, MINUTE);
+    fn refresh(&mut self, seat: usize, place: usize, now: Millis) -> Question {
+        let is_new = !std::mem::replace(&mut self.viewers[seat].opened[place], true);
+        let viewer @ Viewer { class, tenant, span, person, .. } = &self.viewers[seat];
+        let panel = viewer.panels[place];
+        // The staff have the simple mix's panels, so half of them round their windows.
+        let is_rounded =
+            panel.is_rounded && (self.has_page(*class) || !self.ledger.is_production() || seat.is_multiple_of(2));
+        let mut window = self.window(now, *span, if is_rounded { MINUTE } else { 1 });
         // Time that has only a sample has no exact answers.
         window.from = window.from.max(self.ledger.complete_from());
-        let Viewer { class, tenant, opened, token, .. } = &mut self.viewers[viewer];
-        let joined = class.joined_panel(viewer, panel).filter(|_| self.ledger.has_labels);
-        let shown = joined.unwrap_or(&class.panels()[panel]);
-        let mut query = Query { panel: shown, tests: Vec::from_iter(*tenant), window, token: token.clone() };
+        let list = panel.listed.map(|field| list(field, *tenant, *person));
+        let tests = [*tenant, panel.test, list].into_iter().flatten().collect();
+        let mut query = Query { panel, tests, window, token: viewer.token.clone() };
         // Rolled-up days have summaries of whole hours only.
         let raw_from = self.ledger.raw_from(now + ROLL_UP_MARGIN);
         if window.from < raw_from {
             query.window.from =
-                if query.grain().1 < HOUR { raw_from } else { window.from - window.from.rem_euclid(HOUR) };
+                if query.grain() < HOUR { raw_from } else { window.from - window.from.rem_euclid(HOUR) };
         }
-        Question {
-            class: *class,
-            query,
-            first_opening: !std::mem::replace(&mut opened[panel], true),
-            largest_tenant: matches!(tenant, Some(Test::Is(_, 1))),
-            floods: false,
-        }
+        let occasion = if is_new { Occasion::FirstOpening } else { Occasion::Refresh };
+        Question { class: *class, occasion, query, person: Some(*person), page: None }
     }
 
     /// A panel with a filter and a window that neither a summary nor a cache can answer.
     fn flood(&mut self, now: Millis) -> Question {
         let (class, span) = (Class::Advertiser, self.span(ANALYST_SPAN_WEIGHTS));
         let slow = Test::Above(Field::LatencyMs, self.random.random_range(5..120));
-        let mut window = self.window(now, span, SECOND);
-        window.from = window.from.max(self.ledger.complete_from()).max(self.ledger.raw_from(now + ROLL_UP_MARGIN));
+        let window = self.raw_window(now, span, SECOND);
         let bid = Test::Above(Field::BidMicros, self.random.random_range(100..10_000));
         let tests = vec![Test::Is(Field::Advertiser, FLOODING_TENANT), slow, bid];
         let panel = &class.panels()[self.random.random_range(0..PANELS)];
         let query = Query { panel, tests, window, token: self.flood_token.clone() };
-        Question { class, query, first_opening: false, largest_tenant: false, floods: true }
+        Question { class, occasion: Occasion::Flood, query, person: None, page: None }
     }
 
-    /// A question that has probably never been asked.
-    fn analyse(&mut self, now: Millis) -> Question {
-        let subject = [Field::Advertiser, Field::Publisher, Field::Country, Field::AdSize];
+    /// A tenant's own question, which has probably never been asked.
+    fn explore(&mut self, now: Millis) -> Question {
+        let Viewer { class, tenant, token, person, .. } = self.viewer(Class::Advertiser, 0);
+        let subject = [Field::Country, Field::Publisher, Field::AdSize, Field::Browser, Field::Language, Field::Slot];
         let subject = subject[self.random.random_range(0..subject.len())];
-        let mut tests = vec![self.is(subject)];
-        match self.random.random_range(0..10) {
-            0..3 => tests.push(self.is(Field::Device)),
-            3..6 => tests.push(Test::Either(Field::Os, self.value(Field::Os), self.value(Field::Os))),
-            _ => {}
-        }
-        match self.random.random_range(0..10) {
-            0..2 => tests.push(Test::Is(Field::EventType, 1)),
-            2..4 => tests.push(Test::Above(Field::LatencyMs, self.random.random_range(20..120))),
-            _ => {}
-        }
-        let span = self.span(ANALYST_SPAN_WEIGHTS);
+        let tests = tenant.into_iter().chain(self.filters(subject)).collect();
+        let (span, panel) =
+            (self.span(ANALYST_SPAN_WEIGHTS), &Class::Analyst.panels()[self.random.random_range(0..PANELS)]);
+        let query = Query { panel, tests, window: self.raw_window(now, span, 1), token };
+        Question { class, occasion: Occasion::AdHoc, query, person: Some(person), page: None }
+    }
+
+    /// An analyst's question, which has probably never been asked.
+    fn analyse(&mut self, now: Millis) -> Question {
+        let first = if self.ledger.is_production() { Field::Marketplace } else { Field::Advertiser };
+        let subject = [first, Field::Publisher, Field::Country, Field::AdSize];
+        let subject = subject[self.random.random_range(0..subject.len())];
+        let (tests, span) = (self.filters(subject), self.span(ANALYST_SPAN_WEIGHTS));
         let (nth, window) = (self.random.random_range(0..PANELS), self.window(now, span, SECOND));
         let panel = if window.from < self.ledger.complete_from() {
             ANALYST_OF_SAMPLES[nth]
@@ -283,12 +362,27 @@ impl Audience {
         if !(self.allows_estimates && panel.is_estimable()) {
             query.window.from = query.window.from.max(self.ledger.raw_from(now + ROLL_UP_MARGIN));
         }
-        Question { class: Class::Analyst, query, first_opening: false, largest_tenant: false, floods: false }
+        Question { class: Class::Analyst, occasion: Occasion::AdHoc, query, person: None, page: None }
+    }
+
+    fn filters(&mut self, subject: Field) -> Vec<Test> {
+        let mut tests = vec![self.is(subject)];
+        match self.random.random_range(0..10) {
+            0..3 => tests.push(self.is(Field::Device)),
+            3..6 => tests.push(Test::Either(Field::Os, self.value(Field::Os), self.value(Field::Os))),
+            _ => {}
+        }
+        match self.random.random_range(0..10) {
+            0..2 => tests.push(Test::Is(Field::EventType, 1)),
+            2..4 => tests.push(Test::Above(Field::LatencyMs, self.random.random_range(20..120))),
+            _ => {}
+        }
+        tests
     }
 
     /// Values are asked about as often as they occur.
     fn value(&mut self, field: Field) -> u32 {
-        Event::new(0, self.random.random(), self.ledger.history.advertisers).get(field)
+        self.ledger.history.market.event(0, self.random.random()).get(field)
     }
 
     fn is(&mut self, field: Field) -> Test {
@@ -300,9 +394,29 @@ impl Audience {
         self.args.span.map_or(SPANS[*drawn], |span| span.0)
     }
 
-    pub fn window(&self, now: Millis, span: Millis, align: Millis) -> Interval {
-        let to = (now - self.args.behind.0) / SECOND * SECOND;
+    /// It starts on a multiple of `align`, and ends on a second unless that is finer.
+    fn window(&self, now: Millis, span: Millis, align: Millis) -> Interval {
+        let to = (now - self.args.behind.0) / align.min(SECOND) * align.min(SECOND);
         let from = (to - span).max(reach(&self.ledger).map_or(Millis::MIN, |reach| now - reach + align));
         Interval::new(from - from.rem_euclid(align), to)
     }
+
+    /// The part of a window in which every raw row is kept.
+    fn raw_window(&self, now: Millis, span: Millis, align: Millis) -> Interval {
+        let Interval { from, to } = self.window(now, span, align);
+        Interval::new(from.max(self.ledger.complete_from()).max(self.ledger.raw_from(now + ROLL_UP_MARGIN)), to)
+    }
+}
+
+fn moment(second: Millis, at: Duration) -> Millis {
+    second + at.as_millis() as Millis
+}
+
+/// About half of the values that a viewer is offered: of its own campaigns, or of the field's commonest thousand.
+fn list(field: Field, tenant: Option<Test>, person: u64) -> Test {
+    let Range { start, end } = match (field, tenant) {
+        (Field::Campaign, Some(Test::Is(_, rank))) => rank * 16 + 1..rank * 16 + 16,
+        _ => 1..(field.greatest_code() + 1).min(1_024),
+    };
+    Test::In(field, start, end, person | 1 << (start % 64))
 }

@@ -3,7 +3,7 @@
 //! Real events would differ from these expectations by chance, but a sample of one in 4,096 differs 64 times as much.
 
 use super::query::{Aggregate, Key, Query, Test};
-use crate::generate::{Field, History};
+use crate::generate::{Field, History, Market};
 use baton_types::Interval;
 
 /// The expected number of a group's events, and the expected total of each of the query's aggregates.
@@ -12,14 +12,13 @@ pub fn totals(history: &History, query: &Query, key: [i64; 2]) -> (f64, Vec<f64>
     let (mut time, mut tests) = (query.window.intersect(Interval::new(history.from, history.to)), query.tests.clone());
     for (key, code) in query.panel.keys.iter().zip(key) {
         match *key {
-            Key::Time => time = time.intersect(Interval::new(code, code + query.grain().1)),
-            Key::Hour => time = time.intersect(Interval::new(code, code + baton_types::time::HOUR)),
+            Key::Time | Key::Hour | Key::Epoch => time = time.intersect(Interval::new(code, code + query.grain())),
             Key::Of(field) => tests.push(Test::Is(field, code as u32)),
             Key::Label => unreachable!("only dashboards join, and they ask nothing of sampled time"),
         }
     }
     let events = history.events_per_ms() * time.length().max(0) as f64;
-    let count = |more: &[Test]| events * chance(&[&tests, more].concat(), history.advertisers);
+    let count = |more: &[Test]| events * chance(&[&tests, more].concat(), history.market);
     let total = |aggregate: &Aggregate| match *aggregate {
         Aggregate::Count => count(&[]),
         Aggregate::CountWhere(test) => count(&[test]),
@@ -31,7 +30,7 @@ pub fn totals(history: &History, query: &Query, key: [i64; 2]) -> (f64, Vec<f64>
 }
 
 /// That an event passes all the tests. Fields are independent, but for a campaign and a domain, whose codes hold their owners'.
-fn chance(tests: &[Test], advertisers: u32) -> f64 {
+fn chance(tests: &[Test], market: Market) -> f64 {
     let mut tests = tests.to_vec();
     let owners = tests.iter().filter_map(|test| match *test {
         Test::Is(field, code) => field.owner_of(code).map(|(owner, code)| Test::Is(owner, code)),
@@ -47,7 +46,7 @@ fn chance(tests: &[Test], advertisers: u32) -> f64 {
         };
         candidates
             .filter(|code| own.iter().all(|test| test.holds_for(*code)))
-            .map(|code| field.chance_of(code, advertisers))
+            .map(|code| field.chance_of(code, market))
             .sum()
     };
     Field::ALL.into_iter().map(of_field).product()
@@ -58,13 +57,18 @@ mod tests {
     use super::*;
     use crate::{
         ask::query::Class,
-        generate::{Event, Field::*},
+        generate::{Event, Field::*, Mix},
     };
 
     #[test]
     fn expectations_agree_with_generated_events() {
+        agree(Market::simple(20));
+        agree(Market { mix: Mix::Production, ..Market::simple(20) });
+    }
+
+    fn agree(market: Market) {
         const EVENTS: u64 = 2_000_000;
-        let history = History { seed: 1, advertisers: 20, rows: EVENTS / 8, one_in: 8, from: 0, to: 1_000 };
+        let history = History { seed: 1, market, rows: EVENTS / 8, one_in: 8, from: 0, to: 1_000 };
         let [domains, _, markets, ..] = Class::Analyst.panels();
         let (won, slow) = (Test::Is(EventType, 1), Test::Above(LatencyMs, 50));
         for (panel, key, tests) in [

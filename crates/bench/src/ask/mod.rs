@@ -4,28 +4,36 @@
 mod audience;
 mod expected;
 mod oracle;
+mod panels;
 mod query;
+mod question;
 mod record;
 mod results;
+mod sample;
 mod sightings;
+#[cfg(test)]
+mod tests;
+mod totals;
 
 pub use record::Record;
 pub use results::Results;
 
 use crate::{
-    client::{self, Answer, Client, Failure, Request, TIMEOUT},
+    Shard,
+    client::{self, Answer, Client, Failure, Reply, Request, TIMEOUT},
     dimension,
     ledger::{Ledger, Offsets},
     now,
-    report::{Line, Monitor, MonitorArgs, Step, Tally},
+    report::{Line, Measured, Monitor, MonitorArgs, Step, Tally},
 };
-use audience::{Audience, AudienceArgs, Question};
+use anyhow::ensure;
+use audience::{Audience, AudienceArgs};
 use baton_types::{Millis, time::SECOND};
-use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use query::{Class, Query, Test};
-use results::Sampler;
+use question::{Occasion, Question};
+use sample::Sampler;
 use sightings::Sightings;
 use std::{
     ops::Range,
@@ -38,6 +46,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const PROBE_EVERY: Duration = Duration::from_millis(50);
 const PROBE_LABELS_EVERY: Duration = Duration::from_millis(250);
+const WARMUP_SECONDS: u32 = 10;
 const PRIMING_AT_ONCE: usize = 8;
 const LONGEST_PRIMING: Duration = Duration::from_secs(120);
 
@@ -50,9 +59,9 @@ pub struct AskArgs {
     /// The length of each step
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
-    /// Seconds that are not reported, at the first rate and at each that adds viewers
-    #[arg(long, default_value_t = 10)]
-    warmup: u32,
+    /// Seconds that are not reported, at the first rate and at each that adds viewers [default: 10, or one refresh in the production mix]
+    #[arg(long)]
+    warmup: Option<u32>,
     // This measures a cluster that has just started: from an empty page cache at 1,500 queries/s, 2,899 queries failed
     // in the first 10 s, and none after. It is off so that the figures are those of a warm cluster. Turn it on to
     // measure a start. See journal/measurements/other-schemas.md.
@@ -66,11 +75,11 @@ pub struct AskArgs {
     #[arg(long)]
     no_summaries: bool,
     // This switch is explained at `estimate` in crates/sql/src/lib.rs.
-    /// Analysts allow estimates. Over a sampled history they always do
+    /// Analysts allow estimates. In the production mix, and over a sampled history, they always do
     #[arg(long)]
     estimate: bool,
     /// About how many rows an estimate may read, such as 1e6 [default: the cluster's]
-    #[arg(long, requires = "estimate")]
+    #[arg(long)]
     estimate_rows: Option<f64>,
     // This lets a broker see a dashboard often enough to update its cached results. The gain was not measured on its
     // own. It is off because one broker, the default, has no use for it. Turn it on with several, as the runs in
@@ -89,6 +98,11 @@ pub struct AskArgs {
     /// Write each query's time, class, wait, rows read and failure to this file, as NDJSON
     #[arg(long)]
     record: Option<PathBuf>,
+    // This frees a large cluster while its answers are judged, which can take minutes. It is off because a run should
+    // check itself. Turn it on with several drivers. See journal/production-mix.md.
+    /// Judge nothing, and save all waits and the sampled answers to this file after each step, for `report` and `judge`
+    #[arg(long, value_name = "FILE")]
+    pub save: Option<PathBuf>,
     #[command(flatten)]
     audience: AudienceArgs,
     #[command(flatten)]
@@ -115,20 +129,23 @@ struct Asker {
 }
 
 /// Runs the steps, and prints each one's results as it ends.
-pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::Result<Results> {
+pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs, shard: Shard) -> anyhow::Result<Results> {
+    let (is_production, estimate) = (ledger.is_production(), args.estimate || ledger.is_production());
+    ensure!(!(is_production && args.sticky), "--sticky: in the production mix, the balancer knows nothing of tenants");
+    ensure!(estimate || args.estimate_rows.is_none(), "--estimate-rows needs --estimate");
     let asker = Arc::new(Asker {
         client: client.clone(),
         ledger: ledger.clone(),
         cache: !args.no_cache,
         summaries: !args.no_summaries,
-        estimate: args.estimate || ledger.history.is_sampled(),
+        estimate: estimate || ledger.history.is_sampled(),
         estimate_rows: args.estimate_rows.map(|rows| rows as u64),
         sticky: args.sticky,
         connections: Semaphore::new(args.connections as usize),
         flood_connections: Semaphore::new(args.connections as usize),
-        audience: Audience::new(args.audience.clone(), ledger.clone(), args.estimate).into(),
+        audience: Audience::new(args.audience.clone(), ledger.clone(), estimate, shard)?.into(),
         tally: Arc::default(),
-        sampler: Sampler::new(args.check).into(),
+        sampler: Sampler::new(ledger.history.market.mix, args.check).into(),
         regressions: Mutex::default(),
         sightings: Mutex::default(),
         record: args.record.as_deref().map(Record::create).transpose()?,
@@ -137,25 +154,37 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs) -> anyhow::
     let _series = AbortOnDropHandle::new(tokio::spawn(monitor.clone().follow(asker.tally.clone())));
     let _probe = AbortOnDropHandle::new(tokio::spawn(asker.clone().probe()));
     let _probe_of_labels = AbortOnDropHandle::new(tokio::spawn(asker.clone().probe_labels()));
-    let mut results = Results::default();
+    let mut results = Results::new(ledger);
+    args.save.iter().try_for_each(|path| results.save(path))?;
+    // Every page of the production mix opens in the course of one refresh, which keeps several drivers in step.
+    let refresh = asker.audience.lock().refresh_seconds().filter(|_| is_production);
+    let warmup = args.warmup.unwrap_or(refresh.map_or(WARMUP_SECONDS, |seconds| seconds as u32));
     asker.sight_both().await;
     for &qps in &args.qps {
         let newcomers = asker.audience.lock().seat_for(qps.into());
         if !args.cold && (results.steps.is_empty() || !newcomers.is_empty()) {
-            asker.prime(newcomers).await;
-            asker.step(qps, args.warmup).await?;
+            asker.prime(if is_production { 0..0 } else { newcomers }).await;
+            asker.step(qps, warmup).await?;
         }
         asker.tally.lock().restart();
-        let before = monitor.usage();
+        let (from, before) = (now(), monitor.usage());
         asker.step(qps, args.seconds).await?;
-        let step = Step::new(qps, args.seconds, &asker.tally.lock().restart(), &before, &monitor.usage());
+        let (qps, record) = (f64::from(qps) / shard.count as f64, asker.tally.lock().restart());
+        let measured = Measured { qps, seconds: args.seconds, from, record };
+        let step = Step::new(&measured, &before, &monitor.usage());
         println!("{step}");
+        asker.sight_both().await;
+        let (samples, sightings) = (asker.sampler.lock().take(), asker.sightings.lock());
+        results.samples.extend(samples.into_iter().map(|sample| sample.placed(&sightings)));
+        results.changes = sightings.changes();
+        drop(sightings);
+        results.wrong.append(&mut asker.regressions.lock());
         results.steps.push(step);
-        results.samples.extend(asker.sampler.lock().take());
+        if let Some(path) = &args.save {
+            results.measured.push(measured.rounded());
+            results.save(path)?;
+        }
     }
-    asker.sight_both().await;
-    results.sightings = std::mem::take(&mut asker.sightings.lock());
-    results.wrong = std::mem::take(&mut asker.regressions.lock());
     Ok(results)
 }
 
@@ -165,9 +194,11 @@ fn reach(ledger: &Ledger) -> Option<Millis> {
 }
 
 impl Asker {
-    async fn send(&self, query: &Query, estimate: bool, floods: bool) -> Result<Bytes, Failure> {
+    /// `person` stays with one broker in the production mix.
+    async fn send(&self, query: &Query, estimate: bool, floods: bool, person: Option<u64>) -> Result<Reply, Failure> {
         let _connection = if floods { &self.flood_connections } else { &self.connections }.acquire().await;
         let session = match query.tests[..] {
+            _ if self.ledger.is_production() => person.map(|person| (person >> 32) as u32),
             [Test::Is(_, tenant)] if self.sticky => Some(tenant),
             [] if self.sticky => Some(0),
             _ => None,
@@ -188,14 +219,18 @@ impl Asker {
     async fn ask(&self, question: Question, due: Instant) {
         let estimate = self.estimate && question.class == Class::Analyst;
         let least_version = self.sightings.lock().newest_version();
-        let answer = self.send(&question.query, estimate, question.floods);
+        let answer = self.send(&question.query, estimate, question.occasion == Occasion::Flood, question.person);
         let answer = tokio::time::timeout_at((due + TIMEOUT).into(), answer).await;
         let answer = answer.unwrap_or_else(|_| Err(Failure::Other("no answer in time".to_owned())));
         let outcome = answer.as_ref().map(|_| due.elapsed());
-        self.tally.lock().record(lines(&question), due, outcome);
+        let lines = question.lines(self.ledger.history.market.mix, answer.as_ref().ok());
+        self.tally.lock().record(lines, due, outcome);
+        if let Some((line, is_whole)) = question.end_of_page(answer.is_ok()) {
+            self.tally.lock().time(line, due, is_whole.then(|| due.elapsed()));
+        }
         self.record.as_ref().inspect(|record| record.add(&question, due.elapsed(), &answer));
-        if let Ok(body) = answer {
-            self.sampler.lock().offer(question, estimate, least_version, body);
+        if let Ok(reply) = answer {
+            self.sampler.lock().offer(question, estimate, least_version, reply);
         }
     }
 
@@ -239,8 +274,8 @@ impl Asker {
 
     async fn sight_offsets(&self) -> Result<Offsets, Failure> {
         let window = baton_types::Interval::new(now() - 5 * SECOND, now());
-        let query = Query::new(&Class::Advertiser.panels()[0], vec![query::RARE], window);
-        let answer: Answer = client::parse(&self.send(&query, false, false).await?)?;
+        let query = Query::new(&Class::Advertiser.panels()[0], vec![panels::RARE], window);
+        let answer: Answer = client::parse(&self.send(&query, false, false, None).await?.body)?;
         let offsets = answer.offsets(&self.ledger.table.name);
         self.sightings.lock().add_offsets(answer.version(), &offsets);
         Ok(offsets)
@@ -285,26 +320,7 @@ impl Asker {
                 seen = offsets;
             }
             let age = self.ledger.oldest_beyond(&seen).map_or(0, |due| (now() - due).max(0));
-            self.tally.lock().record([Line::Visibility], sent, Ok(Duration::from_millis(age as u64)));
+            self.tally.lock().time(Line::Visibility, sent, Some(Duration::from_millis(age as u64)));
         }
     }
-}
-
-/// The lines of the report that a question counts towards.
-fn lines(question: &Question) -> impl Iterator<Item = Line> {
-    let own = match question.class {
-        _ if question.floods => Line::Flood,
-        Class::Analyst => Line::Analyst,
-        _ if question.first_opening => Line::FirstOpening,
-        Class::Advertiser => Line::Advertiser,
-        Class::Publisher => Line::Publisher,
-        Class::Exchange => Line::Exchange,
-    };
-    let refresh = !matches!(own, Line::Analyst | Line::FirstOpening | Line::Flood);
-    let shared = [
-        (!question.floods, Line::All),
-        (refresh, Line::Dashboards),
-        (refresh && question.largest_tenant, Line::LargestTenant),
-    ];
-    shared.into_iter().filter_map(|(counts, line)| counts.then_some(line)).chain([own])
 }

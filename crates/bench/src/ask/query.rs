@@ -1,18 +1,16 @@
 //! The queries, as data that can be both written as SQL and evaluated.
 
+use super::panels;
 use crate::{
     dimension,
-    generate::{
-        Event,
-        Field::{self, *},
-        labels,
-    },
+    generate::{Event, Field, labels},
 };
 use Aggregate::*;
 use baton_types::{
     Interval, Millis,
-    time::{self, DAY, HOUR, MINUTE},
+    time::{self, DAY, HOUR, MINUTE, SECOND},
 };
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -23,11 +21,13 @@ pub enum Class {
     Analyst,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Test {
     Is(Field, u32),
     Either(Field, u32, u32),
     Above(Field, u32),
+    /// A list of those codes from the first number up to the second whose last six bits name a set bit of the third.
+    In(Field, u32, u32, u64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +35,8 @@ pub enum Key {
     /// In buckets that suit the window.
     Time,
     Hour,
+    /// As Grafana writes it: in seconds since 1970, and in finer buckets.
+    Epoch,
     Of(Field),
     /// That of the [`Panel::joined`] field.
     Label,
@@ -44,10 +46,13 @@ pub enum Key {
 pub enum Aggregate {
     Count,
     CountWhere(Test),
+    /// The share of rows that pass, such as a click rate.
+    Share(Test),
     Sum(Field),
     Min(Field),
     Max(Field),
     Avg(Field),
+    Distinct(Field),
     ApproxDistinct(Field),
 }
 
@@ -55,13 +60,22 @@ pub enum Aggregate {
 #[derive(Debug)]
 pub struct Panel {
     pub name: &'static str,
-    /// At most two.
+    /// At most two. Only the first may be of time.
     pub keys: &'static [Key],
+    /// At most five. Only a panel without keys counts distinct values, and of one field.
     pub aggregates: &'static [Aggregate],
     /// Keep this many rows, those with the largest first aggregate. Ties, and all rows otherwise, are ordered by key.
     pub top: Option<usize>,
     /// The field by which it joins the labels.
     pub joined: Option<Field>,
+    /// Superset's series limit: keep this many values of the second key, those with the largest first aggregate in all.
+    pub series: Option<usize>,
+    /// A filter that every viewer has.
+    pub test: Option<Test>,
+    /// Each viewer has a list of this field's values as a filter.
+    pub listed: Option<Field>,
+    /// Its window starts on a minute. Otherwise both ends are wherever the clock is.
+    pub is_rounded: bool,
 }
 
 impl Panel {
@@ -71,99 +85,13 @@ impl Panel {
     }
 
     pub fn is_estimable(&self) -> bool {
-        !self.aggregates.iter().any(|aggregate| matches!(aggregate, Min(_) | Max(_)))
+        !self.aggregates.iter().any(|aggregate| matches!(aggregate, Min(_) | Max(_) | Distinct(_)))
     }
 }
 
-const fn panel(name: &'static str, keys: &'static [Key], aggregates: &'static [Aggregate]) -> Panel {
-    Panel { name, keys, aggregates, top: None, joined: None }
-}
-
-const fn top(rows: usize, name: &'static str, keys: &'static [Key], aggregates: &'static [Aggregate]) -> Panel {
-    Panel { name, keys, aggregates, top: Some(rows), joined: None }
-}
-
-pub const PANELS: usize = 5;
-
-const fn of_type(code: u32) -> Aggregate {
-    CountWhere(Test::Is(EventType, code))
-}
-
-const BY_SPEND: &[Aggregate] = &[Sum(CostMicros), Count];
-const BY_COUNT: &[Aggregate] = &[Count, Sum(CostMicros)];
-const DELAY: &[Aggregate] = &[Count, Sum(LatencyMs)];
-const TOTALS: Panel = panel("totals", &[], &[of_type(0), of_type(1), of_type(2), Sum(CostMicros), Max(BidMicros)]);
-const SERIES: Panel = panel("series", &[Key::Time], BY_COUNT);
-const COUNTRIES: Panel = top(10, "countries", &[Key::Of(Country)], BY_COUNT);
-const CAMPAIGNS: Panel = top(10, "campaigns", &[Key::Of(Campaign)], BY_SPEND);
-
-static ADVERTISER: [Panel; PANELS] =
-    [TOTALS, SERIES, COUNTRIES, CAMPAIGNS, panel("formats", &[Key::Of(Device), Key::Of(AdSize)], DELAY)];
-static PUBLISHER: [Panel; PANELS] = [
-    TOTALS,
-    SERIES,
-    COUNTRIES,
-    top(10, "domains", &[Key::Of(Domain)], BY_SPEND),
-    panel("platforms", &[Key::Of(Device), Key::Of(Os)], DELAY),
-];
-static EXCHANGE: [Panel; PANELS] =
-    [TOTALS, SERIES, COUNTRIES, CAMPAIGNS, panel("funnel", &[Key::Of(EventType), Key::Of(Device)], DELAY)];
-static ANALYST: [Panel; PANELS] = [
-    top(100, "domains", &[Key::Of(Domain)], BY_COUNT),
-    panel("reach", &[], &[ApproxDistinct(UserId)]),
-    top(100, "markets", &[Key::Of(Campaign), Key::Of(Country)], &[Sum(BidMicros), Count]),
-    panel("prices", &[Key::Time, Key::Of(EventType)], &[Count, Avg(BidMicros)]),
-    panel("delays", &[Key::Of(Os)], &[Count, Min(LatencyMs), Max(LatencyMs), CountWhere(Test::Above(LatencyMs, 100))]),
-];
-
-const fn joined_by(field: Field) -> [Panel; 2] {
-    let joined = Some(field);
-    [Panel { name: "labelled series", joined, ..SERIES }, Panel { joined, ..top(5, "labels", &[Key::Label], BY_SPEND) }]
-}
-
-/// For each class of dashboards: the panels that take the places of its second and its fourth, if there are labels.
-static JOINED: [[Panel; 2]; 3] = [joined_by(Campaign), joined_by(Domain), joined_by(Advertiser)];
-
-/// A sample of rows bounds neither a count of users nor an extreme, so over sampled time analysts ask totals instead.
-pub static ANALYST_OF_SAMPLES: [&Panel; PANELS] = [
-    &ANALYST[0],
-    &panel("spend", &[], BY_SPEND),
-    &ANALYST[2],
-    &ANALYST[3],
-    &panel("delays", &[Key::Of(Os)], &[Count, CountWhere(Test::Above(LatencyMs, 100))]),
-];
-
-/// The sum of a near-unique column tells a lost and a doubled event from none.
-pub static CENSUS: Panel = panel("census", &[Key::Time], &[Count, Sum(UserId)]);
-/// For a table whose raw rows may be gone. Its dashboards' summaries can answer this.
-pub static CENSUS_OF_SUMMARIES: Panel = panel("census", &[Key::Hour], BY_COUNT);
-
-/// A filter that makes any query cheap.
-pub const RARE: Test = Test::Is(Advertiser, 4_000);
-
-impl Class {
-    /// The panel that joins the labels in this place of the dashboard in this seat. Five of three seats' 15 panels do.
-    pub fn joined_panel(self, seat: usize, place: usize) -> Option<&'static Panel> {
-        let [series, labels] = JOINED.get(self as usize)?;
-        match place {
-            1 if !seat.is_multiple_of(3) => Some(series),
-            3 => Some(labels),
-            _ => None,
-        }
-    }
-
-    pub fn panels(self) -> &'static [Panel; PANELS] {
-        match self {
-            Self::Advertiser => &ADVERTISER,
-            Self::Publisher => &PUBLISHER,
-            Self::Exchange => &EXCHANGE,
-            Self::Analyst => &ANALYST,
-        }
-    }
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Query {
+    #[serde(with = "panels::by_description")]
     pub panel: &'static Panel,
     pub tests: Vec<Test>,
     pub window: Interval,
@@ -177,7 +105,7 @@ impl Query {
     }
 
     /// The unit of `Key::Time`, which gives a chart a few hundred points at most.
-    pub fn grain(&self) -> (&'static str, Millis) {
+    fn unit(&self) -> (&'static str, Millis) {
         match self.window.length() {
             length if length <= 6 * HOUR => ("minute", MINUTE),
             length if length <= 14 * DAY => ("hour", HOUR),
@@ -185,33 +113,54 @@ impl Query {
         }
     }
 
+    /// The length of its buckets of time, or of those that `Key::Time` would have.
+    pub fn grain(&self) -> Millis {
+        const MOST_POINTS: Millis = 400;
+        let steps = [20 * SECOND, MINUTE, 5 * MINUTE, 30 * MINUTE, 2 * HOUR];
+        match self.panel.keys.first() {
+            Some(Key::Hour) => HOUR,
+            Some(Key::Epoch) => {
+                steps.into_iter().find(|step| self.window.length() <= MOST_POINTS * step).unwrap_or(DAY)
+            }
+            _ => self.unit().1,
+        }
+    }
+
     pub fn sql(&self, table: &str) -> String {
-        let Panel { keys, aggregates, top, joined, .. } = self.panel;
+        let Panel { keys, aggregates, top, joined, series, .. } = self.panel;
         let time = if joined.is_some() { "e.__time" } else { "__time" };
         let key = |key: &Key| match key {
-            Key::Time => format!("DATE_TRUNC('{}', {time}) AS t", self.grain().0),
+            Key::Time => format!("DATE_TRUNC('{}', {time}) AS t", self.unit().0),
             Key::Hour => format!("DATE_TRUNC('hour', {time}) AS t"),
+            Key::Epoch => format!("floor(extract(epoch from {time})/{0})*{0} AS t", self.grain() / SECOND),
             Key::Of(field) => field.name().to_owned(),
             Key::Label => "label".to_owned(),
         };
-        let values = aggregates.iter().enumerate().map(|(i, aggregate)| format!("{} AS v{i}", aggregate.sql()));
-        let join = joined.map(|field| format!(r#" e JOIN "{}" l ON {} = item"#, dimension::name(table), field.name()));
-        let mut sql = format!(
-            r#"SELECT {} FROM "{table}"{} WHERE {time} >= {} AND {time} < {}"#,
-            keys.iter().map(key).chain(values).collect::<Vec<_>>().join(", "),
-            join.unwrap_or_default(),
-            timestamp(self.window.from),
-            timestamp(self.window.to),
-        );
+        let mut filter =
+            format!("{time} >= {} AND {time} < {}", timestamp(self.window.from), timestamp(self.window.to));
         for test in &self.tests[usize::from(self.token.is_some())..] {
-            sql.extend([" AND ", &test.sql()]);
+            filter.extend([" AND ", &test.sql()]);
+        }
+        let mut from = format!(r#""{table}""#);
+        if let Some(field) = joined {
+            from += &format!(r#" e JOIN "{}" l ON {} = item"#, dimension::name(table), field.name());
+        }
+        if let Some(series) = series {
+            let (key, rank) = (key(&keys[1]), aggregates[0].sql());
+            from += &format!(
+                " JOIN (SELECT {key} AS series, {rank} AS ranked FROM {from} WHERE {filter} GROUP BY 1 \
+                 ORDER BY 2 DESC, 1 LIMIT {series}) AS series_limit ON {key} = series"
+            );
         }
         if joined.is_some() && self.token.is_none() {
-            let owner = if let [Test::Is(field, code)] = self.tests[..] { &field.text(code) } else { labels::EXCHANGE };
-            sql.extend([" AND owner = '", owner, "'"]);
+            let owner =
+                if let [Test::Is(field, code), ..] = self.tests[..] { &field.text(code) } else { labels::EXCHANGE };
+            filter.extend([" AND owner = '", owner, "'"]);
         }
-        sql.extend(self.panel.excluded_label().map(|label| format!(" AND label <> '{}'", labels::text(label))));
-        let positions = ["", "1", "1, 2"][keys.len()];
+        filter.extend(self.panel.excluded_label().map(|label| format!(" AND label <> '{}'", labels::text(label))));
+        let values = aggregates.iter().enumerate().map(|(i, aggregate)| format!("{} AS v{i}", aggregate.sql()));
+        let columns = keys.iter().map(key).chain(values).collect::<Vec<_>>().join(", ");
+        let (sql, positions) = (format!("SELECT {columns} FROM {from} WHERE {filter}"), ["", "1", "1, 2"][keys.len()]);
         match top {
             Some(rows) => sql + &format!(" GROUP BY {positions} ORDER BY v0 DESC, {positions} LIMIT {rows}"),
             None if keys.is_empty() => sql,
@@ -220,17 +169,24 @@ impl Query {
     }
 }
 
+impl Key {
+    pub fn is_time(self) -> bool {
+        matches!(self, Self::Time | Self::Hour | Self::Epoch)
+    }
+}
+
 fn timestamp(time: Millis) -> String {
     format!("TIMESTAMP '{}'", time::format(time).replace('T', " ").trim_end_matches('Z').trim_end_matches(".000"))
 }
 
 impl Test {
+    #[inline]
     pub fn passes(self, event: Event) -> bool {
         self.holds_for(event.get(self.field()))
     }
 
     pub fn field(self) -> Field {
-        let (Self::Is(field, _) | Self::Either(field, ..) | Self::Above(field, _)) = self;
+        let (Self::Is(field, _) | Self::Either(field, ..) | Self::Above(field, _) | Self::In(field, ..)) = self;
         field
     }
 
@@ -239,6 +195,7 @@ impl Test {
             Self::Is(_, code) => value == code,
             Self::Either(_, one, other) => [one, other].contains(&value),
             Self::Above(_, bound) => value > bound,
+            Self::In(_, from, to, bits) => (from..to).contains(&value) && bits >> (value % 64) & 1 == 1,
         }
     }
 
@@ -247,6 +204,11 @@ impl Test {
             Self::Is(field, code) => format!("{} = '{}'", field.name(), field.text(code)),
             Self::Either(field, a, b) => format!("{} IN ('{}', '{}')", field.name(), field.text(a), field.text(b)),
             Self::Above(field, bound) => format!("{} > {bound}", field.name()),
+            Self::In(field, from, to, _) => {
+                let texts =
+                    Vec::from_iter((from..to).filter(|code| self.holds_for(*code)).map(|code| field.text(code)));
+                format!("{} IN ('{}')", field.name(), texts.join("', '"))
+            }
         }
     }
 }
@@ -256,6 +218,10 @@ impl Aggregate {
         let (function, field) = match self {
             Count => return "COUNT(*)".to_owned(),
             CountWhere(test) => return format!("COUNT(*) FILTER (WHERE {})", test.sql()),
+            Share(test) => {
+                return format!("SUM(CASE WHEN {} THEN 1 ELSE 0 END) * 1.0 / NULLIF(COUNT(*), 0)", test.sql());
+            }
+            Distinct(field) => return format!("COUNT(DISTINCT {})", field.name()),
             Sum(field) => ("SUM", field),
             Min(field) => ("MIN", field),
             Max(field) => ("MAX", field),

@@ -1,12 +1,11 @@
 //! A line for every query, to look at a fault's seconds or one kind of query afterwards.
 
-use super::audience::Question;
+use super::question::{Occasion, Question};
 use crate::{
-    client::{self, Failure},
+    client::{self, Failure, Reply},
     now,
 };
 use anyhow::Context;
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -31,14 +30,16 @@ impl Record {
         Ok(Self(BufWriter::new(file).into()))
     }
 
-    pub fn add(&self, question: &Question, wait: Duration, answer: &Result<Bytes, Failure>) {
-        let outline = answer.as_ref().ok().and_then(|body| client::parse::<Outline>(body).ok());
+    pub fn add(&self, question: &Question, wait: Duration, answer: &Result<Reply, Failure>) {
+        let outline = answer.as_ref().ok().and_then(|reply| client::parse::<Outline>(&reply.body).ok());
         let (stats, exact) = outline.map(|it| (it.stats, it.exact)).unzip();
         let line = json!({
             "due": now() - wait.as_millis() as i64, "ms": wait.as_micros() as f64 / 1e3,
             "class": format!("{:?}", question.class), "panel": question.query.panel.name,
-            "window_ms": question.query.window.length(), "first_opening": question.first_opening, "stats": stats, "exact": exact,
-            "floods": question.floods, "failure": answer.as_ref().err().map(Failure::to_string),
+            "window_ms": question.query.window.length(), "first_opening": question.occasion == Occasion::FirstOpening, "stats": stats, "exact": exact,
+            "floods": question.occasion == Occasion::Flood, "failure": answer.as_ref().err().map(Failure::to_string),
+            "ad_hoc": question.occasion == Occasion::AdHoc, "tenant": question.tenant(),
+            "empty": answer.as_ref().ok().map(|reply| reply.is_empty),
         });
         if let Err(error) = writeln!(self.0.lock(), "{line}") {
             eprintln!("cannot write the record: {error}");

@@ -1,29 +1,16 @@
 //! How often each value of a field occurs. It states in numbers what [`super::Event::get`] does with random bits.
 
-use super::Field::{self, *};
+use super::{
+    Field::{self, *},
+    Market, Mix,
+    event::LARGEST_ONE_IN,
+};
 use std::sync::LazyLock;
 
 impl Field {
-    /// For a field whose value is a rank, or ends in one: how many octaves that has, if that is fixed.
-    fn octaves(self) -> Option<u32> {
-        match self {
-            Publisher => Some(13),
-            Country => Some(8),
-            Domain => Some(6),
-            Campaign | Os | AdSize => Some(4),
-            Device => Some(3),
-            Advertiser | EventType | UserId | BidMicros | CostMicros | LatencyMs => None,
-        }
-    }
-
-    /// The advertiser of a campaign, or the publisher of a domain.
+    /// The advertiser of a campaign, the publisher of a domain, and so on.
     pub fn owner_of(self, code: u32) -> Option<(Self, u32)> {
-        let owner = match self {
-            Campaign => Advertiser,
-            Domain => Publisher,
-            _ => return None,
-        };
-        Some((owner, code >> self.octaves()?))
+        Some((self.owner()?, code >> self.octaves()?))
     }
 
     /// Of a field that queries filter by otherwise than with `=`.
@@ -36,12 +23,18 @@ impl Field {
     }
 
     /// That an event has this value. For a campaign or a domain, that is given that the event has its owner.
-    pub fn chance_of(self, code: u32, advertisers: u32) -> f64 {
+    pub fn chance_of(self, code: u32, Market { advertisers, mix, .. }: Market) -> f64 {
         match self {
             Advertiser => {
+                let largest = 1.0 / LARGEST_ONE_IN as f64;
+                let chance = |rank: u32| match mix {
+                    Mix::Simple => chance_of_rank(rank, advertisers.ilog2() + 1),
+                    Mix::Production if rank == 1 => largest,
+                    Mix::Production => (1.0 - largest) * chance_of_rank(rank / 2, advertisers.ilog2()) / 2.0,
+                };
                 let beyond = [2 * code, 2 * code + 1].into_iter().filter(|rank| *rank > advertisers);
                 let ranks = beyond.chain([code]).filter(|_| code <= advertisers);
-                ranks.map(|rank| chance_of_rank(rank, advertisers.ilog2() + 1)).sum()
+                ranks.map(chance).sum()
             }
             EventType => [0.9, 0.09, 0.01].get(code as usize).copied().unwrap_or(0.0),
             LatencyMs => code.checked_sub(5).map_or(0.0, |above| 0.5f64.powi(above as i32 / 20 + 1) / 20.0),

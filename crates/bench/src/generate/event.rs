@@ -1,10 +1,12 @@
 //! What one event holds.
 
+use super::{ADVERTISERS, Market, Mix};
 use baton_types::Millis;
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// A column other than the time. A string column's value is a code, which [`Field::push_text`] spells.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A column other than the time and the id. A string column's value is a code, which [`Field::push_text`] spells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Field {
     EventType,
     Advertiser,
@@ -19,22 +21,40 @@ pub enum Field {
     BidMicros,
     CostMicros,
     LatencyMs,
+    // Only the production mix has the rest.
+    City,
+    Browser,
+    Language,
+    Marketplace,
+    Slot,
+    CreativeId,
+    SessionId,
+    ViewMs,
+    FloorUsd,
+    RevenueUsd,
 }
 
 use Field::*;
 
+/// The column whose value no two events share.
+pub const ID: &str = "event_id";
+/// The value of a double is its code divided by this.
+pub const MICROS: f64 = 1e6;
+/// In the production mix, the largest advertiser has one in so many events.
+pub const LARGEST_ONE_IN: u64 = 10;
 const EVENT_TYPES: [&str; 3] = ["bid", "impression", "click"];
 const DEVICES: [&str; 7] = ["phone", "laptop", "tablet", "television", "console", "watch", "car"];
-/// How many there are, unless a run asks for another number.
-pub const ADVERTISERS: u32 = 4_095;
 const USERS: u64 = 50_000_000;
+const IS_LARGEST: u64 = 99;
 
 impl Field {
-    pub const ALL: [Self; 13] = [
+    #[rustfmt::skip]
+    pub const ALL: [Self; 23] = [
         EventType, Advertiser, Campaign, Publisher, Domain, Country, Device, Os, AdSize, UserId, BidMicros, CostMicros,
-        LatencyMs,
+        LatencyMs, City, Browser, Language, Marketplace, Slot, CreativeId, SessionId, ViewMs, FloorUsd, RevenueUsd,
     ];
 
+    #[inline]
     pub fn name(self) -> &'static str {
         match self {
             EventType => "event_type",
@@ -50,34 +70,77 @@ impl Field {
             BidMicros => "bid_micros",
             CostMicros => "cost_micros",
             LatencyMs => "latency_ms",
+            City => "city",
+            Browser => "browser",
+            Language => "lang",
+            Marketplace => "marketplace",
+            Slot => "slot",
+            CreativeId => "creative_id",
+            SessionId => "session_id",
+            ViewMs => "view_ms",
+            FloorUsd => "floor_usd",
+            RevenueUsd => "revenue_usd",
         }
     }
 
+    #[inline]
     pub fn is_string(self) -> bool {
         self.codes(ADVERTISERS).is_some()
     }
 
+    #[inline]
+    pub fn is_double(self) -> bool {
+        matches!(self, FloorUsd | RevenueUsd)
+    }
+
+    /// For a field whose value is a rank, or ends in one: how many octaves that has, if that is fixed.
+    #[inline]
+    pub(super) fn octaves(self) -> Option<u32> {
+        match self {
+            Publisher => Some(13),
+            Country => Some(8),
+            Domain | City | Language => Some(6),
+            Campaign | Os | AdSize | Browser | Marketplace => Some(4),
+            Device | Slot | CreativeId => Some(3),
+            Advertiser | EventType | UserId | BidMicros | CostMicros | LatencyMs => None,
+            SessionId | ViewMs | FloorUsd | RevenueUsd => None,
+        }
+    }
+
+    /// The field whose code makes up the high bits of this one's.
+    #[inline]
+    pub(super) fn owner(self) -> Option<Self> {
+        match self {
+            Campaign => Some(Advertiser),
+            Domain => Some(Publisher),
+            City => Some(Country),
+            CreativeId => Some(Campaign),
+            _ => None,
+        }
+    }
+
     /// All the codes that a string column can have, and perhaps a few more. `None` for numbers.
+    #[inline]
     pub fn codes(self, advertisers: u32) -> Option<Range<u32>> {
-        let octaves = match self {
-            EventType => return Some(0..EVENT_TYPES.len() as u32),
-            Advertiser => return Some(1..advertisers + 1),
-            Campaign => return Some(1..(advertisers + 1) * 16),
-            Publisher => 13,
-            Domain => 19,
-            Country => 8,
-            Device => 3,
-            Os | AdSize => 4,
-            UserId | BidMicros | CostMicros | LatencyMs => return None,
-        };
-        Some(1..1 << octaves)
+        match self {
+            EventType => Some(0..EVENT_TYPES.len() as u32),
+            Advertiser => Some(1..advertisers + 1),
+            Campaign => Some(1..(advertisers + 1) * 16),
+            CreativeId => None,
+            _ => Some(1..1 << (self.octaves()? + self.owner().and_then(Self::octaves).unwrap_or(0))),
+        }
     }
 
     /// Appends the value as text, which never needs escaping in JSON or SQL.
+    #[inline]
     pub fn push_text(self, value: u32, to: &mut String) {
         let (before, after) = match self {
             EventType => return to.push_str(EVENT_TYPES[value as usize]),
             Device => return to.push_str(DEVICES[value as usize - 1]),
+            FloorUsd | RevenueUsd => {
+                to.extend([itoa::Buffer::new().format(value / 1_000_000), "."]);
+                return to.push_str(&itoa::Buffer::new().format(1_000_000 + value % 1_000_000)[1..]);
+            }
             Advertiser => ("adv-", ""),
             Campaign => ("campaign-", ""),
             Publisher => ("pub-", ""),
@@ -85,7 +148,12 @@ impl Field {
             Country => ("c", ""),
             Os => ("os-", ""),
             AdSize => ("", "00x250"),
-            UserId | BidMicros | CostMicros | LatencyMs => ("", ""),
+            City => ("city-", ""),
+            Browser => ("browser-", ""),
+            Language => ("l", ""),
+            Marketplace => ("ssp-", ""),
+            Slot => ("slot-", ""),
+            UserId | BidMicros | CostMicros | LatencyMs | CreativeId | SessionId | ViewMs => ("", ""),
         };
         to.extend([before, itoa::Buffer::new().format(value), after]);
     }
@@ -100,71 +168,115 @@ impl Field {
 /// All of an event but its time. Fields are worked out on demand, so a checker pays only for those it reads.
 #[derive(Clone, Copy, Debug)]
 pub struct Event {
-    /// No two events of one seed have the same.
-    id: u64,
-    advertisers: u32,
+    /// What the seed adds to a number.
+    origin: u64,
+    number: u64,
+    /// Decides all but the id and the advertiser.
+    bits: u64,
+    market: Market,
 }
 
 impl Event {
-    pub fn new(seed: u64, number: u64, advertisers: u32) -> Self {
-        Self { id: mix(mix(seed).wrapping_add(number)), advertisers }
+    #[inline]
+    pub(super) fn new(seed: u64, number: u64, market: Market) -> Self {
+        let origin = mix(seed);
+        Self { origin, number, bits: mix(origin.wrapping_add(place(number, market.cycle().events()))), market }
+    }
+
+    /// No two events of one seed have the same.
+    pub fn id(self) -> i64 {
+        mix(self.origin.wrapping_add(self.number)).cast_signed()
     }
 
     /// Independent random bits for each `label`. The fields' own labels are their positions.
+    #[inline]
     pub(super) fn draw(self, label: u64) -> u64 {
-        mix(self.id ^ label.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+        draw(self.bits, label)
     }
 
     /// Code 1 is the commonest value of every ranked field: of 4,095 advertisers, the first has a twelfth of all events.
+    #[inline(always)]
     pub fn get(self, field: Field) -> u32 {
         let bits = self.draw(field as u64);
+        let ranked = |field: Field| rank(self.draw(field as u64), field.octaves().unwrap_or(1).into());
+        let bid = || {
+            let bits = self.draw(BidMicros as u64);
+            100 + rank(bits, 9) * 80 + (bits >> 20) as u32 % 80
+        };
+        let event_type = || match self.draw(EventType as u64) % 100 {
+            0..90 => 0,
+            90..99 => 1,
+            _ => 2,
+        };
         match field {
-            EventType => match bits % 100 {
-                0..90 => 0,
-                90..99 => 1,
-                _ => 2,
-            },
-            Advertiser => match rank(bits, u64::from(self.advertisers.ilog2()) + 1) {
-                beyond if beyond > self.advertisers => beyond / 2,
-                rank => rank,
-            },
-            Campaign => self.get(Advertiser) * 16 + rank(bits, 4),
-            Publisher => rank(bits, 13),
-            Domain => self.get(Publisher) * 64 + rank(bits, 6),
-            Country => rank(bits, 8),
-            Device => rank(bits, 3),
-            Os | AdSize => rank(bits, 4),
+            EventType => event_type(),
+            Advertiser => self.advertiser(),
+            Campaign => self.advertiser() * 16 + ranked(Campaign),
+            CreativeId => (self.advertiser() * 16 + ranked(Campaign)) * 8 + ranked(CreativeId),
+            Domain => ranked(Publisher) * 64 + ranked(Domain),
+            City => ranked(Country) * 64 + ranked(City),
+            Publisher | Country | Device | Os | AdSize | Browser | Language | Marketplace | Slot => ranked(field),
             UserId => (bits % USERS) as u32,
-            BidMicros => 100 + rank(bits, 9) * 80 + (bits >> 20) as u32 % 80,
-            CostMicros if self.get(EventType) == 0 => 0,
-            CostMicros => self.get(BidMicros) * (50 + (bits % 50) as u32) / 100,
+            SessionId => bits as u32,
+            BidMicros => bid(),
+            CostMicros | RevenueUsd | ViewMs if event_type() == 0 => 0,
+            CostMicros => bid() * (50 + (bits % 50) as u32) / 100,
+            RevenueUsd => bid() * (80 + (bits % 120) as u32) / 100,
+            ViewMs => rank(bits, 15),
+            FloorUsd => bid() * (10 + (bits % 40) as u32) / 100,
             LatencyMs => 5 + bits.leading_zeros() * 20 + (bits as u32) % 20,
         }
+    }
+
+    #[inline]
+    fn advertiser(self) -> u32 {
+        let Market { advertisers, mix: kind, .. } = self.market;
+        let own = mix(self.origin.wrapping_add(place(self.number, self.market.cycle().round)));
+        let (bits, octaves) = (draw(own, Advertiser as u64), u64::from(advertisers.ilog2()));
+        let rank = match kind {
+            Mix::Simple => rank(bits, octaves + 1),
+            Mix::Production if draw(own, IS_LARGEST) < u64::MAX / LARGEST_ONE_IN => 1,
+            Mix::Production => 2 * rank(bits, octaves) + (bits >> 31 & 1) as u32,
+        };
+        if rank > advertisers { rank / 2 } else { rank }
     }
 
     /// Appends the event as one JSON object.
     pub fn push_json(self, time: Millis, with_id: bool, to: &mut String) {
         to.extend([r#"{"__time":"#, itoa::Buffer::new().format(time)]);
-        for field in Field::ALL {
+        for &field in self.market.fields() {
             let quote = if field.is_string() { "\"" } else { "" };
             to.extend([",\"", field.name(), "\":", quote]);
             field.push_text(self.get(field), to);
             to.push_str(quote);
         }
         if with_id {
-            to.extend([r#","event_id":"#, itoa::Buffer::new().format(self.id.cast_signed())]);
+            to.extend([",\"", ID, "\":", itoa::Buffer::new().format(self.id())]);
         }
         to.push('}');
     }
 }
 
+/// `number % period`, without the division where that is not needed.
+#[inline]
+fn place(number: u64, period: u64) -> u64 {
+    if number < period { number } else { number % period }
+}
+
+#[inline]
+fn draw(bits: u64, label: u64) -> u64 {
+    mix(bits ^ label.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
 /// A rank in `1..2^octaves`. Every octave is equally likely, so frequency falls as 1/rank, in steps.
+#[inline]
 fn rank(bits: u64, octaves: u64) -> u32 {
     let first = 1u32 << (((bits >> 32) * octaves) >> 32);
     first + (bits as u32 & (first - 1))
 }
 
 /// The finaliser of SplitMix64.
+#[inline]
 fn mix(mut x: u64) -> u64 {
     x = (x ^ (x >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     x = (x ^ (x >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

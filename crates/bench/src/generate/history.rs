@@ -1,6 +1,6 @@
 //! The events that are there before any stream starts.
 
-use super::Event;
+use super::{Event, Market};
 use baton_types::{Interval, Millis};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -9,7 +9,8 @@ use std::ops::Range;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct History {
     pub seed: u64,
-    pub advertisers: u32,
+    #[serde(flatten)]
+    pub market: Market,
     pub rows: u64,
     /// Unless this is 1, the rows are a sample of so many times as many events.
     pub one_in: u32,
@@ -19,7 +20,7 @@ pub struct History {
 
 impl History {
     pub fn event(&self, number: u64) -> Event {
-        Event::new(self.seed, number, self.advertisers)
+        self.market.event(self.seed, number)
     }
 
     pub fn is_sampled(&self) -> bool {

@@ -1,6 +1,6 @@
 //! The dimension that dashboards join: a label for each campaign, domain and advertiser, which its owner changes now and then.
 
-use super::{Event, Field};
+use super::{Field, Market};
 use std::io::{self, Write};
 
 /// The owner of the advertisers' own rows.
@@ -11,12 +11,16 @@ const REVISIONS_A_LABEL: u64 = 10;
 
 /// The label of the item with this code.
 pub fn label(field: Field, code: u32, revision: u64) -> u32 {
-    let item = Event::new(field as u64, code.into(), 1);
+    let item = Market::simple(1).event(field as u64, code.into());
     (item.draw(1 + (revision + item.draw(0) % REVISIONS_A_LABEL) / REVISIONS_A_LABEL) % LABELS) as u32
 }
 
 pub fn text(label: u32) -> String {
     format!("label-{label}")
+}
+
+pub fn code(text: &str) -> Option<u32> {
+    (0..LABELS as u32).find(|label| self::text(*label) == text)
 }
 
 /// Writes the whole table at one revision, as CSV. All its rows have the time 0.

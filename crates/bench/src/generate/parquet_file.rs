@@ -3,7 +3,7 @@
 //! Events have their strings as codes already. Spelling each one out, for the library to find its code again, took
 //! most of the time of a large load. So the pages of the string columns are put together here.
 
-use super::{Event, Field, History};
+use super::{Event, Field, History, ID, MICROS, Mix};
 use baton_types::TIME;
 use bytes::Bytes;
 use parquet::{
@@ -12,12 +12,12 @@ use parquet::{
         page::{CompressedPage, Page, PageWriter},
         writer::ColumnCloseResult,
     },
-    data_type::Int64Type,
+    data_type::{DataType, DoubleType, Int64Type},
     errors::Result,
     file::{
         metadata::{ColumnChunkMetaData, PageEncodingStats},
         properties::{EnabledStatistics, WriterProperties},
-        writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite},
+        writer::{SerializedFileWriter, SerializedPageWriter, SerializedRowGroupWriter, TrackedWrite},
     },
     schema::{parser::parse_message_type, types::ColumnDescPtr},
 };
@@ -28,40 +28,53 @@ const PAGE_ROWS: usize = 8 * 4_096;
 
 impl History {
     pub fn write_parquet(&self, numbers: Range<u64>, path: &Path) -> anyhow::Result<()> {
-        let declare = |field: Field| match field.is_string() {
-            true => format!("required binary {} (STRING);", field.name()),
-            false => format!("required int64 {};", field.name()),
+        let declare = |field: &Field| match field {
+            _ if field.is_string() => format!("required binary {} (STRING);", field.name()),
+            _ if field.is_double() => format!("required double {};", field.name()),
+            _ => format!("required int64 {};", field.name()),
         };
-        let columns = Field::ALL.map(declare).concat();
+        let fields = self.market.fields();
+        let id = (self.market.mix == Mix::Production).then(|| format!("required int64 {ID};"));
+        let columns: String = fields.iter().map(declare).chain(id.clone()).collect();
         let schema = format!("message event {{ required int64 {TIME} (TIMESTAMP(MILLIS, false)); {columns} }}");
         let properties = WriterProperties::builder()
             .set_statistics_enabled(EnabledStatistics::None)
             .set_dictionary_enabled(false)
             .set_encoding(Encoding::DELTA_BINARY_PACKED);
+        let doubles = fields.iter().filter(|field| field.is_double());
+        let properties =
+            doubles.fold(properties, |it, field| it.set_column_encoding(field.name().into(), Encoding::PLAIN));
         let (schema, properties) = (parse_message_type(&schema)?.into(), properties.build().into());
         let mut file = SerializedFileWriter::new(File::create(path)?, schema, properties)?;
         let columns = file.schema_descr().columns().to_vec();
 
         let events: Vec<_> = numbers.clone().map(|number| self.event(number)).collect();
         let mut group = file.next_row_group()?;
-        for (field, column) in [None].into_iter().chain(Field::ALL.map(Some)).zip(columns) {
-            if let Some((field, codes)) = field.and_then(|field| Some((field, field.codes(self.advertisers)?))) {
-                let (bytes, chunk) = string_chunk(column, field, codes, &events)?;
-                group.append_column(&bytes, chunk)?;
-                continue;
+        write::<Int64Type>(&mut group, numbers.map(|number| self.time(number)))?;
+        for (&field, column) in fields.iter().zip(&columns[1..]) {
+            let values = events.iter().map(|event| event.get(field));
+            match field.codes(self.market.advertisers) {
+                Some(codes) => {
+                    let (bytes, chunk) = string_chunk(column.clone(), field, codes, &events)?;
+                    group.append_column(&bytes, chunk)?;
+                }
+                None if field.is_double() => write::<DoubleType>(&mut group, values.map(|it| f64::from(it) / MICROS))?,
+                None => write::<Int64Type>(&mut group, values.map(i64::from))?,
             }
-            let values: Vec<i64> = match field {
-                Some(field) => events.iter().map(|event| event.get(field).into()).collect(),
-                None => numbers.clone().map(|number| self.time(number)).collect(),
-            };
-            let mut column = group.next_column()?.expect("the schema has a column for each field");
-            column.typed::<Int64Type>().write_batch(&values, None, None)?;
-            column.close()?;
+        }
+        if id.is_some() {
+            write::<Int64Type>(&mut group, events.iter().map(|event| event.id()))?;
         }
         group.close()?;
         file.close()?;
         Ok(())
     }
+}
+
+fn write<T: DataType>(group: &mut SerializedRowGroupWriter<File>, values: impl Iterator<Item = T::T>) -> Result<()> {
+    let mut column = group.next_column()?.expect("the schema has a column for each field");
+    column.typed::<T>().write_batch(&Vec::from_iter(values), None, None)?;
+    column.close()
 }
 
 /// The text of every code, in Parquet's plain encoding. A process writes one history, so a field's codes never change.

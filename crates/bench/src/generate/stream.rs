@@ -1,6 +1,6 @@
 //! Live events: when each is due, what time it bears, and where in the log it lands.
 
-use super::{ADVERTISERS, Event};
+use super::{ADVERTISERS, Event, Market};
 use baton_types::{
     Millis,
     time::{MINUTE, SECOND},
@@ -19,7 +19,8 @@ const LONGEST_REPEAT_S: u64 = 30;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub seed: u64,
-    pub advertisers: u32,
+    #[serde(flatten)]
+    pub market: Market,
     pub start: Millis,
     pub end: Millis,
     /// At least 1.
@@ -48,7 +49,7 @@ impl Stream {
             late_share: 0.0,
             late_by: 0,
             repeat_share: None,
-            advertisers: ADVERTISERS,
+            market: Market::simple(ADVERTISERS),
             first_offsets,
         }
     }
@@ -63,24 +64,35 @@ impl Stream {
     }
 
     pub fn event(&self, number: u64) -> Event {
-        Event::new(self.seed, number, self.advertisers)
+        self.market.event(self.seed, number)
     }
 
     /// The number of the event that is sent again in this one's place, if one is. That is never a repeat itself.
     pub fn repeated(&self, number: u64) -> Option<u64> {
-        let (share, partitions) = (self.repeat_share?, self.partitions() as u64);
-        let may_repeat = |number| (self.event(number).draw(IS_REPEAT) as f64) < share * u64::MAX as f64;
+        let (may_repeat, partitions) = (|number| self.may_repeat(self.event(number)), self.partitions() as u64);
         may_repeat(number).then_some(())?;
         let reach = (self.events_per_s * LONGEST_REPEAT_S).div_ceil(partitions);
         let original = number.checked_sub((1 + self.event(number).draw(HOW_FAR_BACK) % reach) * partitions)?;
         (!may_repeat(original)).then_some(original)
     }
 
+    fn may_repeat(&self, event: Event) -> bool {
+        self.repeat_share.is_some_and(|share| event.draw(IS_REPEAT) < (share * u64::MAX as f64) as u64)
+    }
+
+    fn is_late(&self, event: Event) -> bool {
+        event.draw(IS_LATE) < (self.late_share * u64::MAX as f64) as u64
+    }
+
+    /// Whether it is sure to be sent, and to bear the time when it is due. That is the same in every cycle.
+    pub fn is_regular(&self, event: Event) -> bool {
+        !self.may_repeat(event) && !self.is_late(event)
+    }
+
     /// The time that the event bears.
     pub fn time(&self, number: u64) -> Millis {
         let event = self.event(number);
-        let late = (event.draw(IS_LATE) as f64) < self.late_share * u64::MAX as f64;
-        let delay = if late { event.draw(HOW_LATE) % self.late_by.max(1) as u64 } else { 0 };
+        let delay = if self.is_late(event) { event.draw(HOW_LATE) % self.late_by.max(1) as u64 } else { 0 };
         self.due(number) - delay as Millis
     }
 
@@ -96,10 +108,19 @@ impl Stream {
         self.origin() + minutes as Millis * MINUTE + within as Millis
     }
 
+    /// How many events are due before `time`.
+    pub fn count_before(&self, time: Millis) -> u64 {
+        self.position(time.clamp(self.start, self.end)) - self.position(self.start)
+    }
+
+    /// How many of a partition's events have numbers below this.
+    pub fn index_of(&self, partition: usize, number: u64) -> u64 {
+        number.saturating_sub(partition as u64).div_ceil(self.partitions() as u64)
+    }
+
     /// How many of a partition's events are due before `time`.
     pub fn due_before(&self, partition: usize, time: Millis) -> u64 {
-        let all = self.position(time.clamp(self.start, self.end)) - self.position(self.start);
-        all.saturating_sub(partition as u64).div_ceil(self.partitions() as u64)
+        self.index_of(partition, self.count_before(time))
     }
 
     /// A partition's events with those indexes, one JSON object a line.

@@ -1,6 +1,6 @@
 //! The time series: every few seconds, one point of latencies, the table's size, and what the cluster uses.
 
-use super::{Line, Tally, usage::Usage};
+use super::{Tally, outline, usage::Usage};
 use crate::{client::Client, now};
 use anyhow::Context;
 use baton_types::{Span, time};
@@ -96,12 +96,7 @@ impl Monitor {
             let (table, deep) = tokio::join!(self.client.table_status(&self.table), self.deep_storage());
             let cores = usage.cores_since(&before);
 
-            let mut text =
-                format!("{seconds:>5} s {:>7} queries", latencies.get(&Line::All).map_or(0, |all| all.count));
-            text += &format!(" {} failed | p99 ms", recent.failures.count());
-            for line in [Line::Dashboards, Line::FirstOpening, Line::Analyst, Line::Visibility] {
-                text.extend(latencies.get(&line).map(|summary| format!(" {line:?} {:.1}", summary.p99)));
-            }
+            let mut text = format!("{seconds:>5} s {}", outline(&latencies));
             text += &format!(" | {} segments, lag {}", table["segments"], table["lag"]);
             text.extend(deep.as_ref().map(|deep| format!(" | {} files, {} MiB", deep.files, deep.bytes >> 20)));
             if !usage.anonymous_mib.is_empty() {
