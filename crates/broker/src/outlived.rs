@@ -36,7 +36,7 @@ impl Reader<'_> {
                 Piece::Keys(piece) => {
                     needed.extend(history.iter().flat_map(|it| it.files_for(&piece.base)).map(|it| it.id))
                 }
-                Piece::Tail(_) => {}
+                Piece::Tail(_) | Piece::Live(_) => {}
             }
         }
         newest.files_among(&needed).iter().for_each(|file| _ = needed.remove(&file.id));

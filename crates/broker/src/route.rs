@@ -1,10 +1,11 @@
 //! Chooses the node to ask for each piece: first its holders, then servers that read it through from deep storage.
 
-use crate::{busy::Stripes, peers::DOWN_PENALTY};
+use crate::{busy::Stripes, gather::shards_named_by, peers::DOWN_PENALTY};
 use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
 use baton_types::{
     Content, Intervals, NodeId,
     keyed::{History, KeyPiece},
+    live::LivePiece,
     scan::Scan,
 };
 use baton_wire::{AlikeTails, Piece};
@@ -65,6 +66,12 @@ fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
     (rows as f64 * wanted as f64 / spans.length() as f64) as u64
 }
 
+/// The servers that have held the piece's shard since its first tick.
+pub(crate) fn live_holders(piece: &LivePiece, table: &Table) -> SmallVec<[NodeId; 4]> {
+    let holders = table.live().and_then(|live| live.holders.get(piece.shard.0 as usize)).into_iter().flatten();
+    holders.filter(|holder| holder.since <= piece.ticks.start).map(|holder| holder.node).collect()
+}
+
 impl<'a> SubRequest<'a> {
     fn new(piece: Piece, spans: Option<&'a Intervals>, rows: u64, holders: SmallVec<[NodeId; 4]>) -> Self {
         let (excluded, last_failure) = (SmallVec::new(), None);
@@ -106,6 +113,18 @@ impl<'a> SubRequest<'a> {
         Self::new(Piece::Keys(Box::new(piece)), None, rows, holders)
     }
 
+    /// Its rows are estimated from those of all shards, so that they tell nothing of which tenants share its own.
+    pub fn of_live(piece: LivePiece, table: &Table, scan: &Scan) -> Self {
+        let mut of_all_shards = table.remembered_rows();
+        of_all_shards.ticks = piece.ticks.clone();
+        let rows = table.live().map_or(0, |live| {
+            let seeks = shards_named_by(&scan.filter, &live.sharding).is_some();
+            of_all_shards.rows() / u64::from(live.sharding.shards) / if seeks { SEEK_SAVING } else { 1 }
+        });
+        let holders = live_holders(&piece, table);
+        Self::new(Piece::Live(piece), None, rows, holders)
+    }
+
     /// One sub-request for each leader, unless its pieces differ in more than their partitions and offsets.
     pub fn of_tails(pieces: Vec<TailPiece>, table: &Table) -> Vec<Self> {
         let mut sub_requests = Vec::<Self>::new();
@@ -115,7 +134,7 @@ impl<'a> SubRequest<'a> {
             let positions = by_leader.entry((tail.leader, tail.follower.is_some())).or_default();
             let is_alike = |position: &&usize| match &sub_requests[**position].piece {
                 Piece::Tail(first) => first.intervals == piece.intervals && first.hidden == piece.hidden,
-                Piece::File(_) | Piece::Keys(_) => false,
+                Piece::File(_) | Piece::Keys(_) | Piece::Live(_) => false,
             };
             match positions.iter().take(MAX_KINDS_OF_PIECES).find(is_alike) {
                 Some(&position) => {
@@ -171,7 +190,7 @@ impl<'a> SubRequest<'a> {
         match &self.piece {
             Piece::File(piece) => piece.file.bytes,
             Piece::Keys(piece) => piece.base.files().map(|file| file.bytes).sum(),
-            Piece::Tail(_) => 0,
+            Piece::Tail(_) | Piece::Live(_) => 0,
         }
     }
 
@@ -223,7 +242,7 @@ pub(crate) fn route<'a>(
         // Whoever answers for keys must apply their changes, so all scans prefer the same server for them.
         let affinity = match &sub_request.piece {
             Piece::Keys(piece) => stable_hash((table.id, piece.base.buckets.start)),
-            Piece::File(_) | Piece::Tail(_) => affinity,
+            Piece::File(_) | Piece::Tail(_) | Piece::Live(_) => affinity,
         };
         let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
             let (health_penalty, rows) = state(node);
@@ -235,7 +254,7 @@ pub(crate) fn route<'a>(
             let rank = |node| match &sub_request.piece {
                 Piece::File(piece) => Some(stable_hash((piece.file.id, node))),
                 Piece::Keys(_) => Some(stable_hash((affinity, node))),
-                Piece::Tail(_) => None,
+                Piece::Tail(_) | Piece::Live(_) => None,
             };
             let left = servers.iter().filter(|it| sub_request.may_read_through(it.0));
             let ranked = left.filter_map(|&(node, failed)| {

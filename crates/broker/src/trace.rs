@@ -27,7 +27,8 @@ impl Stats {
         let (mut stats, mut nodes) = (Self::default(), BTreeSet::<NodeId>::new());
         for trace in traces {
             stats.rows_read += trace.read.raw + trace.read.summarised;
-            stats.pieces += trace.raw_files + trace.tails + trace.key_ranges + trace.summaries.values().sum::<u64>();
+            stats.pieces += trace.raw_files + trace.tails + trace.live + trace.key_ranges;
+            stats.pieces += trace.summaries.values().sum::<u64>();
             stats.partitioned_bytes += trace.run_bytes;
             stats.received_bytes += trace.received_bytes;
             stats.cpu_us += trace.read.cpu_us;
@@ -70,6 +71,9 @@ pub(crate) struct Trace {
     sieve: Option<(usize, usize)>,
     raw_files: u64,
     tails: u64,
+    live: u64,
+    /// Whether no holder was left for a live piece, so that the scan was planned again.
+    pub has_lost_live: bool,
     key_ranges: u64,
     /// Of the `tails`, those that were found in this broker's mirror.
     mirrored: u64,
@@ -84,6 +88,7 @@ impl Trace {
     pub fn planned(&mut self, plan: &ScanPlan) {
         self.gone = self.gone.union(&plan.gone);
         self.tails += plan.tails.len() as u64;
+        self.live += plan.live.len() as u64;
         self.key_ranges += plan.keys.len() as u64;
         for segment in &plan.segments {
             match segment.summary() {
@@ -165,6 +170,8 @@ impl Trace {
         self.received_bytes += other.received_bytes;
         self.raw_files += other.raw_files;
         self.tails += other.tails;
+        self.live += other.live;
+        self.has_lost_live |= other.has_lost_live;
         self.mirrored += other.mirrored;
         self.key_ranges += other.key_ranges;
         self.is_corrected |= other.is_corrected;
@@ -239,6 +246,12 @@ impl Trace {
             0 => format!("raw: {} files, {} tails", self.raw_files, self.tails),
             ranges => format!("raw: the winners of {ranges} ranges of keys"),
         });
+        if self.live > 0 {
+            lines.push(format!("live: {} pieces of shards", self.live));
+        }
+        if self.has_lost_live {
+            lines.push("live shards given up: no holder could answer, so the tails were read".into());
+        }
         if self.mirrored > 0 {
             lines.push(format!("mirror: {} of the tails were read on this broker", self.mirrored));
         }

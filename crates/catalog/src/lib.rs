@@ -4,6 +4,7 @@
 //! that a query must read (`plan`). All of that is pure. Only `replica`, which follows and extends the sequence, and its
 //! `snapshots` do I/O.
 
+mod append_times;
 mod automatic;
 mod bookmark;
 mod changes_limit;
@@ -64,6 +65,7 @@ mod tombstone;
 mod user;
 mod witnesses;
 
+pub use append_times::AppendTimes;
 pub use automatic::AutomaticChange;
 pub use bookmark::{Bookmark, Bookmarks, Digest};
 pub use choose::INDEXED_ROW_COST;

@@ -4,7 +4,7 @@
 //! questions the remembered ticks can answer. Forgetting a tick only costs time.
 
 use crate::{
-    Change, Refusal, Table,
+    AppendTimes, Change, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -38,6 +38,8 @@ pub struct Live {
     revisions_after: Version,
     /// Invariant: outside this time and the expired time, the table's rows are exactly those of `ticks`.
     pub(crate) elsewhere: Intervals,
+    /// It has every tick since the table has had live shards, remembered or not.
+    pub append_times: AppendTimes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -235,8 +237,9 @@ impl Table {
                     Invalid,
                     "each shard needs its list of holders"
                 );
-                let former = self.changes.live.take().map(|it| (it.revisions, it.revisions_after));
-                let (revisions, revisions_after) = former.unwrap_or((Vector::new(), step.version));
+                let former = self.changes.live.take().map(|it| (it.revisions, it.revisions_after, it.append_times));
+                let (revisions, revisions_after, append_times) =
+                    former.unwrap_or((Vector::new(), step.version, AppendTimes::since(step.version)));
                 self.changes.live = Some(Live {
                     sharding,
                     holders: holders.into_iter().map(|nodes| named(nodes, &[], next)).collect::<Result<_, _>>()?,
@@ -244,6 +247,7 @@ impl Table {
                     ticks_after: step.version,
                     revisions,
                     revisions_after,
+                    append_times,
                     elsewhere: self.occupied_time(step.at).coarsen(MAX_SPANS_ELSEWHERE),
                 });
             }

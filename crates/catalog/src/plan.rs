@@ -5,6 +5,7 @@ use crate::{SegmentEntry, Table, Tail, choose::Chooser, erasure::join_lists, tab
 use baton_types::{
     FileRef, HiddenRows, Intervals, Offsets, Partition, SegmentMeta, Summary, SummarySection, TableId, Version,
     keyed::{History, KeyPiece},
+    live::LivePiece,
     scan::Scan,
 };
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ impl PlannedSegment<'_> {
 pub struct ScanPlan<'a> {
     pub segments: Vec<PlannedSegment<'a>>,
     pub tails: Vec<TailPiece>,
+    /// Only a reader that can plan again without these adds them, since their holders may not have them.
+    pub live: Vec<LivePiece>,
     /// A table with a key has only these pieces, which go with the `history`.
     pub keys: Vec<KeyPiece>,
     pub history: Option<Arc<History>>,
@@ -105,7 +108,7 @@ pub struct CatchUp {
 
 impl ScanPlan<'_> {
     pub fn len(&self) -> usize {
-        self.segments.len() + self.tails.len() + self.keys.len()
+        self.segments.len() + self.tails.len() + self.live.len() + self.keys.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -131,6 +134,23 @@ impl ScanPlan<'_> {
             self.tails.push(new);
         }
         self.tails.retain(|piece| !piece.offsets.is_empty());
+    }
+
+    /// Adds live pieces of other time, in the same version. Where the plan has all rows of some time from ticks that a new
+    /// piece covers, the two become one, so that their runs are opened once.
+    pub fn add_live(&mut self, pieces: Vec<LivePiece>) {
+        let mut whole = std::mem::take(&mut self.live);
+        for mut new in pieces {
+            // No tick outside the planned piece has a row in its time.
+            let is_covered = |it: &LivePiece| {
+                it.shard == new.shard && new.ticks.start <= it.ticks.start && it.ticks.end <= new.ticks.end
+            };
+            if let Some(position) = whole.iter().position(is_covered) {
+                new.intervals = new.intervals.union(&whole.swap_remove(position).intervals);
+            }
+            self.live.push(new);
+        }
+        self.live.extend(whole);
     }
 }
 

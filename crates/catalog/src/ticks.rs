@@ -72,6 +72,7 @@ impl Table {
         }
         self.changes.next_tick.0 = self.changes.next_tick.0.saturating_add(1);
         let Some(live) = &mut self.changes.live else { return Ok(()) };
+        live.append_times.note(&spans, step.version);
         // Refusing a tick for its slices would delay its events, and live shards are only a faster way to the same rows.
         let Some(Slices { tick: id, by_shard, .. }) = slices.filter(|it| it.sharding == live.sharding.id) else {
             live.restart_after(&spans, step);

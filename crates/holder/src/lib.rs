@@ -1,8 +1,9 @@
-//! What the roles that hold rows have in common: moving segments to and from deep storage, tails in memory, and answering scans.
+//! What the roles that hold rows have in common: moving segments to and from deep storage, tails and live shards in memory, and answering scans.
 
 mod answer;
 mod deep;
 mod exchange;
+mod live;
 mod lookups;
 mod pack;
 mod shuffle;
@@ -12,5 +13,6 @@ mod timeout;
 pub use answer::{ScanAnswer, refusal, rows_read};
 pub use deep::{DeepStore, FetchError, WantedFile};
 pub use exchange::Exchange;
+pub use live::LiveShards;
 pub use pack::Pack;
 pub use shuffle::{Pages, page_of};

@@ -45,7 +45,9 @@ impl Responder {
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
                 Piece::Tail(piece) => pieces.push((position, piece)),
-                Piece::File(_) | Piece::Keys(_) => answer.decline(position, "an ingester holds no files".into()),
+                Piece::File(_) | Piece::Keys(_) | Piece::Live(_) => {
+                    answer.decline(position, "an ingester holds only tails".into());
+                }
             }
         }
         let (mut inputs, mut deadline) = (Vec::new(), None);

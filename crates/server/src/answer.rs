@@ -44,14 +44,16 @@ fn judge<T>(scanned: Result<T, ScanError>, changed: Vec<usize>) -> Result<Verdic
 impl Server {
     pub(crate) async fn run_scan(&self, request: RunScan) -> Result<Bytes, CallError> {
         let mut answer = ScanAnswer::new(&request, &self.exchange)?;
-        let (mut asked, mut keys) = (Vec::with_capacity(request.pieces.len()), Vec::new());
+        let (mut asked, mut keys, mut live) = (Vec::with_capacity(request.pieces.len()), Vec::new(), Vec::new());
         for (position, piece) in request.pieces.iter().enumerate() {
             match piece {
                 Piece::File(piece) => asked.push((position, piece)),
                 Piece::Keys(piece) => keys.push((position, &**piece)),
+                Piece::Live(piece) => live.push((position, piece)),
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
         }
+        self.live.scan(&mut answer, &self.pool, &live).await?;
         for keys in keys.chunk_by(|(_, a), (_, b)| a.intervals == b.intervals).collect::<Vec<_>>() {
             let history =
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;

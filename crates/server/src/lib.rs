@@ -24,7 +24,7 @@ pub use fragments::FragmentConfig;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{DeepStore, Exchange, FetchError, WantedFile};
+use baton_holder::{DeepStore, Exchange, FetchError, LiveShards, WantedFile};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
@@ -77,6 +77,8 @@ pub struct Config {
     pub read_through_bytes: u64,
     /// The memory for finding the winners of tables with a key.
     pub key_bytes: u64,
+    /// The memory for live shards, with their merges. Their oldest rows are dropped to fit.
+    pub live_bytes: u64,
     /// The cache of those ranges on its disk.
     pub read_through_disk_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
@@ -103,6 +105,7 @@ impl Config {
             extra_copy_bytes: 64 << 30,
             read_through_bytes: 512 << 20,
             key_bytes: 4 << 30,
+            live_bytes: 8 << 30,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,
@@ -124,6 +127,7 @@ pub struct Server {
     read_through_cache: ReadThroughCache,
     ranges: RangeReader,
     winners: keyed::WinnerCache,
+    live: Arc<LiveShards>,
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
@@ -170,6 +174,7 @@ impl Server {
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
+            live: LiveShards::new(env.clone(), transport.clone(), config.live_bytes),
             transport,
             winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.capacity_bytes, config.threads),
             leader,
@@ -253,6 +258,8 @@ impl Handler for Server {
         match request {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.run_scan(scan).await,
+            Request::PushSlice(slice) => answer::<baton_wire::PushSlice>(self.live.push(slice).await?),
+            Request::ListTicks(ticks) => answer::<baton_wire::ListTicks>(self.live.list(ticks)),
             Request::PauseTasks(request) => answer::<baton_wire::PauseTasks>(self.pause_tasks(request).await?),
             Request::RunFragment(request) => answer::<RunFragment>(Box::pin(self.run_fragment(request)).await?),
             Request::RunJob(job) => answer::<RunJob>(self.run_job(job).await?),

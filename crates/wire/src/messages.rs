@@ -515,6 +515,7 @@ pub enum Piece {
     File(SegmentPiece),
     Tail(TailPiece),
     Keys(Box<KeyPiece>),
+    Live(baton_types::live::LivePiece),
 }
 
 /// The reply to [`RunScan`]. Invariant: `produced` has all the rows of every piece that was asked for, except that it

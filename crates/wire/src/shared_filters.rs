@@ -50,7 +50,7 @@ impl RunScan {
         self.pieces.iter_mut().flat_map(|piece| match piece {
             Piece::File(piece) => &mut piece.hidden[..],
             Piece::Tail(piece) => &mut piece.hidden,
-            Piece::Keys(_) => &mut [],
+            Piece::Keys(_) | Piece::Live(_) => &mut [],
         })
     }
 }

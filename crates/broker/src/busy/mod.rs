@@ -165,7 +165,8 @@ pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
             let history = histories.entry(id).or_default();
             history.update(&busy.config, table, &traffic, seconds);
             let former = traffic.shortcuts.read().mirror.clone();
-            let mirror = match (former, is_recent(history.mirror_worthwhile_at) && busy.memory.is_usable()) {
+            let is_worthwhile = table.live().is_none() && is_recent(history.mirror_worthwhile_at);
+            let mirror = match (former, is_worthwhile && busy.memory.is_usable()) {
                 (None, true) => Some(Mirror::start(&broker, id)),
                 (Some(mirror), false) => {
                     mirror.stop();

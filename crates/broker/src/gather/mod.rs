@@ -6,10 +6,12 @@
 
 mod exposure;
 mod hedge;
+mod live;
 mod race;
 mod replies;
 mod round;
 
+pub(crate) use live::shards_named_by;
 pub(crate) use replies::Replies;
 
 use crate::{
@@ -93,6 +95,8 @@ pub(crate) struct Reader<'a> {
     busy: Mutex<Vec<NodeId>>,
     /// The longest that a node has taken to answer a request for this scan.
     longest_request: Mutex<Duration>,
+    /// Set once no holder was left for a live piece.
+    lost_live: tokio::sync::SetOnce<()>,
 }
 
 impl<'a> Reader<'a> {
@@ -104,7 +108,7 @@ impl<'a> Reader<'a> {
         options: QueryOptions,
     ) -> Self {
         let reserved = OwnedReservation::of_query(&broker.merging, (!options.is_long).then_some(options.id));
-        let (priority, shape, trace, busy, longest_request) = Default::default();
+        let (priority, shape, trace, busy, longest_request, lost_live) = Default::default();
         Self {
             broker,
             catalog,
@@ -121,6 +125,7 @@ impl<'a> Reader<'a> {
             reserved,
             busy,
             longest_request,
+            lost_live,
         }
     }
 
@@ -212,8 +217,9 @@ impl<'a> Reader<'a> {
     pub async fn answer(&self, intervals: &Intervals) -> Result<RecordBatch, QueryError> {
         let mut strategy = Strategy::first(self.scan);
         loop {
-            let (replies, scan) = (self.read(self.plan(intervals), &strategy).await?, strategy.scan.clone());
-            let (bytes, reserved) = (replies.bytes(), self.reservation());
+            let plan = self.plan_with_live(intervals, false);
+            let Some(replies) = self.read_unless_lost(plan, &strategy).await? else { continue };
+            let (scan, bytes, reserved) = (strategy.scan.clone(), replies.bytes(), self.reservation());
             let conclude = move || {
                 let merged = replies.merge_into(None, &scan, &reserved)?;
                 sieve::conclude(&merged, &scan, &|bytes| reserved.grow(bytes))
@@ -351,7 +357,8 @@ impl<'a> Reader<'a> {
             let piece = KeyPiece { is_refresh: self.options.cache && !self.options.is_long && is_repeated(), ..piece };
             SubRequest::of_keys(piece, self.table, plan.history.as_ref().expect("keys are planned with a history"))
         });
-        segments.chain(SubRequest::of_tails(plan.tails, self.table)).chain(keys).collect()
+        let live = plan.live.into_iter().map(|piece| SubRequest::of_live(piece, self.table, self.scan));
+        segments.chain(SubRequest::of_tails(plan.tails, self.table)).chain(live).chain(keys).collect()
     }
 
     /// The error that names the whole chunks in which the lost pieces have rows, each with one reason.
@@ -362,6 +369,7 @@ impl<'a> Reader<'a> {
             let time = match (&sub_request.piece, sub_request.spans) {
                 (Piece::File(piece), Some(spans)) => spans.intersect(&piece.intervals),
                 (Piece::Keys(piece), _) => piece.intervals.clone(),
+                (Piece::Live(piece), _) => piece.intervals.clone(),
                 _ => unreachable!("a tail falls back on its files"),
             };
             let reason = sub_request.last_failure.as_deref().unwrap_or("no server is running");

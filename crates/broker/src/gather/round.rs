@@ -158,7 +158,7 @@ impl<'a> Round<'_, 'a> {
 
     /// Finds other sources for the pieces that no node is left to answer. A tail's rows are also in its files, a
     /// summary's in its children, and a copy's in its host. The rows of a raw segment or of a rolled-up leaf are
-    /// nowhere else, so such a piece is lost.
+    /// nowhere else, so such a piece is lost. So is a live piece, whose reader then plans again.
     async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for sub_request in unroutable {
@@ -171,6 +171,10 @@ impl<'a> Round<'_, 'a> {
                     let Reader { table, scan, .. } = *self.reader;
                     let segments = table.plan_below(segment, scan, &piece.intervals, |it| self.reader.answers(it));
                     others.extend(self.reader.sub_requests(ScanPlan { segments, ..ScanPlan::default() }));
+                }
+                (Piece::Live(_), _) => {
+                    self.reader.give_up_live();
+                    lost.push(sub_request);
                 }
                 _ => lost.push(sub_request),
             }

@@ -23,7 +23,7 @@ impl PrefetchedEdge {
             return Ok(None);
         }
         let steps = Update::read_all([update], reader, &strategy).await?;
-        let step = steps.into_iter().flatten().next().expect("it needs no cells");
+        let Some(step) = steps.into_iter().flatten().next() else { return Ok(None) };
         let (effort, reserved) = (step.effort(), reader.reservation());
         let merge = move || {
             let partial = step.apply(None, &mut Derived::default(), &strategy.scan, &reserved)?;

@@ -68,6 +68,7 @@ impl Feed {
 pub(super) struct Feeds {
     /// Bounded by the tables of the catalog.
     tables: RwLock<BTreeMap<TableId, Arc<Feed>>>,
+    empty: Arc<Feed>,
     /// Each family bounds its folds.
     folds: (UnboundedSender<Fold>, tokio::sync::Mutex<UnboundedReceiver<Fold>>),
     config: BackgroundRefresh,
@@ -80,11 +81,16 @@ impl Feeds {
     pub fn new(config: BackgroundRefresh, cache_bytes: usize) -> Self {
         let (sender, receiver) = unbounded_channel();
         let cells_lifetime = Mutex::new(config.every * CELLS_PERIODS);
-        Self { tables: RwLock::default(), folds: (sender, receiver.into()), config, cache_bytes, cells_lifetime }
+        let (tables, empty) = Default::default();
+        Self { tables, empty, folds: (sender, receiver.into()), config, cache_bytes, cells_lifetime }
     }
 
     /// The feed of the reader's table, which has followed it at least to the reader's version.
+    /// A table with live shards needs none, and gets one that stays empty.
     pub fn of(&self, reader: &Reader) -> Arc<Feed> {
+        if reader.table.live().is_some() {
+            return self.empty.clone();
+        }
         let known = self.tables.read().get(&reader.table.id).cloned();
         let feed = known.unwrap_or_else(|| self.tables.write().entry(reader.table.id).or_default().clone());
         if !feed.history.read().reaches(reader.catalog.version) {
@@ -120,7 +126,7 @@ impl Feeds {
     /// families, and the memory of the histories.
     fn follow(&self, catalog: &Catalog, folded_to: Version, now: Millis) -> (Vec<Arc<Family>>, usize) {
         let BackgroundRefresh { every, fewest_in_family, .. } = self.config;
-        self.tables.write().retain(|table, _| catalog.tables.contains_key(table));
+        self.tables.write().retain(|table, _| catalog.tables.get(table).is_some_and(|it| it.live().is_none()));
         let feeds = self.tables.read().clone();
         let (mut all, mut bytes) = (Vec::new(), 0);
         for (table, feed) in feeds.iter().filter_map(|(id, feed)| Some((catalog.tables.get(id)?, feed))) {

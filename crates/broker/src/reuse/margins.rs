@@ -5,7 +5,7 @@
 //! the following ones take their rows from that. Where a margin would be too large, the edge beyond it is still kept, so that a
 //! refresh reads minutes and not up to a day.
 //!
-//! A window whose start is rounded to minutes needs none of this. See [`super::prefetch`].
+//! A window whose start is rounded to minutes is [prefetched](super::prefetch) instead, unless its table has live shards.
 
 use super::{
     Locked, WindowCache,
@@ -15,6 +15,7 @@ use super::{
     window::{EDGE, RECENT, Window},
 };
 use crate::{gather::Reader, strategy::Strategy};
+use baton_catalog::Live;
 use baton_scan::{Cells, Panel, Partial};
 use baton_types::{
     Interval, Millis,
@@ -77,6 +78,8 @@ pub(super) struct Margins {
     end: Option<Box<Margin>>,
     /// Set once a margin has failed, has been too large, or has been changed by late events. No other is then read.
     is_unfit: bool,
+    /// Set once late events have changed the margin at the end, in a table with live shards.
+    is_end_unfit: bool,
 }
 
 impl Margins {
@@ -89,6 +92,20 @@ impl Margins {
     fn are_current(&self, sources: &Sources) -> bool {
         self.start.iter().chain(&self.end).all(|it| it.cells.is_current(sources))
             && self.rest.iter().all(|it| it.partial.is_current(sources))
+    }
+
+    /// Drops those that are of no use at the pinned version, in a table with live shards. Late events do the start no harm,
+    /// since an edge that is made from it catches up like any partial.
+    fn drop_outdated(&mut self, sources: &Sources, live: &Live) {
+        self.is_end_unfit |= self.end.take_if(|it| !it.cells.is_current(sources)).is_some();
+        let Some(rest) = &self.rest else { return };
+        let Cached { interval, versions, .. } = &rest.partial;
+        let from = self.start.as_ref().map_or(interval.from, |it| it.cells.interval.from);
+        let edge = Cached { interval: Interval::new(from, interval.to), versions: versions.clone(), value: () };
+        let has_ticks = || sources.reader.table.ticks_since(*versions.end(), &edge.interval.into()).is_some();
+        if !edge.lag(sources.reader, live).is_some_and(|lag| !lag.has_erasures && (!lag.has_appends || has_ticks())) {
+            (self.start, self.rest) = (None, None);
+        }
     }
 
     fn are_newer_than(&self, reader: &Reader) -> bool {
@@ -108,7 +125,7 @@ impl Creep {
     }
 
     fn step(self) -> Millis {
-        if self.0.from % SECOND == 0 && self.0.to % SECOND == 0 { SECOND } else { 1 }
+        [MINUTE, SECOND].into_iter().find(|step| self.0.from % step == 0 && self.0.to % step == 0).unwrap_or(1)
     }
 
     /// Where a margin should end whose rows are as dense as those of `like`. `None` if it would serve too few refreshes.
@@ -130,7 +147,8 @@ impl WindowCache {
         (wanted, now): (Interval, Millis),
     ) {
         let start = window.part(EDGE).and_then(|edge| Creep::new(edge.interval.from, wanted.from));
-        let start = start.filter(|it| it.0.from % self.least_step != 0 || it.0.to % self.least_step != 0);
+        let is_rounded = |it: &Creep| it.0.from % self.least_step == 0 && it.0.to % self.least_step == 0;
+        let start = start.filter(|it| reader.table.live().is_some() || !is_rounded(it));
         let end = window.part(RECENT).and_then(|recent| Creep::new(recent.interval.to, wanted.to));
         // Newer time is still getting events.
         let end = end.filter(|_| wanted.to + 2 * MARGIN < now);
@@ -140,7 +158,9 @@ impl WindowCache {
         if window.margins.are_newer_than(reader) {
             return;
         }
-        if !window.margins.are_current(&window.sources(reader, &feed.history.read())) {
+        if let Some(live) = reader.table.live() {
+            window.margins.drop_outdated(&Sources { reader, history: &feed.history.read(), member: None }, live);
+        } else if !window.margins.are_current(&window.sources(reader, &feed.history.read())) {
             window.margins = Margins { is_unfit: true, ..Margins::default() };
         }
         if window.margins.is_unfit {
@@ -155,7 +175,7 @@ impl WindowCache {
             }
             move_start(window, &Sources { reader, history: &feed.history.read(), member: None }, creep);
         }
-        if let Some(creep) = end {
+        if let Some(creep) = end.filter(|_| !window.margins.is_end_unfit) {
             if !window.margins.end.as_ref().is_some_and(|it| it.cells.interval.covers(creep.0))
                 && let Some(to) = window.part(RECENT).and_then(|recent| creep.margin_end(recent))
             {
@@ -181,18 +201,24 @@ async fn read_start(reader: &Reader<'_>, window: &mut Window, creep: Creep) {
     (window.margins.start, window.margins.rest) = (margin.map(Box::new), rest.map(Box::new));
 }
 
-/// Gives the edge its new start. Without a margin it gets a later one, and the refresh reads what it then lacks. The margins must be current.
+/// Gives the edge its new start. Without a margin it gets a later one, and the refresh reads what it then lacks.
 fn move_start(window: &mut Window, sources: &Sources, Creep(left): Creep) -> Option<()> {
     let (Margins { start, rest, .. }, edge) = (&window.margins, window.part(EDGE)?);
     let (interval, version) = (Interval::new(left.to, edge.interval.to), sources.reader.catalog.version);
-    if start.as_ref().and_then(|it| it.select(left)).is_some_and(|cells| cells.is_empty()) && edge.is_current(sources) {
+    let has_no_rows =
+        |it: &Margin| it.select(left).is_some_and(|cells| cells.is_empty()) && it.cells.is_current(sources);
+    if start.as_deref().is_some_and(has_no_rows) && edge.is_current(sources) {
         window.resize(EDGE, (interval, version), None);
     } else {
-        let mut edge = Cached { versions: version..=version, ..rest.as_ref()?.partial.clone() };
+        // The margin was read at the same version as the rest.
+        let mut edge = rest.as_ref()?.partial.clone();
         let first = Interval::new(left.to, edge.interval.from);
         if let Some((margin, cells)) = start.as_ref().and_then(|it| Some((it, it.select(first)?))) {
             margin.cells.value.add_to(&mut edge.value, &margin.panel, &cells);
             edge.interval = interval;
+        }
+        if edge.is_current(sources) {
+            edge.versions = version..=version;
         }
         window.replace(EDGE, edge);
     }

@@ -11,6 +11,8 @@
 //! A partial is named by the rows that it stands for (an interval, at some versions), never by files or offsets, so seals,
 //! handoffs and compaction do not touch it.
 //!
+//! In a table with [`live`] shards, those rows come from the shards instead, and nothing is done between queries.
+//!
 //! Between queries, [`background`] keeps windows usable, and [`prefetch`] reads what one will need when it next slides.
 //! A window that slides a little in each query reads [`margins`] instead. A scan that compares [`periods`] has a window for each.
 //! A broker that has just started gets its windows by [`lending`].
@@ -22,6 +24,7 @@ mod feed;
 mod forgetting;
 mod history;
 mod lending;
+mod live;
 mod margins;
 mod motion;
 mod periods;
@@ -218,7 +221,8 @@ fn plan<'a>(reader: &Reader<'a>, feed: &Feed, window: &mut Window, wanted: Inter
     // A split costs a read, so it is made only for a window that is likely to outlive a change to its rows.
     if recent.is_none() && window.split.is_none() && matches!(reader.scan.output, Output::Groups { .. }) {
         let is_watched = window.motion.is_some() || reader.shape == ShapeKind::Dashboard;
-        let is_streamed = || reader.table.tails.iter().any(|tail| !tail.entries.is_empty());
+        let is_streamed =
+            || reader.table.live().is_some() || reader.table.tails.iter().any(|tail| !tail.entries.is_empty());
         window.split =
             Some(split(wanted, now)).filter(|it| is_watched && can_split(reader.table, body, *it) && is_streamed());
     }
@@ -304,7 +308,9 @@ impl WindowCache {
         if let Some(rows) = result {
             reader.trace.lock().reused = Some("the whole result");
             window.motion = Some(moved(&window));
-            self.queue_prefetch(&mut window, Instant::now());
+            if reader.table.live().is_none() {
+                self.queue_prefetch(&mut window, Instant::now());
+            }
             return Ok(rows);
         }
         if window.motion.is_none()
@@ -319,14 +325,19 @@ impl WindowCache {
             window.motion = Some(moved(&window));
         }
         let motion = moved(&window);
-        if window.membership.is_none() && motion.is_watched() {
+        if reader.table.live().is_some() {
+            window.membership = None;
+        } else if window.membership.is_none() && motion.is_watched() {
             window.membership = Some(self.feeds.join(&feed, reader.table.id, reader.scan));
         }
         entry.read_until.store(wanted.to.min(now), Relaxed);
         let (mut window, rows) = self.update(reader, &feed, window, (wanted, now), true).await?;
         window.motion = Some(motion);
-        self.renew(&mut window);
-        self.queue_prefetch(&mut window, motion.asked_at);
+        // Live shards keep their rows for minutes, so nothing needs doing between such a table's queries.
+        if reader.table.live().is_none() {
+            self.renew(&mut window);
+            self.queue_prefetch(&mut window, motion.asked_at);
+        }
         self.store(window);
         Ok(rows)
     }

@@ -30,7 +30,7 @@ pub(super) struct Motion {
     pub shape: ShapeKind,
 }
 
-fn gcd(a: Millis, b: Millis) -> Millis {
+pub(super) fn gcd(a: Millis, b: Millis) -> Millis {
     if b == 0 { a.abs() } else { gcd(b, a % b) }
 }
 

@@ -3,6 +3,7 @@
 use super::{
     family::{Delta, Member},
     history::History,
+    live::{Appended, Lag, read_parts},
 };
 use crate::{
     corrections::ErasedRows,
@@ -67,6 +68,9 @@ impl<T> Cached<T> {
 
     /// Whether its rows are the same at the pinned version.
     pub fn is_current(&self, sources: &Sources) -> bool {
+        if let Some(live) = sources.reader.table.live() {
+            return self.lag(sources.reader, live) == Some(Lag::default());
+        }
         let commits = sources.history.up_to(sources.reader.catalog.version);
         let newer = commits.take_while(|commit| commit.version > *self.versions.end());
         let mut appends =
@@ -160,7 +164,7 @@ pub(super) struct Step {
 
 impl<'a> Update<'a> {
     fn new(interval: Interval, gained: Intervals, adds: bool, reader: &Reader<'a>) -> Self {
-        let plan = if gained.is_empty() { ScanPlan::default() } else { reader.plan(&gained) };
+        let plan = if gained.is_empty() { ScanPlan::default() } else { reader.plan_with_live(&gained, adds) };
         let (replies, cells, member, erased) = Default::default();
         let step = Step { replies, cells, member, erased, adds, interval, version: reader.catalog.version };
         Self { plan, deltas: Vec::new(), gained, step }
@@ -178,6 +182,9 @@ impl<'a> Update<'a> {
             return None;
         }
         let (reader, since, end) = (sources.reader, *cached.versions.end(), cached.interval.to);
+        if let Some(live) = reader.table.live() {
+            return Self::extending_live(cached, interval, cached.lag(reader, live)?, reader);
+        }
         let (shared, gained) = match cached.all_shared(sources, interval) {
             Some(shared) => (shared, Intervals::default()),
             None => {
@@ -200,6 +207,17 @@ impl<'a> Update<'a> {
         update.step.erased = has_erasures.then(|| Box::new(reader.erased_since(since, &cached.interval.into())));
         update.step.member = sources.member.filter(|_| update.is_shared()).cloned();
         Some(update)
+    }
+
+    fn extending_live(cached: &Cached<Partial>, interval: Interval, lag: Lag, reader: &Reader<'a>) -> Option<Self> {
+        let since = *cached.versions.end();
+        let mut update = Self::new(interval, Intervals::from(interval).subtract(&cached.interval.into()), true, reader);
+        if lag.has_appends {
+            Appended::plan(reader, since, cached.interval)?.add_to(&mut update.plan);
+        }
+        update.step.erased = lag.has_erasures.then(|| Box::new(reader.erased_since(since, &cached.interval.into())));
+        // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
+        update.plan.gone.is_empty().then_some(update)
     }
 
     pub fn interval(&self) -> Interval {
@@ -228,8 +246,8 @@ impl<'a> Update<'a> {
         self.plan.needs_correction
     }
 
-    /// Reads the rows of all `updates` at once. `None` if a family has failed to make some cells, so that they must be
-    /// planned again.
+    /// Reads the rows of all `updates` at once. `None` if they must be planned again, because a family has failed to make some
+    /// cells, or a live shard has no holder left.
     pub async fn read_all(
         updates: impl IntoIterator<Item = Self>,
         reader: &Reader<'a>,
@@ -238,8 +256,8 @@ impl<'a> Update<'a> {
         let mut updates = Vec::from_iter(updates);
         if updates.iter().any(Self::has_pieces) {
             let plans: Vec<_> = updates.iter_mut().map(|it| std::mem::take(&mut it.plan)).collect();
-            let reads: Vec<_> = plans.into_iter().map(|plan| reader.read(plan, strategy)).collect();
-            let replies = futures::future::try_join_all(reads).await?;
+            let starts: Vec<_> = updates.iter().map(|it| it.interval().from).collect();
+            let Some(replies) = read_parts(reader, strategy, plans, &starts).await? else { return Ok(None) };
             updates.iter_mut().zip(replies).for_each(|(update, replies)| update.step.replies = replies);
         }
         let mut steps = Vec::with_capacity(updates.len());

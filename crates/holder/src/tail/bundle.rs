@@ -76,15 +76,25 @@ impl Bundle {
         if batches.len() > 1 {
             rows.limit_output(Self::output_limit(batches).bytes);
         }
-        let [segment] = <[_; 1]>::try_from(rows.write(&Split::default())?).expect("the policy bounds its rows");
-        // Columns and indexes are checked when they are first read. That is done now, so that no query waits for it.
-        let section = &segment.sections()[0];
-        for (name, _) in section.columns() {
-            section.column(name)?.map(|column| column.index()).transpose()?;
-        }
-        let spans = segment.describe(FileId::default())?.spans;
-        Ok(Self { spans, batches: batches.len(), rows: rows.len() as u64, segment })
+        Self::of_rows(&rows, batches.len(), &Split::default())
     }
+
+    /// Encodes rows that have so many labels, and that fit in one segment.
+    pub(crate) fn of_rows(rows: &Rows, batches: usize, split: &Split) -> Result<Self, Error> {
+        let [segment] = <[_; 1]>::try_from(rows.write(split)?).expect("the policy bounds its rows");
+        open_columns(&segment)?;
+        let spans = segment.describe(FileId::default())?.spans;
+        Ok(Self { spans, batches, rows: rows.len() as u64, segment })
+    }
+}
+
+/// Columns and indexes are checked when they are first read. This does that now, so that no query waits for it.
+pub(crate) fn open_columns(segment: &Segment) -> Result<(), Error> {
+    let section = &segment.sections()[0];
+    for (name, _) in section.columns() {
+        section.column(name)?.map(|column| column.index()).transpose()?;
+    }
+    Ok(())
 }
 
 /// A batch of one of the partitions that are bundled together.

@@ -13,7 +13,7 @@ const MAX_RANGES: usize = 4;
 
 impl Bundle {
     /// What hides the rows of all batches but these. `None` if there are no others.
-    pub(super) fn all_but(&self, labels: Vec<usize>) -> Option<HiddenRows> {
+    pub(crate) fn all_but(&self, labels: Vec<usize>) -> Option<HiddenRows> {
         let mut is_chosen = vec![false; self.batches];
         labels.into_iter().for_each(|label| is_chosen[label] = true);
         if !is_chosen.contains(&false) {

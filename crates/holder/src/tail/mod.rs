@@ -5,6 +5,7 @@ mod index;
 mod inputs;
 mod labels;
 
+pub(crate) use bundle::open_columns;
 pub use bundle::{Bundle, BundleMember, BundlePlace, BundlePolicy, Bundling};
 pub use index::BundleIndex;
 pub use inputs::TailInputs;
@@ -89,7 +90,7 @@ pub fn output_limit(batches: &[Arc<TailBatch>]) -> FileLimits {
     with_room_to_grow(size_of(batches))
 }
 
-fn with_room_to_grow(FileLimits { rows, bytes }: FileLimits) -> FileLimits {
+pub(crate) fn with_room_to_grow(FileLimits { rows, bytes }: FileLimits) -> FileLimits {
     /// Small batches may grow by this much, however many times their size that is.
     const SLACK_BYTES: u64 = 1 << 20;
     FileLimits { rows, bytes: bytes + bytes / 2 + SLACK_BYTES }
