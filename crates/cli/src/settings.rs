@@ -226,6 +226,9 @@ role_settings!(Coordinator, "Coordinators", baton_coordinator::Config {
     "How many files of like size are merged at once" fan_in: Count = policy.fan_in,
     "Fewer rows than this are not summarised on their own" summary_rows: Count = policy.summary_rows,
     "A table with fewer rows has samples only if it asks for some" sample_rows: Count = policy.sample_rows,
+    "Whether servers hold each table's newest rows by tenant, so that a tenant's refresh asks one node" live_shards: bool = live_shards,
+    "How long live shards hold rows" live_retention: Span = live.retention,
+    "The most rows a second for one live shard; a faster table gets more shards" live_shard_rate: Count = live.rows_per_second,
 });
 
 role_settings!(Broker, "Brokers", baton_broker::Config {

@@ -1,6 +1,6 @@
 //! Logs between which events each change to a table takes effect. A restore loses that with the catalog, and needs it to repeat them.
 
-use baton_catalog::{AutomaticChange, Catalog, Draft, Op, Table, TableOp};
+use baton_catalog::{AutomaticChange, Catalog, Checkpoint, Draft, Op, Table, TableOp};
 use baton_types::{Env, Format, Interval, Millis, Offset, SegmentMeta, Start, TableId, TableSpec, Version};
 use std::collections::{BTreeMap, BTreeSet};
 use tracing::field::display;
@@ -17,7 +17,7 @@ impl ChangeLog {
     pub fn note(&mut self, base: &Catalog, draft: &Draft) {
         let next = draft.catalog();
         let changed = BTreeSet::from_iter(draft.ops().iter().filter_map(|op| match op {
-            Op::Table(_, TableOp::Checkpoint(_)) => None,
+            Op::Table(_, TableOp::Checkpoint(_) | TableOp::SaveTick(_)) => None,
             Op::Table(id, _) => Some(*id),
             _ => None,
         }));
@@ -46,7 +46,11 @@ impl ChangeLog {
     fn has_line(&self, base: &Catalog, op: &Op) -> bool {
         match op {
             Op::Table(id, op) => {
-                name_of(op).is_some() || base.tables.get(id).is_some_and(|it| self.new_border(it, op).is_some())
+                let has_border = |table| {
+                    self.border_of_replay(table, op).is_some()
+                        || op.checkpoints().iter().any(|it| self.border_of_checkpoint(table, it).is_some())
+                };
+                name_of(op).is_some() || base.tables.get(id).is_some_and(|table| has_border(table))
             }
             op => matches!(
                 op,
@@ -65,36 +69,43 @@ impl ChangeLog {
             let Op::Table(id, op) = op else { continue };
             let Some(table) = base.tables.get(id) else { continue };
             let saved = fences.entry(*id).or_insert_with(|| table.fence());
-            if let Some(border) = self.new_border(table, op) {
-                self.too_old_before.insert(*id, border);
-                note_automatic(table, saved, AutomaticChange::TooOld(border), version);
-            }
-            match op {
-                TableOp::Checkpoint(checkpoint) => {
-                    if let Some(saved) = saved.get_mut(checkpoint.partition.0 as usize) {
-                        *saved = checkpoint.offsets.end;
-                    }
+            self.note_border(table, saved, self.border_of_replay(table, op), version);
+            for checkpoint in op.checkpoints() {
+                self.note_border(table, saved, self.border_of_checkpoint(table, checkpoint), version);
+                if let Some(saved) = saved.get_mut(checkpoint.partition.0 as usize) {
+                    *saved = checkpoint.offsets.end;
                 }
-                TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. } => _ = self.too_old_before.remove(id),
-                _ => {}
+            }
+            if matches!(op, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) {
+                self.too_old_before.remove(id);
             }
             note_requested(table, draft.catalog().tables.get(id).unwrap_or(table), op, saved, version);
         }
     }
 
-    /// The time before which `op` has left rows out as too old, unless a line says so already. With a key, such rows are stored.
-    /// A checkpoint that has aged on its way takes the border back, since a line may have a later one.
-    fn new_border(&self, table: &Table, op: &TableOp) -> Option<Millis> {
+    fn note_border(&mut self, table: &Table, saved: &[Offset], border: Option<Millis>, version: Version) {
+        if let Some(border) = border {
+            self.too_old_before.insert(table.id, border);
+            note_automatic(table, saved, AutomaticChange::TooOld(border), version);
+        }
+    }
+
+    /// The time before which a checkpoint has left rows out as too old, if that needs a line. One that has aged on its way takes
+    /// the border back, since a line may have a later one.
+    fn border_of_checkpoint(&self, table: &Table, checkpoint: &Checkpoint) -> Option<Millis> {
         let has_aged = |file: &SegmentMeta| file.spans.hull().from < table.accepts_events_from();
-        let border = match op {
-            TableOp::Checkpoint(it) if it.too_old > 0 || it.file.as_ref().is_some_and(has_aged) => {
-                it.accepted_from.max(Interval::ALL.from)
-            }
-            TableOp::FinishReplay(replay) if replay.too_old > 0 => table.accepts_events_from(),
-            _ => return None,
-        };
-        let is_new = self.too_old_before.get(&table.id) != Some(&border);
-        (is_new && table.keyed.is_none()).then_some(border)
+        let has_border = checkpoint.too_old > 0 || checkpoint.file.as_ref().is_some_and(has_aged);
+        Some(checkpoint.accepted_from.max(Interval::ALL.from)).filter(|it| has_border && self.is_new(table, *it))
+    }
+
+    fn border_of_replay(&self, table: &Table, op: &TableOp) -> Option<Millis> {
+        let has_border = matches!(op, TableOp::FinishReplay(replay) if replay.too_old > 0);
+        Some(table.accepts_events_from()).filter(|it| has_border && self.is_new(table, *it))
+    }
+
+    /// Whether no line has this border yet. With a key, rows that are too old are stored, so there is none.
+    fn is_new(&self, table: &Table, border: Millis) -> bool {
+        self.too_old_before.get(&table.id) != Some(&border) && table.keyed.is_none()
     }
 }
 

@@ -123,6 +123,7 @@ fn weight(op: &Op) -> u64 {
         Op::Table(_, TableOp::Summarise { covers: segments, .. } | TableOp::Compact { inputs: segments, .. }) => {
             segments.len() as u64
         }
+        Op::Table(_, TableOp::SaveTick(tick)) => tick.checkpoints.len() as u64,
         _ => 1,
     }
 }
@@ -135,6 +136,7 @@ fn is_upkeep(op: &Op) -> bool {
         Op::RaiseFloor(_)
             | Op::Table(_, MergeCheckpoints(_) | Seal { .. } | Handoff { .. } | Compact { .. } | Summarise { .. })
             | Op::Table(_, PurgeSeal { .. } | Place { .. } | Attach { .. } | Tick(_) | Tidy)
+            | Op::Table(_, Live(baton_catalog::LiveOp::Forget(_)))
     )
 }
 

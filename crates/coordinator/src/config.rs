@@ -1,6 +1,6 @@
 //! The coordinator's settings and their defaults. No value of them can make an answer wrong.
 
-use crate::{BackfillPace, Pace, upkeep::UpkeepPolicy};
+use crate::{BackfillPace, LivePolicy, Pace, upkeep::UpkeepPolicy};
 use baton_catalog::Node;
 use std::time::Duration;
 
@@ -47,6 +47,12 @@ pub struct Config {
     pub backfill: BackfillPace,
     /// When to compact, summarise and sample, and how large files may be.
     pub policy: UpkeepPolicy,
+    // With this, a tenant's refresh asks one server for its new rows, however many ingesters and partitions there are. It is
+    // off because it has not yet run on many machines, and ingesters do the work for both paths. Turn it on for dashboards of
+    // many tenants on several ingesters. See journal/ticks.md.
+    /// Whether servers hold the newest rows of each table, divided by tenant.
+    pub live_shards: bool,
+    pub live: LivePolicy,
 }
 
 impl Config {
@@ -71,6 +77,8 @@ impl Config {
             job_slots: 8,
             backfill: BackfillPace::default(),
             policy: UpkeepPolicy::default(),
+            live_shards: false,
+            live: LivePolicy::default(),
         }
     }
 }

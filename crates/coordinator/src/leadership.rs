@@ -10,6 +10,7 @@ use crate::{
     garbage::{self, Collector},
     handoff,
     jobs::{self, Scheduler},
+    live,
     loads::{self, Loader},
     long_queries,
     partitions::{self, Watchers},
@@ -79,6 +80,8 @@ impl Leadership {
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
         term.spawn(partitions::reconcile_log(term.clone()));
+        term.spawn(live::keep_sharding(term.clone()));
+        term.spawn(live::keep_listing(term.clone()));
         term.spawn(suspects::run(term.clone(), suspects.clone()));
         term.spawn(cold_scrub::run(term.clone()));
         term.spawn(cold_scrub::revisit(term.clone()));

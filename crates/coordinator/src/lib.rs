@@ -36,6 +36,7 @@ mod garbage_file;
 mod handoff;
 mod jobs;
 mod leadership;
+mod live;
 mod loads;
 mod long_queries;
 mod lost_files;
@@ -53,12 +54,14 @@ mod sealers;
 mod status;
 mod suspects;
 mod term;
+mod ticks;
 mod upgrade;
 pub mod upkeep;
 mod witnesses;
 
 pub use config::Config;
 pub use cpu_budget::BackfillPace;
+pub use live::LivePolicy;
 pub use placement::Pace;
 
 use async_trait::async_trait;
@@ -167,6 +170,9 @@ impl Handler for Coordinator {
             }
             Request::ListLeaders(ListLeaders(table)) => answer::<ListLeaders>(self.leadership()?.leaders(table)),
             Request::Save(save) => answer::<Save>(self.leadership()?.save(save).await?),
+            Request::CommitTick(tick) => {
+                answer::<baton_wire::CommitTick>(ticks::commit(&self.leadership()?.term, tick).await?)
+            }
             Request::Propose(proposal) => answer::<Propose>(self.leadership()?.propose(proposal).await?),
             Request::GetStatus(_) => answer::<GetStatus>(self.leadership()?.status().await?),
             Request::GetProblems(_) => answer::<GetProblems>(self.context.cluster_problems()),

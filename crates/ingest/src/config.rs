@@ -6,6 +6,8 @@ use std::time::Duration;
 /// The pause between two attempts at something that has failed. It is a small share of the time in which events must
 /// become visible, and long enough not to load a service that is already in trouble.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// The timeout of one attempt at a commit. Sending it again is safe, since the catalog takes an offset only once.
+pub(crate) const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The settings of one ingester.
 #[derive(Clone, Debug)]

@@ -18,6 +18,7 @@ use crate::{
     seal::Sealer,
     source::LogSource,
     stop::Stopper,
+    tick::Ticker,
     write::UnstoredRecords,
 };
 use baton_catalog::{Checkpoint, CheckpointIds, LogPartition, RejectFile, Stop, TableOp};
@@ -53,6 +54,7 @@ pub struct PartitionLeader {
     pub sealer: Sealer,
     pub id_keeper: IdKeeper,
     pub saver: Arc<Saver>,
+    pub ticker: Arc<Ticker>,
 }
 
 impl PartitionLeader {
@@ -92,6 +94,7 @@ impl PartitionLeader {
 
     /// Reads and saves checkpoints, and starts again from `saved` after every failure.
     async fn ingest(&self, state: &PartitionState, epoch: Epoch, stopper: &Stopper<'_>) {
+        let mut has_failed = false;
         loop {
             let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
             let log = tail.log_partition(&spec, state.partition);
@@ -130,7 +133,9 @@ impl PartitionLeader {
                 let mut spacing = Spacing::new(self.context.config.checkpoint_interval);
                 while let Some(unsaved) = to_save.recv().await {
                     let (began, events) = (Instant::now(), unsaved.offsets.end.0 - unsaved.offsets.start.0);
-                    Box::pin(self.save_checkpoint(state, epoch, unsaved)).await?;
+                    let saved = Box::pin(self.save_checkpoint(state, epoch, unsaved, has_failed)).await;
+                    has_failed = saved.is_err();
+                    saved?;
                     if let Some(pause) = spacing.pause_after(events, began.elapsed()) {
                         sleep(pause).await;
                     }
@@ -181,6 +186,7 @@ impl PartitionLeader {
         state: &PartitionState,
         epoch: Epoch,
         unsaved: UnsavedCheckpoint<'_>,
+        follows_failure: bool,
     ) -> Result<(), SaveError> {
         let UnsavedCheckpoint {
             offsets,
@@ -198,6 +204,7 @@ impl PartitionLeader {
         } = unsaved;
         let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
         let UnstoredRecords { rejected, samples, records, filtered, too_old } = unstored;
+        let tick = self.ticker.join(state, file.as_ref().map(|(_, rows)| rows.clone()), follows_failure);
         let segments = self.saver.store_segments(state, WriteKind::Checkpoint, Packing::ThisTick, Vec::from_iter(file));
         let committed = group_offset::commit(&*self.source.log, state, offsets.end);
         let (committed, files, ids, rejects, records) = tokio::join!(biased; committed, segments, self.store_ids(state, ids), self.store_rejects(state, samples), self.store_rejects(state, records));
@@ -225,7 +232,7 @@ impl PartitionLeader {
                 key_formats,
             })
         };
-        self.saver.save(state, WriteKind::Checkpoint, &offsets, files, checkpoint).await?;
+        self.saver.save(state, WriteKind::Checkpoint, &offsets, files, tick, checkpoint).await?;
         counter!("baton_ingest_checkpoints_total").increment(1);
         counter!("baton_ingest_rows_total").increment(rows);
         counter!("baton_ingest_rejected_total").increment(rejected);

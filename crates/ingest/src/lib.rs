@@ -15,6 +15,8 @@
 //! answer, pressure, probe, bundle ► pack ───────────────┘
 //! ```
 //!
+//! `save` commits checkpoints through `tick ► slice`, which lie to the left of `pack`.
+//!
 //! In `dedupe`, `upkeep`, `answer`, `reader` and `compare` lie to the left of `repair`, and the others to the right of `partition`.
 
 mod answer;
@@ -40,8 +42,10 @@ mod repair;
 mod save;
 mod scrub;
 mod seal;
+mod slice;
 mod source;
 mod stop;
+mod tick;
 mod write;
 
 pub use config::Config;
@@ -54,8 +58,8 @@ use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, Format};
 use baton_wire::{
-    Assignments, CallError, CompareIds, CopyTail, CopyUnsaved, Handler, Leader, Ping, Reach, Report, Request,
-    Transport, WatchTailChanges, WatchTails, answer,
+    Assignments, CallError, CompareIds, CopyTail, CopyUnsaved, FetchSlice, Handler, Leader, Ping, Reach, Report,
+    Request, Transport, WatchTailChanges, WatchTails, answer,
 };
 use bytes::Bytes;
 use config::RETRY_PAUSE;
@@ -70,8 +74,10 @@ use read::Checkpointer;
 use repair::Repairer;
 use save::Saver;
 use seal::Sealer;
+use slice::Slicer;
 use source::LogSource;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tick::Ticker;
 use tokio::{sync::Semaphore, time::sleep};
 
 /// The timeout of one long poll for this node's assignments.
@@ -91,6 +97,7 @@ pub struct Ingester {
     partition_leader: PartitionLeader,
     follower: Follower,
     repairer: Arc<Repairer>,
+    slicer: Arc<Slicer>,
     /// Bounds the partitions whose duties run. The others wait.
     running_partitions: Semaphore,
 }
@@ -119,6 +126,8 @@ impl Ingester {
         let packer = Arc::new(Packer::new(context.clone()));
         let saver = Arc::new(Saver::new(context.clone(), coordinator.clone(), packer.clone()));
         let repairer = Arc::new(Repairer::new(context.clone(), source.clone(), saver.clone()));
+        let slicer = Arc::new(Slicer::new(context.clone(), transport.clone()));
+        let ticker = Arc::new(Ticker::new(context.clone(), coordinator.clone(), slicer.clone()));
         let comparer = IdComparer::new(coordinator.clone(), transport);
         let id_reader = Arc::new(IdReader { context: context.clone(), repairer: repairer.clone(), comparer });
         let partition_bytes = context.config.memory_bytes.saturating_add(context.config.work_bytes as usize);
@@ -138,16 +147,20 @@ impl Ingester {
                 context: context.clone(),
                 source,
                 saver,
+                ticker: ticker.clone(),
             },
             follower: Follower { context: context.clone(), prober: prober.clone(), repairer: repairer.clone() },
             context: context.clone(),
             coordinator,
             exchange,
             repairer,
+            slicer: slicer.clone(),
         });
         env.start(ingester.clone().watch_tails());
         env.start(bundle::run(context.clone(), packer.clone()));
         env.start(pressure::run(context.clone()));
+        env.start(ticker.run(packer.clone()));
+        env.start(slicer.drop_old());
         env.start(packer.run());
         env.start(scrub::choose_files(context.clone()));
         env.start(prober.run(context, deep));
@@ -164,6 +177,7 @@ impl Ingester {
         loop {
             match self.next_assignments(&known).await {
                 Ok(assignments) if assignments.version >= known.version => {
+                    self.slicer.assign(&assignments);
                     self.assign(&assignments);
                     known = assignments;
                 }
@@ -269,6 +283,7 @@ impl Handler for Ingester {
             Request::RunScan(scan) => self.responder.run_scan(scan).await,
             Request::CopyTail(copy) => answer::<CopyTail>(self.responder.copy_tail(copy).await?),
             Request::CopyUnsaved(copy) => answer::<CopyUnsaved>(self.responder.copy_unsaved(copy).await),
+            Request::FetchSlice(fetch) => answer::<FetchSlice>(self.slicer.fetch(fetch)),
             Request::CompareIds(question) => {
                 answer::<CompareIds>(self.partition_leader.id_keeper.reader.answer(question).await)
             }

@@ -48,7 +48,7 @@ pub async fn run_if_due(
         let offsets = offsets.clone();
         TableOp::MergeCheckpoints(Merge { partition: state.partition, epoch, merges, offsets, file: files.pop() })
     };
-    saver.save(state, WriteKind::Merge, &offsets, files, merge).await?;
+    saver.save(state, WriteKind::Merge, &offsets, files, None, merge).await?;
     metrics::counter!("baton_ingest_merges_total").increment(1);
     Ok(true)
 }

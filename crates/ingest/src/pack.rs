@@ -1,6 +1,6 @@
 //! Writes the checkpoints of one tick, of all the partitions that this node leads, to deep storage as one pack.
 //!
-//! Each checkpoint is still committed by itself, and only after the whole pack has been written. Rejected events and ids are
+//! A checkpoint is committed only after the whole pack has been written. Rejected events and ids are
 //! kept longer than checkpoints, so each go into a pack of their own, where they keep no rows from being deleted.
 
 use crate::{context::Context, policy::Packing};
@@ -71,6 +71,8 @@ pub struct Packer {
     demand: watch::Sender<Demand>,
     /// Notified when the checkpoints of a tick have been encoded, and are about to be written.
     pub round_encoded: Notify,
+    /// The same, for the one who commits them.
+    pub round_closed: Notify,
 }
 
 /// While this guard lives, the next pack waits a little for one more checkpoint.
@@ -78,7 +80,8 @@ pub struct Expected<'a>(&'a Packer);
 
 impl Packer {
     pub fn new(context: Arc<Context>) -> Self {
-        Self { context, queue: Mutex::default(), demand: watch::Sender::default(), round_encoded: Notify::new() }
+        let (queue, demand, round_encoded, round_closed) = Default::default();
+        Self { context, queue, demand, round_encoded, round_closed }
     }
 
     /// Announces a checkpoint that is about to be encoded.
@@ -126,6 +129,7 @@ impl Packer {
             // The last checkpoint to be encoded is still on its way to the queue.
             sleep(hundredth * SETTLING_PERCENT).await;
             self.round_encoded.notify_one();
+            self.round_closed.notify_one();
             self.demand.send_modify(|demand| {
                 demand.has_files = false;
                 demand.is_urgent = false;

@@ -2,12 +2,13 @@
 //! took effect (rule 1 of ARCHITECTURE.md).
 
 use crate::{
-    config::RETRY_PAUSE,
+    config::{COMMIT_TIMEOUT, RETRY_PAUSE},
     context::Context,
     held::WriteKind,
     pack::{Packer, UnwrittenFile},
     partition::PartitionState,
     policy::Packing,
+    tick::Joined,
 };
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
@@ -17,8 +18,6 @@ use baton_wire::{CallError, Leader, Save};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
-/// The timeout of one attempt at a commit. Sending it again is safe, since the catalog takes an offset only once.
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// After a refusal, how long to wait for the newer version of the tail that explains it.
 const NEWER_TAIL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A write or a commit that takes longer than this is reported as the partition's problem.
@@ -90,13 +89,15 @@ impl Saver {
     }
 
     /// Commits files that have been stored. Returns `Ok` only if the tail has been seen to hold these very files for these
-    /// offsets, since a reply may be lost and another leader may have saved the same offsets.
+    /// offsets, since a reply may be lost and another leader may have saved the same offsets. A checkpoint goes with the `tick`
+    /// that it has joined.
     pub async fn save(
         &self,
         state: &PartitionState,
         kind: WriteKind,
         offsets: &Offsets,
         files: Files,
+        tick: Option<Joined<'_>>,
         op: impl FnOnce(Vec<SegmentMeta>) -> TableOp,
     ) -> Result<(), SaveError> {
         let note_problem = |problem| state.status.lock().note_saving(kind, problem);
@@ -109,7 +110,12 @@ impl Saver {
             TableOp::Seal { .. } => offsets.start < tail.sealed,
             _ => offsets.start < tail.saved,
         };
-        let commit = self.commit(state, op.clone(), moved_on);
+        let commit = async {
+            match (tick, op.clone()) {
+                (Some(tick), TableOp::Checkpoint(it)) => commit_in_tick(state, tick.commit(it), moved_on).await,
+                (_, op) => self.commit(state, op, moved_on).await,
+            }
+        };
         let refusal = noting_delay(commit, || note_problem(Some("no coordinator commits".into()))).await;
         note_problem(None);
         let tail = state.held.borrow().tail.clone();
@@ -144,19 +150,36 @@ impl Saver {
                     state.held.send_if_modified(|held| held.learn(&tail, self.context.clock()));
                     return None;
                 }
-                Err(CallError::Refused(Refusal::Fenced)) => {
-                    tracing::warn!(table = %state.table, partition = %state.partition, "fenced");
-                    // Another leader has been named. This task is cancelled as soon as this node hears of the new epoch.
-                    return std::future::pending().await;
-                }
-                Err(CallError::Refused(refusal)) => {
-                    _ = timeout(NEWER_TAIL_TIMEOUT, newer_tail()).await;
-                    return Some(refusal);
-                }
+                Err(CallError::Refused(refusal)) => return Some(explained(state, refusal, newer_tail()).await),
                 Err(_) => sleep(RETRY_PAUSE).await,
             }
         }
     }
+}
+
+/// As [`Saver::commit`], for a checkpoint whose tick is `committing`. The new tail comes with this node's assignments.
+async fn commit_in_tick(
+    state: &PartitionState,
+    committing: impl Future<Output = Result<(), Refusal>>,
+    moved_on: impl Fn(&Tail) -> bool,
+) -> Option<Refusal> {
+    let newer_tail = || state.until(|held| moved_on(&held.tail).then_some(()));
+    tokio::select! {
+        biased;
+        () = newer_tail() => None,
+        Err(refusal) = committing => Some(explained(state, refusal, newer_tail()).await),
+    }
+}
+
+/// Returns the refusal once the `newer_tail` has come that explains it, or seems not to come.
+async fn explained(state: &PartitionState, refusal: Refusal, newer_tail: impl Future<Output = ()>) -> Refusal {
+    if refusal == Refusal::Fenced {
+        tracing::warn!(table = %state.table, partition = %state.partition, "fenced");
+        // Another leader has been named. This task is cancelled as soon as this node hears of the new epoch.
+        return std::future::pending().await;
+    }
+    _ = timeout(NEWER_TAIL_TIMEOUT, newer_tail).await;
+    refusal
 }
 
 /// Awaits `work`, and calls `note` if it takes longer than [`SLOW_AFTER`].

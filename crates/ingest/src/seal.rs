@@ -134,7 +134,7 @@ impl Sealer {
         };
         let seal = |files| TableOp::Seal { partition: state.partition, epoch, offsets: offsets.clone(), files };
         let files = self.saver.store_segments(state, WriteKind::Seal, Packing::Alone, files).await;
-        self.saver.save(state, WriteKind::Seal, &offsets, files, seal).await?;
+        self.saver.save(state, WriteKind::Seal, &offsets, files, None, seal).await?;
         self.context.make_room();
         counter!("baton_ingest_seals_total").increment(1);
         Ok(())

@@ -72,6 +72,11 @@ impl Transport for Rig {
                 self.commit(Op::Table(TABLE, save.op))?;
                 return answer::<Save>(self.tail());
             }
+            (_, Request::CommitTick(request)) => {
+                drop(self.committing.lock().await);
+                self.commit(Op::Table(TABLE, TableOp::SaveTick(Arc::unwrap_or_clone(request.tick))))?;
+                return answer::<CommitTick>(TickOutcome::Saved);
+            }
             (_, other) => return Err(other.misdirected()),
         };
         Ok(node.unwrap().respond(&request).await)
@@ -193,6 +198,7 @@ impl Rig {
             accepted_from: table.expiry.accepted_from,
             partitions,
             key_findings: Vec::new(),
+            slicing: None,
         }];
         Assignments { version: catalog.version, tables }
     }

@@ -64,12 +64,14 @@ impl Assignments {
                     accepted_from,
                     partitions,
                     key_findings,
+                    slicing,
                 } = was;
                 Arc::ptr_eq(spec, &table.spec)
                     && Arc::ptr_eq(layouts, &table.layouts)
                     && earlier_definitions.iter().map(Arc::as_ptr).eq(table.earlier_definitions.iter().map(Arc::as_ptr))
                     && *accepted_from == table.accepted_from
                     && *key_findings == table.key_findings
+                    && *slicing == table.slicing
                     && partitions.len() == same.len()
             };
             if partitions.is_empty() && earlier.table(table.id).is_some_and(is_same) {
@@ -162,6 +164,7 @@ mod tests {
         let spec = TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#);
         let (layouts, earlier_definitions, accepted_from, partitions, key_findings) = Default::default();
         let empty = AssignedTable {
+            slicing: None,
             id: TableId(0),
             spec: spec.unwrap().into(),
             layouts,

@@ -326,6 +326,9 @@ pub struct AssignedTable {
     /// For a table with a key, [`baton_catalog::Table::key_findings_of`] each of the definition's topics, in their order.
     #[serde(with = "Since0_4_1")]
     pub key_findings: Vec<KeyFindings>,
+    /// `None` unless the table has live shards.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub slicing: Option<Arc<crate::Slicing>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -337,7 +340,7 @@ pub struct AssignedPartition {
     pub sealers: Vec<u64>,
 }
 
-/// Commits an ingester's checkpoint, seal, stop or first skip, and gives the partition's tail as it then is. A repeat is
+/// Commits an ingester's seal, stop or first skip, or before format 11 a checkpoint, and gives the partition's tail as it then is. A repeat is
 /// refused as stale, so the sender learns its outcome by looking for its file in the tail.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Save {

@@ -4,7 +4,7 @@ use crate::{
     check::{History, Ledger},
     outages::{NEWCOMERS, Outages},
     scenario::{Fault, Scenario},
-    world::{Files, Kafka, KafkaClient, Network, Process, Volume, World, ms},
+    world::{Files, Kafka, KafkaClient, Network, Process, Volume, Wiretap, World, ms},
 };
 use baton_broker::Broker;
 use baton_catalog::{Node, Replica, Role};
@@ -56,6 +56,7 @@ pub struct Cluster {
     /// The files that faults have damaged in deep storage, with the fingerprint that this left.
     pub damaged: Mutex<BTreeSet<(FileId, Option<u64>)>>,
     pub network: Arc<Network>,
+    pub wiretap: Arc<Wiretap>,
     pub newcomers_start: tokio_util::sync::CancellationToken,
 }
 
@@ -83,7 +84,19 @@ impl Cluster {
         let witness = ledger.clone();
         let deep = Volume::deep(DEEP, move |path| witness.note_deletion(path));
         let (history, damaged, network, newcomers_start) = Default::default();
-        Arc::new(Self { world, scenario, machines, deep, kafka, ledger, history, damaged, network, newcomers_start })
+        Arc::new(Self {
+            world,
+            scenario,
+            machines,
+            deep,
+            kafka,
+            ledger,
+            history,
+            damaged,
+            network,
+            wiretap: Arc::default(),
+            newcomers_start,
+        })
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -184,7 +197,7 @@ impl Cluster {
 
     async fn boot(&self, machine: &Machine) -> Result<(), StoreError> {
         let (process, dice) = (machine.process(), &self.world.dice);
-        let (env, transport) = (process.clone(), self.network.socket(&process));
+        let (env, transport) = (process.clone(), self.wiretap.on(self.network.socket(&process)));
         let (deep, disk, pool) = (self.deep.mount(&process), machine.disk.mount(&process), Arc::new(Pool::inline()));
         let (name, coordinators) = (machine.name, self.with_role(Role::Coordinator).map(|it| it.name.into()).collect());
         let node = Node { name: name.into(), role: machine.role, address: name.into(), zone: String::new() };

@@ -101,6 +101,10 @@ pub struct Scenario {
     pub joins: bool,
     /// Further dashboards compare periods.
     pub comparisons: bool,
+    /// Servers hold live shards, whose number follows the rate of events.
+    pub live_shards: bool,
+    /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
+    pub checkpoint_interval: Option<Duration>,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -123,6 +127,9 @@ pub const REROUTING_SEEDS: Range<u64> = 53_000..55_000;
 pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
+
+/// In each million of seeds, these have live shards.
+pub const LIVE_SEEDS: Range<u64> = 500_000..700_000;
 
 /// In each five thousand seeds, these have joins.
 pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
@@ -207,6 +214,8 @@ impl Scenario {
             dashboards: false,
             joins: false,
             comparisons: false,
+            live_shards: false,
+            checkpoint_interval: None,
         }
     }
 
@@ -266,8 +275,10 @@ impl Scenario {
     /// Sizes and delays are shrunk, so that a few thousand rows in a minute reach every limit. They differ between starts.
     pub fn ingester(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_ingest::Config {
         baton_ingest::Config {
-            checkpoint_interval: ms(dice.one_of([300, 1_000, 1_000])),
-            checkpoint_bytes: dice.spread(2_000, 100_000) as usize,
+            checkpoint_interval: self.checkpoint_interval.unwrap_or_else(|| ms(dice.one_of([300, 1_000, 1_000]))),
+            checkpoint_bytes: self
+                .checkpoint_interval
+                .map_or_else(|| dice.spread(2_000, 100_000) as usize, |_| usize::MAX),
             many_partitions: WIDE_PARTITIONS as usize / 2,
             seal_rows: dice.spread(20, 300),
             seal_lag: dice.duration(100, 30_000),
@@ -317,6 +328,11 @@ impl Scenario {
         config.policy.file.rows = dice.spread(100, 2_000);
         config.policy.fan_in = dice.one_of([3, 4, 10]);
         config.policy.summary_rows = dice.spread(30, 300);
+        if self.live_shards {
+            config.live_shards = true;
+            config.live.retention = dice.duration(4_000, 60_000);
+            config.live.rows_per_second = dice.one_of([1, 1, 20, 1_000]);
+        }
         if self.samples {
             config.policy.sample_rows = 1;
         }

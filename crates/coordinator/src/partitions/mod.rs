@@ -230,6 +230,7 @@ fn assignments(catalog: &Catalog, node: Option<NodeId>, sealers: &Sealers) -> As
             earlier_definitions: table.earlier_definitions.clone(),
             accepted_from: table.accepts_events_from(),
             partitions,
+            slicing: crate::live::slicing(catalog, table),
             key_findings: table
                 .spec
                 .topics()
@@ -251,7 +252,7 @@ fn says_the_same(one: &Assignments, other: &Assignments) -> bool {
         assignments.tables.iter().flat_map(|table| table.partitions.iter().map(move |it| of(table, it))).collect()
     };
     identities(one) == identities(other)
-        && one.tables.iter().zip(&other.tables).all(|(a, b)| a.key_findings == b.key_findings)
+        && one.tables.iter().zip(&other.tables).all(|(a, b)| a.key_findings == b.key_findings && a.slicing == b.slicing)
 }
 
 /// As [`watch`], but leaves out what the ingester has from the last reply, if it got that.

@@ -6,6 +6,7 @@ mod copy;
 mod encode;
 mod index;
 pub(crate) mod paths;
+mod shards;
 pub(crate) mod sort;
 mod split;
 

@@ -10,7 +10,7 @@ use crate::{
     world::{World, ms},
 };
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Commit, IdChange, Op, Role, Table, TableOp};
+use baton_catalog::{Catalog, Commit, IdChange, LiveOp, Op, Role, Table, TableOp};
 use baton_storage::{Appended, FileSequence, Read, Sequence, StoreError};
 use baton_types::{FileId, Interval, Intervals, QueryId, Version};
 use bytes::Bytes;
@@ -191,11 +191,13 @@ fn name(op: &Op) -> &'static str {
         Op::DropTable(_) | Op::DropTableIfUnchanged { .. } => "ops: tables dropped",
         Op::RaiseFloor(_) => "ops: floors raised",
         Op::Table(_, op) => match op {
-            TableOp::Checkpoint(it) if it.file.as_ref().is_some_and(|it| it.file.packed.is_some()) => {
-                "ops: packed checkpoints"
-            }
+            TableOp::SaveTick(tick) if tick.slices.is_some() => "ops: ticks with slices",
+            TableOp::SaveTick(tick) if tick.checkpoints.len() > 1 => "ops: ticks of several partitions",
+            TableOp::SaveTick(_) => "ops: ticks of one partition",
+            TableOp::Live(LiveOp::Begin(sharding, _)) if sharding.shards > 1 => "ops: several live shards begun",
+            TableOp::Live(LiveOp::Hold { .. }) => "ops: live holders changed",
+            TableOp::Live(LiveOp::Forget(_)) => "ops: ticks forgotten",
             TableOp::MergeCheckpoints(_) => "ops: merges of checkpoints",
-            TableOp::Checkpoint(_) => "ops: checkpoints",
             TableOp::ChangeIds { change: IdChange::Merge { .. }, .. } => "ops: merges of ids",
             TableOp::ChangeIds { change: IdChange::Token { .. }, .. } => "ops: tokens for comparing ids",
             TableOp::AdvanceRerouting { from: None, .. } => "ops: reroutings ended",
@@ -214,7 +216,7 @@ fn name(op: &Op) -> &'static str {
             TableOp::Delete { probe: Some(_), .. } => "ops: deletes with a probe",
             TableOp::Delete { .. } => "ops: deletes",
             TableOp::FinishProbe(_) => "ops: probes finished after their deletes",
-            TableOp::Tick(_) => "ops: ticks",
+            TableOp::Tick(_) => "ops: clocks advanced",
             TableOp::Compact { shards: true, .. } => "ops: shardings",
             TableOp::Compact { .. } => "ops: compactions",
             TableOp::PurgeSeal { .. } => "ops: purges of seals under open replacements",

@@ -119,6 +119,11 @@ impl Model {
     fn apply(&mut self, history: &History, kafka: &Kafka, version: Version, op: &TableOp) {
         let life = |row, brought_by| Life { row, born: version, brought_by, hidden_by: Vec::new() };
         match op {
+            TableOp::SaveTick(tick) => {
+                for checkpoint in &tick.checkpoints {
+                    self.apply(history, kafka, version, &TableOp::Checkpoint(checkpoint.clone()));
+                }
+            }
             TableOp::Checkpoint(checkpoint) => {
                 let new = self.saved(checkpoint.partition, version)..checkpoint.offsets.end;
                 let log = history.log.get(&checkpoint.partition).map_or(&[][..], Vec::as_slice);

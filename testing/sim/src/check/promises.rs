@@ -354,15 +354,17 @@ fn ids_last_long_enough(cluster: &Cluster, commits: &[Commit]) -> Result<(), Vio
             Op::CreateTable(spec) | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) => {
                 within = spec.dedupe.as_ref().map_or(within, |dedupe| dedupe.within.0);
             }
-            Op::Table(_, TableOp::Checkpoint(checkpoint)) => {
-                saved_at.insert(checkpoint.partition, commit.at);
-                let clock = checkpoint.ids.as_ref().filter(|_| cluster.scenario.kafka).map_or(0, |ids| ids.clock);
-                ensure!(
-                    clock <= cluster.world.now(),
-                    EXACTLY_ONCE,
-                    "commit {} moves dedupe's window into the future",
-                    commit.version
-                );
+            Op::Table(_, op @ (TableOp::Checkpoint(_) | TableOp::SaveTick(_))) => {
+                for checkpoint in op.checkpoints() {
+                    saved_at.insert(checkpoint.partition, commit.at);
+                    let clock = checkpoint.ids.as_ref().filter(|_| cluster.scenario.kafka).map_or(0, |ids| ids.clock);
+                    ensure!(
+                        clock <= cluster.world.now(),
+                        EXACTLY_ONCE,
+                        "commit {} moves dedupe's window into the future",
+                        commit.version
+                    );
+                }
             }
             Op::Table(_, TableOp::ChangeIds { partition, change: baton_catalog::IdChange::Expire { .. }, .. })
                 if has_true_clocks =>
@@ -394,9 +396,16 @@ fn reroutings_last_long_enough(commits: &[Commit]) -> Result<(), Violation> {
                 ensure!(now - from >= shortest, EXACTLY_ONCE, "a rerouting let ids expire after {} ms", now - from);
                 expired_before = expired_before.max(*from);
             }
-            Op::Table(_, TableOp::Checkpoint(checkpoint)) => {
-                let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
-                ensure!(from <= expired_before, EXACTLY_ONCE, "commit {} ignored ids before {from}", commit.version);
+            Op::Table(_, op) => {
+                for checkpoint in op.checkpoints() {
+                    let from = checkpoint.ids.as_ref().and_then(|ids| ids.compared).map_or(0, |it| it.from);
+                    ensure!(
+                        from <= expired_before,
+                        EXACTLY_ONCE,
+                        "commit {} ignored ids before {from}",
+                        commit.version
+                    );
+                }
             }
             _ => {}
         }

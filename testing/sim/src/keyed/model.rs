@@ -99,9 +99,11 @@ impl Model {
                 op += 1;
                 let mut add = |partition, step| model.events.push(Event { version, partition, op, step });
                 match table_op {
-                    TableOp::Checkpoint(it) => {
-                        for index in &of_log.read[&(it.partition, it.offsets.end)] {
-                            add(Some(it.partition), Step::Change(sent.log[&(it.partition, *index)]));
+                    TableOp::Checkpoint(_) | TableOp::SaveTick(_) => {
+                        for it in table_op.checkpoints() {
+                            for index in &of_log.read[&(it.partition, it.offsets.end)] {
+                                add(Some(it.partition), Step::Change(sent.log[&(it.partition, *index)]));
+                            }
                         }
                     }
                     TableOp::BeginLoad { load, replace: Some(_) } => _ = began.insert(*load, op),

@@ -3,12 +3,12 @@
 
 use super::{Process, ms};
 use async_trait::async_trait;
-use baton_catalog::{Bookmark, Bookmarks, LogIdentity};
+use baton_catalog::{Bookmark, Bookmarks, GroupOffset, LogIdentity};
 use baton_log::{
     AppendOptions, Fetched, Log, LogError, Place, Reader, Stream,
     divergence::{self, ReadPosition, Record, Replay},
 };
-use baton_types::{Millis, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
+use baton_types::{Epoch, Millis, Offset, Offsets, Partition, Start, TableId, shaping::Envelope};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::ControlFlow, sync::Arc};
@@ -25,6 +25,8 @@ pub struct Kafka {
     lanes: Mutex<Vec<Lane>>,
     /// Whether its `cleanup.policy` allows compaction.
     pub is_compacted: bool,
+    /// A reader's offset in this partition is not accepted within its patience. All others are refused at once.
+    pub slow_commits: Mutex<Option<Partition>>,
 }
 
 struct Lane {
@@ -67,7 +69,7 @@ impl Kafka {
     pub const NAME: &str = "kafka";
 
     pub fn new(is_compacted: bool) -> Self {
-        Self { lanes: Mutex::default(), is_compacted }
+        Self { lanes: Mutex::default(), is_compacted, slow_commits: Mutex::default() }
     }
 
     pub fn add_partition(&self, start: Offset) {
@@ -186,6 +188,21 @@ impl Log for KafkaClient {
         let number = readers.len();
         readers.push(Vec::new());
         Box::new(KafkaReader { client: self.clone(), partition, number, from: next, start, bookmarks, with_envelopes })
+    }
+
+    async fn commit_offset(
+        &self,
+        _: &Stream,
+        partition: Partition,
+        _: TableId,
+        _: Epoch,
+        _: Offset,
+        patience: std::time::Duration,
+    ) -> Option<GroupOffset> {
+        if *self.kafka.slow_commits.lock() == Some(partition) {
+            sleep(patience).await;
+        }
+        None
     }
 
     async fn append(&self, _: TableId, _: Partition, _: AppendOptions, _: &[Bytes]) -> Result<Offsets, LogError> {

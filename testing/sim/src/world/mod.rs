@@ -5,12 +5,14 @@ mod kafka;
 mod network;
 mod scheduler;
 mod storage;
+mod wiretap;
 
 pub use dice::Dice;
 pub use kafka::{Kafka, KafkaClient};
 pub use network::{KILLED_BY_A_SCAN, Network};
 pub use scheduler::{Process, Whereabouts};
 pub use storage::{Files, Volume};
+pub use wiretap::{Sent, Wiretap};
 
 use baton_types::{Env, Millis};
 use parking_lot::Mutex;

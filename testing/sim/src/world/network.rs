@@ -74,7 +74,10 @@ struct Socket {
 
 fn is_step(request: &[u8]) -> bool {
     use Request::*;
-    matches!(decode_request(request), Ok(Save(_) | Propose(_) | Hold(_) | Release(_) | RunJob(_) | AppendInRun(_)))
+    matches!(
+        decode_request(request),
+        Ok(Save(_) | CommitTick(_) | Propose(_) | Hold(_) | Release(_) | RunJob(_) | AppendInRun(_))
+    )
 }
 
 fn broken() -> CallError {

@@ -1,7 +1,7 @@
 use baton_sim::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
-    FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, REROUTING_SEEDS,
-    run, run_all, scripts,
+    FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, LIVE_SEEDS,
+    REROUTING_SEEDS, run, run_all, scripts, tick_scripts,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -293,4 +293,32 @@ fn a_query_whose_files_are_gone_starts_again() {
 #[test]
 fn a_join_waits_for_a_new_clusters_first_server() {
     SCRIPT_SEEDS.for_each(scripts::join_comes_before_the_first_server);
+}
+
+#[test]
+fn an_ingester_commits_all_its_partitions_by_one_request() {
+    SCRIPT_SEEDS.for_each(tick_scripts::a_tick_is_one_request);
+}
+
+#[test]
+fn a_fenced_partition_spoils_only_one_tick() {
+    SCRIPT_SEEDS.for_each(tick_scripts::a_fenced_partition_spoils_one_tick);
+}
+
+#[test]
+fn a_slow_partition_is_left_for_a_later_tick() {
+    SCRIPT_SEEDS.for_each(tick_scripts::a_slow_partition_delays_no_other);
+}
+
+#[test]
+fn the_promises_hold_while_ticks_are_sliced() {
+    let must_happen = [
+        "ops: ticks with slices",
+        "ops: several live shards begun",
+        "ops: live holders changed",
+        "ops: ticks forgotten",
+    ];
+    for first in [0, FIRST_SHAPED_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED].map(|it| it + LIVE_SEEDS.start) {
+        assert_promises_hold(first..first + 60, &must_happen, 5);
+    }
 }
