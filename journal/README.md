@@ -100,7 +100,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [older formats](older-formats.md) | One migration in place of the roles' gates; what became of each upgrade script |
 | [upgrades](upgrades.md) | One format number and an encoding without tags, against four that have them (e4b3ad3); rolling back |
 | [deduplication](deduplication.md) | Counting an event once, though it is sent twice |
-| [dedupe-time](dedupe-time.md) | The time by which `dedupe` forgets |
+| [dedupe-time](dedupe-time.md) | Which timestamps `dedupe` compares, and when it forgets an id |
 | [kafka-keys](kafka-keys.md) | Which row a record without a value deletes |
 | [keyed-tables](keyed-tables.md) | Rows that change: choosing the winner when reading |
 | [idempotency](idempotency.md) | Repeating a change after a lost reply |

@@ -1,4 +1,4 @@
-# The time by which `dedupe` forgets
+# The times that `dedupe` compares, and forgets by
 
 ## The problem
 
@@ -6,10 +6,59 @@ In 0.4.0 a partition's time was the highest timestamp so far, and every row was 
 window and then froze it. The built-in log measured its time within a run, but believed its wall clock at each start. Seven scripts showed
 repeats that counted twice, or true events that were dropped.
 
-## Kafka
+## Kafka: the rule of format 11
+
+The rule of 0.4.1, which is described further down, guessed which stamps were right. It had 16 fields of state, caused 25 bugs, 17 of them through fixes, and
+three stayed open: it dropped a slow producer's event after a pause, and let two kinds of copies through. Each came from one choice, that a late record
+*counts as logged with its neighbours*. That needs the neighbours' time, which nobody knows.
+
+**Now a row is a repeat if its id was stored with a stamp at most `within` from its own, in either direction.** No other record and no clock has a part in
+that, so no sequence of stamps can drop a true event. What is left is when to forget, and an error there can only store a repeat (`catalog/src/id_expiry.rs`):
+
+1. Each partition has a *measured time*, which its readers add up from their monotonic clocks and commit with each checkpoint. The time without a reader is left
+   out, so it runs no faster than the true one. Clocks that leap do not move it, and it lasts through restarts, which a window of 30 days needs.
+2. A reader notes where the log ended, and commits that moment once it has read that far. A file of ids may go when that moment is `within` and 5 s after the file was saved.
+   So every copy that reached Kafka in time has been compared, also after an outage and by a reader that never catches up.
+3. The last checkpoint's highest stamp must also be over `within` away from the file's. That keeps the ids for a mirror that sends its last batch again after an outage.
+   It also covers an end that Kafka's client had buffered before a stall.
+4. Rule 2 forgets nothing of a backlog before its end. A week at 600,000 events/s is 360 billion ids, and each million is a file that the catalog lists. So a file also goes
+   once the last million ids are *all* stamped over `within` after it, and not in the future. Wrong stamps can only delay that, unless a million come in a row.
+
+A checkpoint reads only those spilled files whose stamps can match its own, so a backlog that outgrows the memory no longer reads all of them each second.
+
+These options were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| Count only the time that the reader spends at the log's end, and ignore stamps | In a backlog all ids are of one moment, so an id that recurs a day later is dropped |
+| Forget by the stamps alone, with rule 4 | That is a pure function of the log, so even very late copies would get the same verdict live and in a backlog. But a thin partition would keep erased people's ids for years, and one producer that is always late would stop all forgetting |
+| Forget once a million later ids, not in a row, are a window later | A producer with half the records and a clock that is ahead would shorten the window to two million ids |
+| Forget by the wall clock at the commit | A reader that comes back after an hour would forget the ids whose copies it has yet to read |
+| Keep the measured time only in the leader's memory | Each restart would begin it anew, so a window longer than a process's life would never end |
+
+**What it costs.**
+
+- A copy that is stamped more than `within` away from its original counts, even if it arrives a second later. 0.4.1 dropped most of those. `LogAppendTime` gives that back.
+- A copy with its first stamp that arrives more than `within` late is dropped in a backlog, and may be stored live.
+- Stamps that are out of order make more runs of times. That adds up to three bytes an id, which the budget does not count. It was not measured.
+- One stamp far in the future holds its file and all later ones to the end of a backlog.
+- A partition that gets no further record still keeps its ids. Rule 3 and the promise of erasure contradict each other there.
+
+**The upgrade.** Until the finish, new ingesters write format 10, so that one of 0.4.1 can take over. They keep its frame, in which a record has its own stamp or the
+partition's time, and move that time to the lowest newer stamp of each checkpoint. After the finish, a late record is also compared with the times to which 0.4.1 may
+have raised its original, until those files are gone. `upgrade_dedupe_knows_ids_across_the_finish` goes through all of it.
+
+**Tests that the rule changed.** The simulation's model had a copy of the old guess. It now knows when each record truly arrived, and requires a drop for every timely copy and
+forbids one without a matching original. Eight scripts expected a late record to count with its neighbours. They keep their sequences, and now try both sides of the new edge.
+
+**Still open: a restore after a topic gained partitions while the cluster was down** (`ops_restore_compares_ids_after_partitions_added_while_down`). The restored table begins to compare
+all partitions' ids at the backup, and nothing in the catalog tells when the partition came. The offsets of Baton's consumer group say how far the former cluster had read
+without comparing, so the comparison could begin there. That was not built.
+
+## Kafka: the rule of 0.4.1
 
 Judging a row and forgetting ids are now apart. A row is judged by, and its id kept with, its record's own stamp, or the partition's time if that is later.
-So the partition's time may lag without making a decision wrong, and can afford to be suspicious (`catalog/src/log_clock.rs`):
+So the partition's time may lag without making a decision wrong, and can afford to be suspicious (`catalog/src/log_clock.rs` at 51b8b753):
 
 1. Consecutive records with one stamp count as one. A stamp from before the window is ignored.
 2. If there is no *candidate*, a stamp beyond the partition's time becomes it, with one vote.
@@ -43,7 +92,7 @@ Brokers send their clock with each append, and the log stores it beside its own.
 moved, leaving out one that has gone back (`log/src/builtin/clock.rs`). Going on from the last time alone would lose every outage, and the
 kernel's boot time does not outlast the reboot that makes clocks wrong.
 
-## What it costs, and what is left
+## What the rule of 0.4.1 cost, and what it left
 
 - After a pause, a Kafka partition holds up to a quarter more ids for a while. If most producers are behind or all are ahead, it holds ids for that much longer.
 - The rule runs once for each distinct stamp. Its speed was not measured.

@@ -4,19 +4,20 @@
 //! from `saved` knows the same ids, whatever has happened to the rows or to earlier leaders.
 
 use crate::{
-    Comparison, DroppedRows, LogClock, ReaderClock, Refusal, SharedWindow, StampDoubts, Table, Tail, TailEntry,
+    Comparison, DroppedRows, IdExpiry, IdsSaved, LogClock, ReadProgress, ReaderClock, Refusal, SharedWindow,
+    StampDoubts, Table, Tail, TailEntry,
     commit::{Step, require},
 };
 use baton_types::{
     Epoch, FileId, FileRef, Format, Millis, Offset, Offsets, Partition, SegmentMeta,
     dedupe::{EventId, IdKey, Routing},
-    format::Since0_4_1,
+    format::{Since0_4_1, Since0_5},
     time::SECOND,
 };
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
-/// A file with ids from the future is kept as if they were only this far ahead of the records that came after them.
+/// In format 10, a file with ids from the future is kept as if they were only this far ahead of the records that came after them.
 const KEPT_AHEAD: Millis = 10 * SECOND;
 
 /// One partition's window of ids, as of its `saved` offset.
@@ -25,7 +26,7 @@ pub struct IdWindow {
     pub key: IdKey,
     pub routing: Routing,
     pub within: Millis,
-    /// This and `doubts` are the partition's [`LogClock`].
+    /// The highest stamp of its records. With `doubts`, it is the partition's [`LogClock`].
     pub clock: Millis,
     #[serde(with = "Since0_4_1")]
     pub doubts: Option<StampDoubts>,
@@ -53,6 +54,9 @@ pub struct IdWindow {
     pub shared: Option<SharedWindow>,
     /// Rises with each change that moves neither an offset nor the epoch.
     pub revision: u64,
+    /// Set for a partition of Kafka, whose ids then go only with their files. `horizon` and `kept_from` stay 0.
+    #[serde(with = "Since0_5")]
+    pub expiry: Option<IdExpiry>,
 }
 
 /// A place in the sequence of all the ids that a partition has stored. Equal marks have the same ids before them.
@@ -84,12 +88,15 @@ pub struct IdFile {
     /// How many checkpoints it stands for, and when the first was committed.
     pub checkpoints: u64,
     pub at: Millis,
-    /// The clock before its `offsets`, if that had doubts. A rebuild goes on from it.
+    /// The clock before its `offsets`, for Kafka in format 10. A rebuild goes on from it.
     #[serde(with = "Since0_4_1")]
     pub clock_before: Option<LogClock>,
-    /// The readers' clocks of the checkpoints after its first, up to the next file. They are kept while it can be rebuilt.
+    /// The readers' clocks of the checkpoints after its first, up to the next file, by which 0.4.1 rebuilds it.
     #[serde(with = "Since0_4_1")]
     pub later_readers: Vec<ReaderClock>,
+    /// Set if its ids have their records' own stamps.
+    #[serde(with = "Since0_5")]
+    pub saved: Option<IdsSaved>,
 }
 
 impl IdFile {
@@ -109,7 +116,7 @@ pub struct NewIds {
 }
 
 /// What a checkpoint of a table with `dedupe` says beside its rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CheckpointIds {
     pub stored: Option<NewIds>,
     pub dropped: DroppedRows,
@@ -123,6 +130,9 @@ pub struct CheckpointIds {
     pub log_partitions: u32,
     /// `None` unless the table has a [`crate::Rerouting`].
     pub compared: Option<Comparison>,
+    /// Set for a partition of Kafka, in place of `clock` and `doubts`.
+    #[serde(with = "Since0_5")]
+    pub progress: Option<ReadProgress>,
 }
 
 /// A change that a partition's leader makes to windows between checkpoints.
@@ -139,7 +149,7 @@ pub enum IdChange {
 }
 
 impl IdWindow {
-    fn new(key: IdKey, routing: Routing, within: Millis) -> Self {
+    pub(crate) fn new(key: IdKey, routing: Routing, within: Millis) -> Self {
         Self {
             key,
             routing,
@@ -157,7 +167,12 @@ impl IdWindow {
             awaits_ids: false,
             shared: None,
             revision: 0,
+            expiry: None,
         }
+    }
+
+    pub fn log_clock(&self) -> LogClock {
+        LogClock { now: self.clock, doubts: self.doubts }
     }
 
     fn push(
@@ -165,6 +180,7 @@ impl IdWindow {
         new: &NewIds,
         offsets: Offsets,
         clock_before: Option<LogClock>,
+        saved: Option<IdsSaved>,
         step: &Step,
     ) -> Result<(), Refusal> {
         let &NewIds { file, ids, oldest, newest } = new;
@@ -181,6 +197,7 @@ impl IdWindow {
             at: step.at,
             clock_before,
             later_readers: Vec::new(),
+            saved,
         });
         self.end = end;
         Ok(())
@@ -204,7 +221,17 @@ impl IdWindow {
     }
 
     pub(crate) fn expire(&mut self, step: &mut Step) {
-        self.horizon = self.horizon.max(LogClock { now: self.clock, doubts: self.doubts }.horizon(self.within));
+        let expired = match self.expiry {
+            Some(expiry) => self.forgettable_files(&expiry, step.at),
+            None => self.move_horizon(step),
+        };
+        step.retired.extend(self.files.drain(..expired).map(|it| it.file));
+        self.given_up.retain(|numbers| self.files.first().is_some_and(|first| first.numbers.start < numbers.end));
+    }
+
+    /// Has the horizon follow the partition's time, and returns how many of the first files lie before it.
+    fn move_horizon(&mut self, step: &Step) -> usize {
+        self.horizon = self.horizon.max(self.log_clock().horizon(self.within));
         if self.heirs.is_empty() {
             self.kept_from = self.kept_from.max(self.shared.map_or(self.horizon, |it| it.from.min(self.horizon)));
         }
@@ -215,9 +242,7 @@ impl IdWindow {
                 .filter(|it| it.offsets.end <= set_by)
                 .for_each(|it| it.newest = it.newest.min(latest));
         }
-        let expired = self.files.iter().take_while(|it| it.newest < self.kept_from).count();
-        step.retired.extend(self.files.drain(..expired).map(|it| it.file));
-        self.given_up.retain(|numbers| self.files.first().is_some_and(|first| first.numbers.start < numbers.end));
+        self.files.iter().take_while(|it| it.newest < self.kept_from).count()
     }
 
     fn merge(&mut self, inputs: &[FileId], file: FileRef, step: &mut Step) -> Result<(), Refusal> {
@@ -240,6 +265,7 @@ impl IdWindow {
             at: first.at,
             clock_before: first.clock_before,
             later_readers: later_readers.collect(),
+            saved: last.saved.map(|saved| IdsSaved { first: first.saved.unwrap_or_default().first, ..saved }),
         };
         self.files.insert(start, output);
         Ok(())
@@ -308,7 +334,8 @@ impl Table {
         self.routing_check.add(partition, &ids.sample, window, step.at);
         let doubts = ids.doubts.map(|it| window.doubts.unwrap_or_default().reading(it.read_at, window.within));
         let before = doubts.map(|_| LogClock { now: window.clock, doubts });
-        ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, step))?;
+        let saved = ids.progress.map(|progress| window.note_progress(progress, step.at));
+        ids.stored.iter().try_for_each(|new| window.push(new, offsets.clone(), before, saved, step))?;
         if let (None, Some(last)) = (&ids.stored, window.files.last_mut()) {
             last.later_readers.extend(doubts.map(|it| it.reader_from(offsets.start)));
         }
@@ -401,7 +428,7 @@ impl Table {
                 let window = self.revised_window(heir)?;
                 window.awaits_ids = false;
                 let first = window.end.ids;
-                files.iter().try_for_each(|new| window.push(new, Offsets::default(), None, step))?;
+                files.iter().try_for_each(|new| window.push(new, Offsets::default(), None, None, step))?;
                 window
                     .inherited
                     .extend(Some(first..window.end.ids).filter(|it| !it.is_empty() && step.format >= Format::V0_4_1));

@@ -5,7 +5,7 @@
 //! and the catalog checks that none of those who answered had been replaced. testing/models/rerouting.py has the rules.
 
 use crate::{
-    CheckpointIds, IdWindow, LogClock, Refusal, Table,
+    CheckpointIds, IdWindow, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{Millis, Offset, Partition};
@@ -26,7 +26,7 @@ pub struct Rerouting {
 /// One partition's share of a [`Rerouting`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SharedWindow {
-    /// No partition needs the others' ids from before this time.
+    /// No partition needs the others' ids from before this time. For ids with their own stamps, that is the time of their commit.
     pub from: Millis,
     /// A random number that the leader has committed. It answers under this token only for as long as it remembers the ids
     /// of every checkpoint that it has sent under it.
@@ -62,9 +62,9 @@ impl Table {
             return;
         }
         // A partition's time lags after a pause, so its window is taken to end with its recent records.
-        let start = |it: &IdWindow| match it.doubts {
-            None => it.kept_from,
-            doubts => it.kept_from.max(LogClock { now: it.clock, doubts }.recent().saturating_sub(it.within)),
+        let start = |it: &IdWindow| match (it.doubts, it.expiry) {
+            (None, None) => it.kept_from,
+            _ => it.kept_from.max(it.log_clock().recent().saturating_sub(it.within)),
         };
         let forgotten_before = self.windows().filter(|it| it.end.ids > 0).map(start).max().unwrap_or(0);
         self.rerouting = Some(Rerouting { since: step.at, lasted: 0, forgotten_before });

@@ -2,7 +2,7 @@
 //!
 //! Every partition reports its lowest ids. Ids are hashes, so those are a random sample, and the same one in each partition.
 
-use crate::{IdWindow, Table, log_clock::FAR_AHEAD};
+use crate::{IdWindow, Table, id_expiry::FAR_AHEAD};
 use baton_types::{
     Millis, Partition,
     dedupe::EventId,
@@ -91,16 +91,22 @@ impl Table {
                 time::format(clock)
             )
         });
-        let doubts = || self.partitions().filter_map(|(partition, tail)| Some((partition, tail.ids.as_ref()?.doubts?)));
-        let stamped_ahead = doubts().find_map(|(partition, it)| {
-            let (stamp, _) = it.far_ahead.filter(|(_, at)| is_shown(*at))?;
+        let odd_stamps = || {
+            self.partitions().filter_map(|(partition, tail)| {
+                let window = tail.ids.as_ref()?;
+                let former = window.doubts.map(|it| (it.far_ahead, it.unstamped_at));
+                Some((partition, window.expiry.map(|it| (it.far_ahead, it.unstamped_at)).or(former)?))
+            })
+        };
+        let stamped_ahead = odd_stamps().find_map(|(partition, (far_ahead, _))| {
+            let (stamp, _) = far_ahead.filter(|(_, at)| is_shown(*at))?;
             Some(format!(
                 "partition {partition} has a record that was logged at {}, and dedupe cannot tell whether such records repeat \
                  those of other clocks; correct the clock that stamped it",
                 time::format(stamp)
             ))
         });
-        let unstamped = doubts().find(|(_, it)| it.unstamped_at.is_some_and(is_shown)).map(|(partition, _)| {
+        let unstamped = odd_stamps().find(|(_, (_, at))| at.is_some_and(is_shown)).map(|(partition, _)| {
             format!(
                 "partition {partition} has records without timestamps, so dedupe goes by when they are read, and in a backlog \
                  drops ids that recur after more than `within`; give the topic message.timestamp.type=LogAppendTime"

@@ -6,6 +6,7 @@ use crate::{
     dedupe::{
         gate::Deduplicator,
         reader::{IdError, IdReader},
+        times::PartitionClock,
     },
     held::WriteKind,
     landmarks::LandmarkKeeper,
@@ -18,8 +19,7 @@ use crate::{
     write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
 };
 use baton_catalog::{
-    Bookmarks, CheckpointIds, Cutoff, KeyFormatChange, LandmarkChange, LogClock, LogIdentity, LogPartition, RowDigest,
-    Tail,
+    Bookmarks, CheckpointIds, Cutoff, KeyFormatChange, LandmarkChange, LogIdentity, LogPartition, RowDigest, Tail,
 };
 use baton_decode::{EachId, KeyEvidence, RowGate, Schemas, UnclearKey};
 use baton_log::{FETCH_BYTES, FETCH_RECORDS, Fetched, LogError, Stream};
@@ -146,10 +146,10 @@ impl Checkpointer {
         made: &mpsc::Sender<UnsavedCheckpoint<'a>>,
     ) -> Result<Infallible, ReadError> {
         self.id_reader.hold(state, tail.ids.as_deref()).await?;
-        let mut log_clock = tail.ids.as_ref().map(|window| LogClock { now: window.clock, doubts: window.doubts });
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor_until(state, tail, tail.saved, &spec, tail.held_at);
         let log = tail.log_partition(&spec, state.partition);
+        let mut clock = tail.ids.as_ref().map(|window| PartitionClock::new(window, &log, spec.decoding));
         let mut landmarks = LandmarkKeeper::new(state, tail, &spec);
         let mut keys_shown = tail.keys_shown();
         let mut valueless_to = tail.saved;
@@ -159,7 +159,11 @@ impl Checkpointer {
             let mut fetches = VecDeque::new();
             let mut charge = self.context.memory.charge();
             let ready = || made.capacity() > 0;
+            let began = Instant::now();
             let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, &mut pace, ready).await;
+            if let Some(clock) = clock.as_mut().filter(|_| !fetches.is_empty()) {
+                clock.note_end(cursor.end, began);
+            }
             let is_paced = matches!(gathered, Ok(Due::Paced));
             if is_paced {
                 sleep_until(self.next_step(STEPS_PER_INTERVAL)).await;
@@ -178,14 +182,11 @@ impl Checkpointer {
             let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
             while !fetches.is_empty() {
                 let mut gate = None;
-                if let Some((mut clock, window)) = log_clock.zip(tail.ids.as_ref()) {
-                    if log != LogPartition::Builtin && spec.decoding >= Decoding::V0_4_1 {
-                        clock.doubts =
-                            Some(clock.doubts.unwrap_or_default().reading(self.context.env.now(), window.within));
-                    }
+                if let Some(clock) = &mut clock {
+                    let times = clock.times_of(&fetches, self.context.env.now());
                     let their_ids =
                         |key| self.parse_ahead(state, &log, &schemas, fetches.clone(), Some(key)).map(|it| it.0);
-                    gate = Some(self.id_reader.deduplicator(state, clock, &fetches, their_ids).await?);
+                    gate = Some((self.id_reader.deduplicator(state, times, &fetches, their_ids).await?, clock));
                 }
                 let expected = self.packer.expect();
                 keys_shown.of_topic = sampled_findings.unwrap_or_default();
@@ -194,7 +195,6 @@ impl Checkpointer {
                 keys_shown = unsaved.key_formats.shown_after();
                 state.status.lock().unclear_key = None;
                 drop(expected);
-                log_clock = unsaved.ids.as_ref().map(|(ids, _)| LogClock { now: ids.clock, doubts: ids.doubts });
                 unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
                 let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
                 state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
@@ -486,7 +486,7 @@ impl Checkpointer {
         state: &PartitionState,
         log: &LogPartition,
         (schemas, mut keys_shown): (&Schemas, KeysShown),
-        gate: Option<Deduplicator>,
+        gate: Option<(Deduplicator, &mut PartitionClock)>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
     ) -> Result<UnsavedCheckpoint<'a>, ReadError> {
@@ -505,6 +505,7 @@ impl Checkpointer {
         let reserved_bytes = ENCODING_COPIES * expected_bytes as u64;
         let budgets = self.context.memory.budgets.clone();
         let most_bytes = if may_grow { expected_bytes.max(self.context.config.checkpoint_bytes) } else { usize::MAX };
+        let (gate, clock) = gate.unzip();
         let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches), gate));
         let (file, digest, ids, left_bytes) = loop {
             let memory = budgets.checkpoints.reserve(reserved_bytes).await;
@@ -536,7 +537,7 @@ impl Checkpointer {
                 assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
                 let file = segments.pop().map(described).transpose()?;
                 let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
-                let ids = draft.gate.take().map(|gate| gate.finish(draft.taken.offsets.end));
+                let ids = draft.gate.take().map(Deduplicator::finish);
                 Ok((draft, Some((file, RowDigest(rows.digest()), ids, left_bytes))))
             });
             let encoded;
@@ -564,6 +565,7 @@ impl Checkpointer {
         *fetches = left;
         charge.set(left_bytes);
         let mut charge = self.context.memory.charge();
+        let ids = ids.zip(clock).map(|(ids, clock)| ids.timed_by(clock, offsets.end));
         let id_bytes = ids.as_ref().map_or(0, |(_, bytes)| bytes.len());
         charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + id_bytes + unstored.memory());
         Ok(UnsavedCheckpoint {
@@ -613,8 +615,7 @@ impl Draft {
         while let Some(fetched) = self.left.front() {
             let is_begun = self.unparsed.start > fetched.offsets.start;
             let is_full = self.rows.memory() >= most_bytes || self.gate.as_ref().is_some_and(Deduplicator::is_full);
-            let may_end = self.gate.as_ref().is_none_or(|gate| gate.may_end_at(self.taken.offsets.end));
-            if !is_begun && !self.taken.offsets.is_empty() && is_full && may_end {
+            if !is_begun && !self.taken.offsets.is_empty() && is_full {
                 break;
             }
             let gate = self.gate.as_mut().map(|gate| gate as &mut dyn RowGate);

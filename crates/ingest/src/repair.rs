@@ -211,22 +211,21 @@ impl Repairer {
             return Err(RepairError::NotInTail);
         }
         let mut lost = Some(LostIds::of(file, key));
-        // The stamps of an entry without rows have moved the partition's time too, unless it stands for a skip.
-        let is_skip = |entry: &TailEntry| entry.cutoffs.iter().any(|it| it.is_gap() && it.offsets == entry.offsets);
-        let matters = |entry: &TailEntry| !entry.files.is_empty() || file.clock_before.is_some() && !is_skip(entry);
-        for entry in tail.entries_in(&file.offsets).iter().filter(|entry| matters(entry)) {
+        for entry in tail.entries_in(&file.offsets).iter().filter(|entry| !entry.files.is_empty()) {
             let mut reread = self.reread_entry(state, &tail, entry, spec.clone(), lost).await?;
             lost = reread.gate.lost.take();
             let gap = reread.gap.take();
             let digest = move || [reread.digest, RowDigest(reread.rows.digest())].into_iter().sum::<RowDigest>();
-            if !entry.files.is_empty() && self.context.env.compute(digest).await != entry.digest {
+            if self.context.env.compute(digest).await != entry.digest {
                 return Err(gap.unwrap_or(RepairError::OtherRows));
             }
         }
-        // The span of Kafka's ids proves nothing, since the catalog lowers one that ends in the future.
+        // The span of Kafka's ids proves nothing, since a record without a stamp has the time at which it was read.
         let is_whole = |ids: &IdList| {
             ids.count() == file.numbers.end - file.numbers.start
-                && (file.clock_before.is_some() || ids.span() == Some((file.oldest, file.newest)))
+                && (file.clock_before.is_some()
+                    || file.saved.is_some()
+                    || ids.span() == Some((file.oldest, file.newest)))
         };
         let found = self.context.env.compute(move || lost.map(LostIds::finish)).await;
         found.filter(is_whole).ok_or(RepairError::OtherRows)

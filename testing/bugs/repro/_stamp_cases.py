@@ -13,6 +13,15 @@ def around_a_pause(behind, timely):
     return [*others(*range(100)), ("it", 100 - behind), *others(*timely), ("it", last - behind), *others(*range(last + 1, last + 60))]
 
 
+def at_the_edge(neighbours):
+    """For each pair of other records' stamps, `it` comes after the first at 100, and after the second at the window's edge or just beyond."""
+    return {
+        f"{name}_{round(again * 1000)}": (count, [*others(*before), ("it", 100), *others(*between), ("it", again), *others(*range(163, 200))])
+        for name, (before, between) in neighbours.items()
+        for count, again in [(1, 160), (2, 160.001), (1, 40), (2, 39.999)][: 4 if name == "control" else 2]
+    }
+
+
 def check(cases):
     """A case is how many rows count, and ids with their stamps in seconds. Those named `control...` must pass for the others to tell anything."""
     with Cluster(*SMALL) as c:

@@ -138,8 +138,8 @@ def kafka():
                 producer.produce("t", json.dumps(row).encode(), partition=partition, timestamp=start + after)
             need(producer.flush(30) == 0, "Kafka did not take the events")
 
-        # A dropped row prolongs nothing, and a timestamp that goes back counts as the highest so far.
-        for n, after in (0, 0), (0, 600_000), (0, 600_001), (1, 5), (1, 1_200_001), (0, 1_200_002):
+        # A dropped row prolongs nothing, and a timestamp that goes back is its record's own.
+        for n, after in (0, 0), (0, 600_000), (0, 600_001), (1, 5), (1, 600_005), (0, 1_200_002):
             produce(events(n, 1), after)
         produce(events(10, 5_000), 1_300_000)
         produce(events(10_000, 5_000), 1_300_000, partition=1)

@@ -43,10 +43,10 @@ def count_after_loss(seal_lag, checkpoints, repeats):
 
 def main():
     start = now_ms() - 300 * MINUTE
-    # The rejected records move the partition's time, so the late event counts as logged ten minutes after its stamp.
+    # The late event keeps its own stamp, so only the first of its copies is within the window.
     rejected = [(None, start + minutes * MINUTE) for minutes in range(1, 11)]
-    count = count_after_loss("20m", [[(0, start)], rejected, [(1, start)]], [(1, start + 65 * MINUTE)])
-    promised(count == 2, f"after checkpoints without rows, 2 events count as {count}")
+    count = count_after_loss("20m", [[(0, start)], rejected, [(1, start)]], [(1, start + 60 * MINUTE), (1, start + 61 * MINUTE)])
+    promised(count == 3, f"after checkpoints without rows, 3 events count as {count}")
     # All the checkpoints become one, and their ids stay in three files.
     alike = [(id, start) for id in range(7)]
     count = count_after_loss("1s", [[event] for event in alike], alike)

@@ -1,6 +1,6 @@
 """After a merged file of ids is lost and rebuilt, a repeat within the window counts twice, if one of the file's checkpoints had stored no row.
 
-Promise: DD1 (docs/guides/deduplication.md): a record that is older than its partition's recent ones counts as logged with them, and crashes change nothing.
+Promise: DD1 (docs/guides/deduplication.md): two records' own stamps decide, and crashes change nothing.
 Cause: `rebuild_ids` in crates/ingest/src/repair.rs skips tail entries without files, so it misses their stamps, and gives a late record an earlier time.
 Right: the repeat is dropped, as it is without the loss.
 """
@@ -33,7 +33,7 @@ def main():
         create("filtered", where="id >= 0")
         put(*[(100 + it, it / 100) for it in range(10)])
         put(*[(-it, it / 10) for it in range(2, 50)])
-        put((1, 0.15))  # It is late, and counts as logged at 4.9 minutes.
+        put((1, 0.15))  # It is late.
         for it in range(20):
             put((200 + it, 5 + it / 100))
         for node in c.role("ingester"):
@@ -43,9 +43,9 @@ def main():
         for node in c.role("ingester"):
             c.restart(node, wipe=True)
         put(*[(1000 + it, 6 + it / 4) for it in range(385)])
-        put((1, 102.3))
+        put((1, 100.1), (1, 100.2))
         for name, check in zip(tables, [need, promised]):
-            check(status_of(c, name)["duplicates"] == 1, f"{name}: a repeat 97.4 minutes after its original is stored, with a window of 100")
+            check(status_of(c, name)["duplicates"] == 1, f"{name}: of the copies 99.95 and 100.05 minutes after their original, not just one is dropped, with a window of 100")
 
 
 run(main)

@@ -27,7 +27,7 @@ CASES = {
     "late_after_one_live": (1, [*others(-900, -800), ("timely", -1), ("it", -400)], [*others(0, 5), ("it", -400)]),
     "very_late_after_one_live": (1, [*others(-900, -800), ("timely", -1), ("it", -3_000)], [*others(0, 5), ("it", -3_000)]),
     "late_after_one_in_a_backlog": (1, [*others(-900, -800), ("timely", -300), ("it", -3_000), *others(-299, -245), ("it", -3_000)]),
-    "late_beyond_the_window": (2, [*others(-900, -800), ("timely", -300), ("it", -3_000), *others(-299, -235), ("it", -3_000)]),
+    "late_beyond_the_window": (2, [*others(-900, -800), ("timely", -300), ("it", -3_000), *others(-299, -235), ("it", -2_939)]),
     "from_a_slow_producer": (1, [*others(-200, -58), ("timely", -1), ("it", -58)], [*others(-57, 5), ("it", -58)]),
 }
 

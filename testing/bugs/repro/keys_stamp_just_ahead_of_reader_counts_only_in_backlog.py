@@ -1,8 +1,8 @@
 """If one producer's clock is two seconds ahead of the ingester's, `dedupe` drops a live event that it stores from a backlog.
 
-Promise: DD1 and DD3 (docs/guides/deduplication.md): among stamps within 2.5 s of each other the highest counts, and "a backlog gives the same rows as live events".
+Promise: DD1 and DD3 (docs/guides/deduplication.md): two records' own stamps decide, and "a backlog gives the same rows as live events".
 Cause: `StampDoubts::follow_highest` in catalog/src/log_clock.rs passes over every stamp beyond `read_at`, even by a millisecond. In a backlog none is.
-Right: two tables of one topic have the same rows. The id recurs after 61.4 s by the highest stamps, and `within` is a minute.
+Right: two tables of one topic have the same rows. The id recurs after 60.001 s, and `within` is a minute.
 Needs the Python package confluent-kafka.
 """
 import json
@@ -39,7 +39,7 @@ def main():
             highest = now_ms() + newest
             last = highest - AHEAD
             others = [(f"other {ago}", last - ago * 1000) for ago in range(58, 0, -1)]
-            produce(topic, [("it", last - 59_000), *others, ("newest", highest), ("it", last)])
+            produce(topic, [("it", last - 60_001), *others, ("newest", highest), ("it", last)])
             need(has_saved(c, topic, 62), "the records were not read")
             was_ahead = now_ms() < highest
             until(lambda: now_ms() > highest)
@@ -49,7 +49,7 @@ def main():
 
         control = attempt("control", 0)[:2]
         need(control[0] == control[1], f"the control, with no stamp ahead of the reader, has {control} rows")
-        # On a busy machine the newest stamp may have passed when it is read. A test in log_clock.rs does not depend on that.
+        # On a busy machine the newest stamp may have passed when it is read. A test in dedupe/times.rs does not depend on that.
         for number in range(3):
             live, backlog, was_ahead = attempt(f"ahead_{number}", AHEAD)
             if not promised(live == backlog == 2, f"of 2 events, {live} are stored live, and {backlog} from a backlog") or was_ahead:

@@ -20,7 +20,7 @@ const DELAYS_PER_GRACE: Millis = 10;
 struct Ends {
     at: Millis,
     measured_at: Instant,
-    /// The highest timestamp that any partition had saved before.
+    /// The highest timestamp that any partition had saved before, unless ids expire by the times of their commits.
     clock: Millis,
     offsets: BTreeMap<Partition, Offset>,
 }
@@ -73,7 +73,8 @@ impl Reroutings {
 
 impl Ends {
     async fn of(term: &Term, table: &Table) -> Option<Self> {
-        let clock = table.tails.iter().filter_map(|tail| Some(tail.ids.as_ref()?.clock)).max()?;
+        let windows = table.tails.iter().filter_map(|tail| tail.ids.as_deref());
+        let clock = windows.map(|it| if it.expiry.is_some() { Millis::MAX } else { it.clock }).max()?;
         let (at, measured_at, mut offsets) = (term.env.now(), Instant::now(), BTreeMap::new());
         for topic in table.spec.topics().iter() {
             let stream = Stream::of_topic(&table.spec, topic);

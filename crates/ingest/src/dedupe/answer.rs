@@ -38,23 +38,22 @@ impl IdReader {
         let search = |&(state, token)| {
             let may_answer =
                 move |window: &IdWindow| window.shared.is_some_and(|it| it.token == Some(token) && it.from <= from);
-            self.find_saved(Arc::as_ref(state), &sought, may_answer)
+            self.find_saved(Arc::as_ref(state), &sought, from, may_answer)
         };
         let searches: Vec<_> = led.iter().map(search).collect();
         let found: Vec<_> = stream::iter(searches).buffered(SEARCHES_AT_ONCE).collect().await;
         let tokens = led.iter().zip(&found).filter(|(_, found)| found.is_some());
         let tokens = tokens.map(|((state, token), _)| (state.partition, *token)).collect();
-        ComparedIds::Stored {
-            tokens,
-            ids: found.into_iter().flatten().flatten().filter(|(_, time)| *time >= from).collect(),
-        }
+        ComparedIds::Stored { tokens, ids: found.into_iter().flatten().flatten().collect() }
     }
 
-    /// Each time at which the partition's window has one of the `sought` ids.
+    /// Each time at which the partition's window has one of the `sought` ids, but for those that the asker takes to have
+    /// expired before `from`.
     async fn find_saved(
         &self,
         state: &PartitionState,
         sought: &Arc<[EventId]>,
+        from: Millis,
         may_answer: impl Fn(&IdWindow) -> bool,
     ) -> Option<Vec<(EventId, Millis)>> {
         let (held, window) = self.lock(state).await.filter(|(_, window)| may_answer(window))?;
@@ -64,7 +63,7 @@ impl IdReader {
             found.extend(list.iter().filter(|(id, _)| sought.binary_search(id).is_ok()));
         };
         let (mut found, _) = self.fold(state, window.key, spilled, in_memory, search).await.ok()?;
-        found.retain(|(_, time)| *time >= window.kept_from);
+        found.retain(|(_, time)| window.expiry.is_some() || *time >= window.kept_from.max(from));
         Some(found)
     }
 }

@@ -7,7 +7,10 @@
 use super::list::Times;
 use baton_segment::prefetch;
 use baton_types::{Millis, dedupe::EventId};
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::VecDeque,
+    ops::{Range, RangeInclusive},
+};
 
 /// Ids are allocated and freed in chunks of this many.
 const CHUNK_IDS: u64 = if cfg!(test) { 64 } else { 4_096 };
@@ -22,6 +25,7 @@ const SPARE_ENTRIES: usize = 1 << 16;
 /// While the index is built, the bucket of the id that is this far ahead is prefetched.
 const PREFETCH_DISTANCE: usize = 24;
 const HEADS_PER_LINE: usize = 32;
+pub const ANY_TIME: RangeInclusive<Millis> = Millis::MIN..=Millis::MAX;
 
 /// Consecutive ids. Their *heads* lie apart from their other bytes, so that searching a block reads an eighth of it.
 #[derive(Default)]
@@ -84,15 +88,18 @@ impl Chunk {
         self.with_times(|times| self.ids().zip(times.iter()).collect())
     }
 
-    /// Whether `id` is at one of these positions, with a time from `since` on.
-    fn has(&self, positions: Range<usize>, id: EventId, since: Millis) -> bool {
+    /// Whether `id` is at one of these positions, with one of these times.
+    fn has(&self, mut positions: Range<usize>, id: EventId, times: &RangeInclusive<Millis>) -> bool {
         let (head, rest) = split(id);
         // Without an early exit, this loop is vectorised.
-        if self.newest < since || !self.heads[positions.clone()].iter().fold(false, |any, it| any | (*it == head)) {
+        if self.newest < *times.start()
+            || !self.heads[positions.clone()].iter().fold(false, |any, it| any | (*it == head))
+        {
             return false;
         }
-        let found = positions.rev().find(|at| self.heads[*at] == head && self.rests[*at] == rest);
-        found.is_some_and(|at| self.oldest >= since || self.with_times(|times| times.iter().nth(at) >= Some(since)))
+        let has_only_such_times = times.contains(&self.oldest) && times.contains(&self.newest);
+        let is_in_time = |at| self.with_times(|all| all.iter().nth(at).is_some_and(|time| times.contains(&time)));
+        positions.any(|at| self.heads[at] == head && self.rests[at] == rest && (has_only_such_times || is_in_time(at)))
     }
 }
 
@@ -281,11 +288,11 @@ impl IdQueue {
         }
     }
 
-    /// Whether it has the id with a time from `since` on.
+    /// Whether it has the id with one of these times.
     #[inline]
-    pub fn has(&self, id: EventId, since: Millis) -> bool {
+    pub fn has(&self, id: EventId, times: &RangeInclusive<Millis>) -> bool {
         for bucket in (0..).map_while(|attempt| self.index.buckets.get(self.index.bucket_of(id, attempt))) {
-            let block_has = |block| self.parts_of(block).any(|(chunk, positions)| chunk.has(positions, id, since));
+            let block_has = |block| self.parts_of(block).any(|(chunk, positions)| chunk.has(positions, id, times));
             if bucket.blocks_for(id).any(block_has) {
                 return true;
             }
@@ -301,7 +308,7 @@ impl IdQueue {
         let mut found = Vec::new();
         for group in ids.chunks(4 * PREFETCH_DISTANCE) {
             self.prefetch(&Vec::from_iter(group.iter().copied().map(Some)));
-            for &id in group.iter().filter(|id| self.has(**id, Millis::MIN)) {
+            for &id in group.iter().filter(|id| self.has(**id, &ANY_TIME)) {
                 let mut goes_on = true;
                 let buckets = (0..).map(|attempt| &self.index.buckets[self.index.bucket_of(id, attempt)]);
                 let buckets = buckets.take_while(|bucket| std::mem::replace(&mut goes_on, bucket.is_full()));
@@ -399,8 +406,10 @@ mod tests {
                 time += below(3) as Millis;
                 let next = id(below(distinct));
                 let times = times_of.entry(next).or_default();
-                assert_eq!(queue.has(next, time - within), times.last().is_some_and(|it| *it >= time - within));
-                assert!(!queue.has(EventId { low: next.low ^ 1, ..next }, 0));
+                for sought in [time - within..=time, time - within..=time - within / 2] {
+                    assert_eq!(queue.has(next, &sought), times.iter().any(|it| sought.contains(it)));
+                }
+                assert!(!queue.has(EventId { low: next.low ^ 1, ..next }, &ANY_TIME));
                 times.push(time);
                 queue.push(next, time);
                 plain.push((next, time));

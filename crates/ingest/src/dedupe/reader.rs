@@ -6,7 +6,8 @@ use super::{
     compare::IdComparer,
     gate::{Deduplicator, LockedIds},
     list::IdList,
-    queue::IdQueue,
+    queue::{ANY_TIME, IdQueue},
+    times::{Reach, RecordTimes},
     window::{BYTES_PER_ID, HeldIds},
 };
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
     repair::{RepairError, Repairer},
     save::noting_delay,
 };
-use baton_catalog::{IdFile, IdWindow, LogClock};
+use baton_catalog::{IdFile, IdWindow};
 use baton_holder::FetchError;
 use baton_log::Fetched;
 use baton_types::{
@@ -97,12 +98,12 @@ impl IdReader {
         held.follow(&window).then_some((held, window))
     }
 
-    /// The gate for a checkpoint of the `fetches`, before which the partition has this `clock`. `their_ids` is called only
+    /// The gate for a checkpoint of the `fetches`, whose records have these `times`. `their_ids` is called only
     /// if some of the window is spilled, or during a rerouting.
     pub async fn deduplicator<F: Future<Output = Vec<EventId>>>(
         &self,
         state: &PartitionState,
-        clock: LogClock,
+        times: RecordTimes,
         fetches: &VecDeque<Fetched>,
         their_ids: impl Fn(IdKey) -> F,
     ) -> Result<Deduplicator, IdError> {
@@ -126,7 +127,7 @@ impl IdReader {
         }
         let locked = self.lock(state).await.filter(|(held, window)| !held.has_spilled_needlessly(window));
         let (held, window) = locked.ok_or(IdError::Changed)?;
-        let spilled = held.spilled_files(&window);
+        let spilled = Reach::new(&window, &times).files_for(&times, held.spilled_files(&window));
         let mut found = IdQueue::default();
         if !spilled.is_empty() {
             state.status.lock().spilled_at = Some(Instant::now());
@@ -138,13 +139,13 @@ impl IdReader {
                 sought
             });
             let search = |(sought, found): &mut (IdQueue, IdQueue), list: &IdList| {
-                list.iter().filter(|(id, _)| sought.has(*id, 0)).for_each(|(id, time)| found.push(id, time));
+                list.iter().filter(|(id, _)| sought.has(*id, &ANY_TIME)).for_each(|(id, time)| found.push(id, time));
             };
-            (_, found) = self.fold(state, window.key, spilled, (sought.await, found), search).await?;
+            (_, found) = self.fold(state, window.key, &spilled, (sought.await, found), search).await?;
             metrics::counter!("baton_ingest_spilled_id_files_read_total").increment(spilled.len() as u64);
         }
         state.status.lock().lost_ids = None;
-        Ok(Deduplicator::new(held, found, elsewhere, &window, clock, fetches))
+        Ok(Deduplicator::new(held, found, elsewhere, &window, times, fetches))
     }
 
     /// Fetches the files, and gives each to `add` in their order, off the network's threads.

@@ -287,7 +287,10 @@ fn due_merge<'a>(config: &Config, window: &'a IdWindow, now: Millis) -> Option<(
     let longest = window.within / MERGES_PER_WINDOW;
     // If producers' clocks disagree, every file spans more than that, and files must be merged all the same.
     let start = |it: &IdFile| if it.newest - it.oldest > longest { it.newest } else { it.oldest };
-    let is_short = |run: &[IdFile]| run.iter().all(|it| it.newest - start(&run[0]) <= longest);
+    let is_short = |run: &[IdFile]| match run[run.len() - 1].saved {
+        Some(saved) => saved.last - run[0].saved.unwrap_or_default().first <= longest,
+        None => run.iter().all(|it| it.newest - start(&run[0]) <= longest),
+    };
     let may_merge = |run: &&[IdFile]| run.len() > 1 && is_short(run);
     // Uneven traffic mixes the levels. No file is then written again unless that at least doubles it.
     let mixed = || {

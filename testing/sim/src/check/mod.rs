@@ -61,8 +61,6 @@ pub struct Logged {
     pub rows: Option<Vec<Row>>,
     /// Its timestamp in the log, if the table has `dedupe`.
     pub timestamp: baton_types::Millis,
-    /// Whether that was in the future.
-    pub is_stamped_ahead: bool,
     /// When the log acknowledged it.
     pub at: Duration,
     /// Tells it from other records that Kafka has had at this offset. Zero in the built-in log.

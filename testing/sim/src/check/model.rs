@@ -132,15 +132,14 @@ impl Model {
                 let has_diverged = history.divergences.contains_key(&checkpoint.partition);
                 let read = read_by(checkpoint, log, kafka, has_diverged, in_log(new.start)..in_log(new.end));
                 self.read.entry((checkpoint.partition, new.end)).or_default().extend(&read);
-                for (number, &index) in read.iter().enumerate() {
+                self.repeats.begin(checkpoint);
+                for &index in &read {
                     *self.times_saved.entry((checkpoint.partition, index)).or_default() += 1;
                     self.first_saved.entry((checkpoint.partition, index)).or_insert(version);
                     let logged = &log[index];
                     let offset = logged.offset.0.saturating_add_signed(shift);
                     let drawer = DrawGenerator::of_partition(TABLE, checkpoint.partition);
-                    let read_at = checkpoint.ids.as_ref().and_then(|ids| ids.doubts).map(|it| it.read_at);
-                    let later = read[number + 1..].iter().map(|it| log[*it].timestamp);
-                    self.repeats.pass_record(checkpoint.partition, logged, later, read_at);
+                    self.repeats.pass_record(checkpoint.partition, logged);
                     let Some(rows) = &logged.rows else {
                         self.rejected += 1;
                         continue;
@@ -152,7 +151,7 @@ impl Model {
                         let draw = drawer.draw_of_row(offset, position);
                         if row.time < checkpoint.accepted_from.min(self.accepted_from) {
                             self.too_old += 1;
-                        } else if !self.repeats.drops(checkpoint, row) {
+                        } else if !self.repeats.drops(checkpoint.partition, logged, row) {
                             self.rows
                                 .push(life(Row { extra: row.extra.filter(|_| self.has_extra), draw, ..*row }, None));
                         }
@@ -161,7 +160,7 @@ impl Model {
                 self.saved.entry(checkpoint.partition).or_default().insert(version, new.end.max(new.start));
             }
             TableOp::ChangeIds { change: IdChange::Bequeath { heir, files }, .. } => {
-                files.iter().for_each(|file| self.repeats.pass(*heir, file.newest, None));
+                files.iter().for_each(|file| self.repeats.pass(*heir, file.newest));
             }
             TableOp::ChangeIds { partition, change: IdChange::Expire { .. }, .. } => self.repeats.expire(*partition),
             TableOp::Partitions(count) => self.repeats.find_partitions(*count),

@@ -1,71 +1,79 @@
-//! Holds what `dedupe` does in a Kafka partition against docs/guides/deduplication.md, whatever rule moves the partition's time.
+//! Holds what `dedupe` does in Kafka's partitions against docs/guides/deduplication.md.
 //!
-//! Unlike Baton, it knows which stamps are wrong. A record counts as logged at its stamp or, if it is late, with the records before it.
+//! Unlike Baton, it knows when each record truly reached the log. A row may be dropped only for an original whose stamp is within the
+//! window of its own. It must be dropped if it has also come in time. Only a copy that comes later may go either way.
 
 use super::{Logged, Violation, repeats::TenantAndId};
 use baton_types::{Millis, Partition};
-use std::{collections::BTreeMap, ops::RangeInclusive};
+use std::collections::BTreeMap;
 
-const WRONG_STAMPS: &str = "a record with a wrong timestamp affects no other";
+const OWN_STAMPS: &str = "two records' own timestamps decide what is a repeat";
+/// The simulation's producers take up to this long to deliver a record that they have stamped.
+const DELIVERY: Millis = 3_000;
 
-#[derive(Default)]
-pub struct Stamps {
-    within: Millis,
-    partitions: BTreeMap<Partition, Seen>,
-    violation: Option<Violation>,
+struct Original {
+    partition: Partition,
+    stamp: Millis,
+    logged_at: Millis,
+    /// Its place in [`Stamps::windows`].
+    window: usize,
 }
 
 #[derive(Default)]
-struct Seen {
-    last: Millis,
-    /// The highest stamp that was not ahead when it was logged.
-    newest_right: Millis,
-    /// A short window may have forgotten this much before it was lengthened.
-    may_forget_before: Millis,
-    /// When the last stored row of each id may count as logged.
-    stored: BTreeMap<TenantAndId, RangeInclusive<Millis>>,
+pub struct Stamps {
+    /// Each `within` that the table has had.
+    windows: Vec<Millis>,
+    stored: BTreeMap<TenantAndId, Vec<Original>>,
+    violation: Option<Violation>,
+}
+
+/// What became of a row.
+pub enum Fate {
+    Stored { is_first: bool },
+    Dropped { for_another_partition: bool },
 }
 
 impl Stamps {
     pub fn declare(&mut self, within: Option<Millis>) {
-        let Some(within) = within else { return self.partitions.clear() };
-        self.within = within;
-        for seen in self.partitions.values_mut() {
-            seen.may_forget_before = seen.may_forget_before.max(seen.newest_right - within);
+        match within {
+            Some(within) => self.windows.push(within),
+            None => self.stored.clear(),
         }
     }
 
-    /// Takes note of the partition's next record.
-    pub fn pass(&mut self, partition: Partition, record: &Logged) {
-        let seen = self.partitions.entry(partition).or_default();
-        seen.last = record.timestamp;
-        if !record.is_stamped_ahead {
-            seen.newest_right = seen.newest_right.max(seen.last);
-            seen.may_forget_before = seen.may_forget_before.max(seen.last - self.within);
-        }
-    }
-
-    /// Checks that a row of the last record was rightly taken for a repeat within its partition, or rightly not.
-    pub fn judge(&mut self, partition: Partition, id: TenantAndId, is_repeat: bool) {
-        let Some(seen) = self.partitions.get(&partition) else { return };
-        let (original, from) = (seen.stored.get(&id), seen.last - self.within);
-        let is_right = match is_repeat {
-            true => original.is_some_and(|logged| *logged.end() >= from),
-            false => original.is_none_or(|logged| *logged.start() < from.max(seen.may_forget_before)),
+    /// Checks that a row of the `record` was rightly dropped, or rightly not. During a rerouting all partitions' ids count.
+    pub fn judge(
+        &mut self,
+        (partition, record): (Partition, &Logged),
+        id: TenantAndId,
+        is_rerouting: bool,
+        is_dropped: bool,
+    ) -> Fate {
+        let (stamp, logged_at, window) = (record.timestamp, record.at.as_millis() as Millis, self.windows.len() - 1);
+        let stored = self.stored.entry(id).or_default();
+        let counts = |it: &&Original| is_rerouting || it.partition == partition;
+        let originals = stored.iter().filter(counts).filter(|it| (it.stamp - stamp).abs() <= self.windows[window]);
+        let originals = Vec::from_iter(originals);
+        // What a short window has forgotten stays forgotten when it is lengthened.
+        let is_timely = |it: &&Original| {
+            self.windows[it.window..].iter().all(|within| logged_at - it.logged_at <= within + DELIVERY)
         };
+        let is_right = if is_dropped { !originals.is_empty() } else { !originals.iter().any(is_timely) };
         if !is_right && self.violation.is_none() {
+            let copies = Vec::from_iter(stored.iter().map(|it| (it.partition, it.stamp, it.logged_at)));
             let what = format!(
-                "{id:?} in partition {partition} at {} is a repeat: {is_repeat}; its original: {original:?}; within: {}",
-                seen.last, self.within
+                "{id:?} in partition {partition}, stamped {stamp} and logged at {logged_at}, is dropped: {is_dropped}; \
+                 its stored copies: {copies:?}; within: {}",
+                self.windows[window]
             );
-            self.violation = Some(Violation { checker: WRONG_STAMPS, what });
+            self.violation = Some(Violation { checker: OWN_STAMPS, what });
         }
-    }
-
-    pub fn store(&mut self, partition: Partition, id: TenantAndId) {
-        if let Some(seen) = self.partitions.get_mut(&partition) {
-            seen.stored.insert(id, seen.last..=seen.last.max(seen.newest_right));
+        if is_dropped {
+            return Fate::Dropped { for_another_partition: originals.iter().all(|it| it.partition != partition) };
         }
+        let is_first = stored.iter().all(|it| it.partition != partition);
+        stored.push(Original { partition, stamp, logged_at, window });
+        Fate::Stored { is_first }
     }
 
     pub fn verdict(&self) -> Result<(), Violation> {

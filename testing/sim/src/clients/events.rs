@@ -111,7 +111,6 @@ impl Cluster {
         tracing::trace!(%partition, %record.offset, record.timestamp, ?record.rows, "logged");
         log.push(Logged {
             at: self.world.elapsed(),
-            is_stamped_ahead: record.timestamp > self.world.now(),
             previous: log.iter().rposition(|logged| !logged.is_lost),
             reuses_offset: self.kafka.is_reused(partition, record.offset),
             ..record
