@@ -90,6 +90,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [many-partitions](many-partitions.md) | Planning by ingester; mirrors shared out by tenant (e4c3eabd) against aggregated rows; 5 million segments |
 | [dashboard-tails](dashboard-tails.md) | What made dashboards' p99 on a large cluster, and 60,000 queries/s within the limits |
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |
+| [where-the-time-goes](where-the-time-goes.md) | The target's cluster after each big change: phases, long tails, and what the machines wait for |
 | [the-target](the-target.md) | 30 minutes of the target on 120 servers, with tenants, joins, repeats and 21 faults |
 | [the-harder-target](the-harder-target.md) | A tenth of the harder target, and what gave way |
 | [fresh-seeds](fresh-seeds.md) | What fresh seeds of the simulation found |
