@@ -305,6 +305,8 @@ impl Service {
         let filtered_caller = parking_lot::Mutex::new(None);
         let work = |pinned, catalog| match identify(catalog) {
             Ok(caller) => {
+                // An earlier run may have been on a version with other rights.
+                filtered.store(false, Ordering::Relaxed);
                 *filtered_caller.lock() = caller.has_row_filter().then(|| caller.clone());
                 let (registry, filtered) = (self.registry.clone(), filtered.clone());
                 Either::Left(work(Arc::new(RestrictedSnapshot { pinned, caller, registry, filtered })))

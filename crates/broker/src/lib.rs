@@ -176,6 +176,8 @@ pub struct QueryOptions {
     pub is_of_stored_rows: bool,
     /// Whether it runs only to wait until its tables meet `max_lag`. Its scans then read no rows.
     pub only_waits: bool,
+    /// Whether it has begun on another version before, so that its filters only seem to recur. The broker sets this.
+    pub is_rerun: bool,
 }
 
 impl QueryOptions {
@@ -204,6 +206,7 @@ impl QueryOptions {
             trace: None,
             is_of_stored_rows: false,
             only_waits: false,
+            is_rerun: false,
         }
     }
 
@@ -267,6 +270,7 @@ pub struct Broker {
     transport: Arc<dyn Transport>,
     replica: Arc<Replica>,
     pins: pin::PinRounds,
+    holders: Arc<baton_wire::VersionHolders>,
     leader: Arc<Leader>,
     deep: Arc<dyn Store>,
     peers: Peers,
@@ -295,8 +299,6 @@ pub struct Broker {
     partitioning: Partitioning,
     tuning: TuningConfig,
     query_log: tuning::QueryLog,
-    /// How long queries wait for the catalog's head.
-    pin_seconds: metrics::Histogram,
 }
 
 impl Broker {
@@ -318,6 +320,7 @@ impl Broker {
                 config.mirror_bytes - Pool::peak_bytes(config.mirror_pool_bytes()) as u64,
             ),
             pins: pin::PinRounds::new(config.pin, config.node.clone()),
+            holders: baton_wire::VersionHolders::start(&env, config.node.clone(), transport.clone(), replica.clone()),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
             peers: Peers::new(env.clone(), transport.clone()),
             uploads: Budget::new(config.upload_bytes),
@@ -347,7 +350,6 @@ impl Broker {
             quotas: quota::Quotas::default(),
             name: name.clone(),
             transport,
-            pin_seconds: metrics::histogram!("baton_broker_pin_seconds"),
             env,
             replica,
             deep,
@@ -416,6 +418,18 @@ impl Broker {
 
     /// A version no older than the head was when this was called, or an error. Unlike [`Self::current`], it needs the sequence.
     pub async fn head(&self) -> Result<Arc<Catalog>, QueryError> {
+        let head = self.read_head().await?;
+        self.until_held(&head).await.map(|()| head)
+    }
+
+    /// As [`Self::head`], for an operator who may have to mend the cluster. If no version can be held, queries may be behind it.
+    pub async fn head_for_operator(&self) -> Result<Arc<Catalog>, QueryError> {
+        let head = self.read_head().await?;
+        _ = timeout(OTHER_BROKER_TIMEOUT, self.holders.until_held(&head)).await;
+        Ok(head)
+    }
+
+    async fn read_head(&self) -> Result<Arc<Catalog>, QueryError> {
         let give_up = Instant::now() + HEAD_TIMEOUT;
         loop {
             let obstacle = match self.replica.head().await {
@@ -450,7 +464,7 @@ impl Broker {
         self: &Arc<Self>,
         options: QueryOptions,
         lease: Option<&Arc<Lease>>,
-        quota_in: impl FnOnce(Arc<Catalog>) -> Option<Quota>,
+        quota_in: impl Fn(Arc<Catalog>) -> Option<Quota>,
         query: impl Fn(Arc<dyn Snapshot>, Arc<Catalog>) -> F,
     ) -> Result<Answer<T>, QueryError>
     where
@@ -463,22 +477,25 @@ impl Broker {
         let at_door = QueryOptions { is_long, ..options };
         let _turn = timeout_at(deadline, self.door.enter(&at_door)).await.unwrap_or(Err(QueryError::Deadline))?;
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
-        let (_admitted, admitted_at) = (self.running.try_acquire().map_err(overloaded)?, Instant::now());
-        let PinnedVersion { mut catalog, is_current } = match lease {
-            Some(lease) => PinnedVersion { catalog: lease.catalog.clone(), is_current: true },
-            None => {
-                let span = Span::step(options.trace, "pin version");
-                let head =
-                    timeout_at(deadline, self.pin(options.allow_stale)).await.unwrap_or(Err(QueryError::Deadline));
-                span.end(&head);
-                head?
-            }
-        };
-        let pinned_after = admitted_at.elapsed();
-        self.pin_seconds.record(pinned_after);
-        if !is_long {
-            self.door.note_pin(&options, pinned_after);
+        let _admitted = self.running.try_acquire().map_err(overloaded)?;
+        let run = |version, options| self.query_version(version, options, lease, arrived..deadline, &quota_in, &query);
+        match lease {
+            Some(lease) => run(PinnedVersion { catalog: lease.catalog.clone(), is_current: true }, options).await,
+            None => self.on_pinned_version(&options, deadline, run).await,
         }
+    }
+
+    /// The part of [`Self::query_with_catalog`] that depends on the version.
+    async fn query_version<T, F: Future<Output = Result<T, QueryError>>>(
+        self: &Arc<Self>,
+        PinnedVersion { mut catalog, is_current }: PinnedVersion,
+        options: QueryOptions,
+        lease: Option<&Arc<Lease>>,
+        std::ops::Range { start: arrived, end: deadline }: std::ops::Range<Instant>,
+        quota_in: &impl Fn(Arc<Catalog>) -> Option<Quota>,
+        query: &impl Fn(Arc<dyn Snapshot>, Arc<Catalog>) -> F,
+    ) -> Result<Answer<T>, QueryError> {
+        let is_long = lease.is_some();
         // The head has every limit that was confirmed before the query arrived.
         let quota = quota_in(catalog.clone());
         let _within_quota = quota.filter(|_| !is_long).map(|quota| self.quotas.admit(quota)).transpose()?;
@@ -517,6 +534,9 @@ impl Broker {
                 let outcome = pinned.outlived.unless_so(std::pin::pin!(query(pinned.clone(), catalog.clone()))).await;
                 let Some((stale, outcome)) = check.end_run().zip(outcome) else {
                     (catalog, missing, pilots) = (self.newest(), Vec::new(), pinned::Pilots::default());
+                    if is_current {
+                        self.until_held(&catalog).await?;
+                    }
                     continue;
                 };
                 match outcome {
@@ -576,7 +596,7 @@ impl Broker {
         premises: Option<baton_catalog::Premises>,
     ) -> Result<Version, CallError> {
         let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
-        let head = self.head().await?;
+        let head = self.read_head().await?;
         // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
         head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;
         let premises = premises.filter(|_| head.format >= baton_types::Format::V0_4_1);
@@ -734,6 +754,7 @@ impl Handler for Broker {
             }
             Request::ListAppended(_) => answer::<ListAppended>(self.freshness.appends.lock().tables()),
             Request::GetNewest(request) => request.answer(&self.name, &self.replica),
+            Request::PassOn(request) => request.answer(&self.name, &self.replica),
             Request::GetNewestWhole(request) => request.answer(&self.env, &self.replica).await,
             Request::LendWindow(request) => answer::<baton_wire::LendWindow>(self.windows.lend(self, request).await),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),

@@ -251,7 +251,9 @@ impl Pinned {
         span.end(&rows);
         recording.finish(rows.as_ref().map(|_| &trace));
         let rows = rows?;
-        observed.answered(trace.effort());
+        if !self.options.is_rerun {
+            observed.answered(trace.effort());
+        }
         self.finished.lock().push((scan.clone(), trace));
         Ok(Some(rows))
     }

@@ -165,6 +165,7 @@ impl Subject for Broker {
 
     fn is_cut_off(&self) -> bool {
         self.pins.under_way_since().is_some_and(|since| since.elapsed() >= ABSENT_AFTER)
+            || self.holders.waiting_time() >= ABSENT_AFTER
     }
 
     fn reconnect(&self) {

@@ -80,6 +80,8 @@ pub struct Catalog {
     /// See [`crate::LogTime`].
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub(crate) log_lead: Option<baton_types::Millis>,
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub(crate) quorum: Arc<crate::Quorum>,
 }
 
 impl Catalog {

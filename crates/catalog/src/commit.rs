@@ -92,6 +92,8 @@ pub enum Op {
     SummariesRestated,
     /// Creates a table that a restore has lost.
     CreateTableAgain(Arc<TableSpec>, TableIdentity),
+    /// Announces the next quorum, or lets it take over. Before that, the announcement must be held.
+    SetQuorum(crate::Quorum),
 }
 
 /// One change to a table.
@@ -494,6 +496,7 @@ impl Catalog {
                 self.nodes.remove(&node);
                 self.draining.remove(&node);
             }
+            Op::SetQuorum(new) => self.set_quorum(new)?,
             Op::AddWitnesses(new) => self.add_witnesses(new)?,
             Op::RaiseFloor(floor) => {
                 require!(self.floor <= floor && floor <= self.version, Stale, "the floor is at {}", self.floor);

@@ -121,8 +121,13 @@ impl Replica {
     pub fn newest_since(&self, known: Version) -> Option<Newest> {
         self.has_read_head().then(|| {
             let version = self.newest.borrow().version;
-            Newest { version, commits: if version > known { self.recent.lock().after(known) } else { Vec::new() } }
+            Newest { version, commits: if version > known { self.commits_after(known) } else { Vec::new() } }
         })
+    }
+
+    /// All the commits after `known`, or none if some of them are no longer kept.
+    pub fn commits_after(&self, known: Version) -> Vec<Bytes> {
+        self.recent.lock().after(known)
     }
 
     /// A number that changes when another catalog takes deep storage over.

@@ -1,6 +1,6 @@
 //! Which nodes may show a version to the outside, so that brokers can pin one without the sequence.
 //!
-//! A broker's *poll* asks every registered broker and coordinator for its newest version, and goes on with the nodes of that
+//! Unless there is a quorum (`quorum.rs`), a broker's *poll* asks every registered broker and coordinator for its newest version, and goes on with the nodes of that
 //! version. A *witness* is a node that every poll reaches, however old the version that it starts from: an earlier witness
 //! knew of it before it became one. Only witnesses answer queries and acknowledge changes, so no poll misses a version that a
 //! client has seen. testing/models/pin.pml checks these rules.

@@ -212,6 +212,7 @@ async fn append(
     let ops = draft.ops().len();
     let weight = draft.ops().iter().map(weight).sum();
     let catalog = context.replica.commit(draft).await?;
+    context.holders.announce(&catalog);
     notify(Committed { version: catalog.version, retired, weight });
     committer.catalog.send_replace(catalog.clone());
     metrics::counter!("baton_commits_total").increment(1);

@@ -19,6 +19,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub transport: Arc<dyn Transport>,
     pub replica: Arc<Replica>,
+    pub holders: Arc<baton_wire::VersionHolders>,
     pub deep: Arc<dyn Store>,
     pub log: Arc<dyn Log>,
     pub members: Mutex<Members>,

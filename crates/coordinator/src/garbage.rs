@@ -111,13 +111,17 @@ async fn raise_floor(collector: &Collector, least_rise: u64) {
 /// sweep finds the file again.
 pub(crate) async fn delete(context: Arc<Context>) {
     loop {
+        let catalog = context.replica.newest();
         let due = {
             let mut garbage = context.garbage.lock();
-            let catalog = context.replica.newest();
             garbage.note_head(catalog.version, Instant::now());
             metrics::gauge!("baton_garbage_files").set(garbage.count() as f64);
             garbage.take_due(&catalog, Instant::now())
         };
+        if !due.is_empty() {
+            // Until then a broker may go on pinning a version that has these files.
+            context.holders.until_held(&catalog).await;
+        }
         for batch in due.chunks(DELETE_BATCH) {
             let paths: Vec<_> = batch.iter().map(|file| file.path()).collect();
             match timeout(DELETE_TIMEOUT, context.deep.delete_many(&paths)).await {

@@ -76,6 +76,7 @@ impl Leadership {
         });
         term.spawn(register_nodes(term.clone()));
         term.spawn(witnesses::keep_adding(term.clone()));
+        term.spawn(crate::quorum::keep_choosing(term.clone()));
         term.spawn(partitions::assign(term.clone(), caught_up.clone()));
         term.spawn(partitions::discover(term.clone()));
         term.spawn(partitions::release_dropped(term.clone()));
@@ -123,10 +124,9 @@ impl Leadership {
 
     pub async fn propose(&self, proposal: Propose) -> Result<Version, CallError> {
         // Forgetting the witnesses is how an operator goes on without them.
-        if !matches!(proposal.op, Op::Forget(_)) {
-            self.term.during(witnesses::until_polled(&self.term)).await?;
-        }
-        let version = propose::run(&self.term, &self.loader, proposal).await?;
+        let is_forgetting = matches!(proposal.op, Op::Forget(_));
+        let commit = propose::run(&self.term, &self.loader, proposal);
+        let version = if is_forgetting { commit.await } else { witnesses::acknowledge(&self.term, commit).await }?;
         // A repeat has its first copy's version, which may be so old that a note of it alone would look like another history.
         let noted = self.term.replica.confirm(version.max(self.term.catalog().version)).await;
         // Not even this node's own folder takes a note.
@@ -197,8 +197,7 @@ impl Leadership {
                 if *its == partition => {}
             _ => return Err(Refusal::Invalid("only a partition's own progress is saved".into()).into()),
         }
-        self.term.during(witnesses::until_polled(&self.term)).await?;
-        let catalog = self.term.commit(table, vec![op]).await?;
+        let catalog = witnesses::acknowledge(&self.term, self.term.commit(table, vec![op])).await?;
         let tail = catalog.tables.get(&table).and_then(|table| table.tails.get(partition.0 as usize));
         Ok(tail.ok_or_else(|| Refusal::NotFound("the table has been dropped".into()))?.clone())
     }

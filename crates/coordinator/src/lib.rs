@@ -17,7 +17,7 @@
 //! Modules depend one way. `lib` uses `election`, which uses `leadership`, which starts the duties. The duties use `placer`
 //! and `term`, and those use `commit` and `context`. `members`, `placement`, `upkeep` and `condemned` decide, and do no I/O.
 //!
-//! Nothing here but `commit`, `propose`, `witnesses` and `garbage` can break a promise: the catalog checks every op, and a deposed
+//! Nothing here but `commit`, `propose`, `witnesses`, `quorum` and `garbage` can break a promise: the catalog checks every op, and a deposed
 //! leader cannot append. A term keeps nothing that its successor could not rebuild from the catalog and the heartbeats.
 
 mod caught_up;
@@ -47,6 +47,7 @@ pub mod placement;
 mod placer;
 mod problems;
 mod propose;
+mod quorum;
 mod rejects;
 mod repair;
 mod retention;
@@ -113,11 +114,13 @@ impl Coordinator {
         let garbage = Mutex::new(Garbage::new(config.garbage_grace, Instant::now()));
         let node_problems = Mutex::new(NodeProblems::new(Instant::now()));
         let measured_time = Mutex::new(MeasuredTime::new(Instant::now(), env.uptime()));
+        let holders = baton_wire::VersionHolders::start(&env, config.node.clone(), transport.clone(), replica.clone());
         let context = Arc::new(Context {
             env,
             config,
             transport,
             replica,
+            holders,
             deep,
             log,
             members,
@@ -187,6 +190,7 @@ impl Handler for Coordinator {
                 answer::<IsInUse>(!head.files_among(&[file].into()).is_empty())
             }
             Request::GetNewest(request) => request.answer(&self.context.config.node.name, &self.context.replica),
+            Request::PassOn(request) => request.answer(&self.context.config.node.name, &self.context.replica),
             Request::GetNewestWhole(request) => request.answer(&self.context.env, &self.context.replica).await,
             Request::GetCatalog(_) => {
                 let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;

@@ -84,6 +84,7 @@ pub(crate) async fn run(
         | Op::StartClocks(_)
         | Op::ColdScrubbed(..)
         | Op::AddWitnesses(_)
+        | Op::SetQuorum(_)
         | Op::Table(_, TableOp::Tick(_)) => {
             return Err(Refusal::Invalid("only a coordinator does that".into()).into());
         }

@@ -144,6 +144,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             .into_iter()
             .chain(term.sweep_problem.lock().clone())
             .chain(crate::witnesses::problem(term))
+            .chain(crate::quorum::problem(term))
             .collect(),
     })
 }

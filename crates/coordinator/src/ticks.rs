@@ -6,8 +6,8 @@ use baton_types::{Partition, TableId};
 use baton_wire::{CallError, CommitTick, TickOutcome};
 
 pub(crate) async fn commit(term: &Term, CommitTick { table, tick }: CommitTick) -> Result<TickOutcome, CallError> {
-    term.during(witnesses::until_polled(term)).await?;
-    let refusal = match term.commit(table, vec![TableOp::SaveTick(NewTick::clone(&tick))]).await {
+    let commit = term.commit(table, vec![TableOp::SaveTick(NewTick::clone(&tick))]);
+    let refusal = match witnesses::acknowledge(term, commit).await {
         Ok(_) => return Ok(TickOutcome::Saved),
         Err(CallError::Refused(refusal)) => refusal,
         Err(error) => return Err(error),

@@ -3,7 +3,7 @@
 use crate::term::{TICK, Term};
 use baton_catalog::{Catalog, Op, Witnesses};
 use baton_types::Format;
-use baton_wire::{GetNewest, TransportExt};
+use baton_wire::{CallError, GetNewest, TransportExt};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::{future::ready, sync::Arc, time::Duration};
 
@@ -43,10 +43,27 @@ fn may_acknowledge(term: &Term) -> bool {
 }
 
 /// Waits until every broker's poll reaches this leader. A query could miss what it acknowledged before that.
-pub(crate) async fn until_polled(term: &Term) {
+async fn until_polled(term: &Term) {
     while !may_acknowledge(term) {
         term.wait_for_version_after(term.catalog().version, TICK).await;
     }
+}
+
+/// Waits until no poll can miss `catalog`, so that this leader may act on it.
+pub(crate) async fn until_exposable(term: &Term, catalog: &Arc<Catalog>) {
+    until_polled(term).await;
+    term.holders.until_held(catalog).await;
+}
+
+/// Runs a request's `work`, which may commit, and gives its outcome once no poll can miss what that rests on.
+pub(crate) async fn acknowledge<T>(
+    term: &Term,
+    work: impl Future<Output = Result<T, CallError>>,
+) -> Result<T, CallError> {
+    term.during(until_polled(term)).await?;
+    let outcome = work.await;
+    term.during(term.holders.until_held(&term.catalog())).await?;
+    outcome
 }
 
 /// Why this leader takes no changes, for an operator.

@@ -8,6 +8,7 @@ mod call;
 mod copy_messages;
 mod exchange_messages;
 mod fragment_messages;
+mod holders;
 mod id_messages;
 mod leader;
 mod lend_messages;
@@ -27,6 +28,7 @@ pub use call::{AdmitReply, Call, CallError, Handler, Transport, TransportExt, an
 pub use copy_messages::*;
 pub use exchange_messages::*;
 pub use fragment_messages::*;
+pub use holders::VersionHolders;
 pub use id_messages::*;
 pub use leader::{HEARTBEAT, Leader};
 pub use lend_messages::*;

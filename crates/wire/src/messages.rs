@@ -8,7 +8,7 @@ use crate::{
     AppendInRun, AppendLog, AppendRouted, Call, CallError, CancelQueries, CopiedBatch, CopyAhead, CopyTail,
     CopyUnsaved, FetchLog, FetchRuns, FetchedRuns, GetCatalog, GetNewest, GetNewestWhole, GetUsage, IdentifyLog,
     KeepLookup, KeepRuns, LendWindow, LentWindow, ListLog, ListQueries, ListedQuery, LogContents, LogReply, Origin,
-    Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
+    PassOn, Produced, Reduce, ReleaseLog, ReleaseLogLater, RoutedReply, SharedFilters, Striping, Usage,
 };
 use crate::{CommitTick, FetchSlice, ListTicks, PushSlice};
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
@@ -144,6 +144,8 @@ requests! {
     ListTicks -> Version;
     // To ingesters
     FetchSlice -> Option<bytes::Bytes>;
+    // To brokers and coordinators
+    PassOn -> Version;
 }
 
 impl Request {

@@ -1,4 +1,4 @@
-//! What a broker asks, to do without the catalog's sequence or its snapshots.
+//! What brokers and coordinators say to each other, to do without the catalog's sequence or its snapshots.
 
 use crate::{CallError, answer};
 use baton_catalog::Replica;
@@ -24,6 +24,43 @@ pub struct GetNewest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetNewestWhole;
 
+/// Gives a broker or a coordinator commits that it may lack. The reply is its newest version after that. It needs format 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassOn {
+    /// See [`GetNewest::name`].
+    pub name: String,
+    /// See [`Replica::owner`].
+    pub owner: u64,
+    /// The version that the first of the commits follows.
+    pub after: Version,
+    pub commits: Vec<Bytes>,
+}
+
+impl PassOn {
+    /// The reply of the node with this name and replica.
+    pub fn answer(self, name: &str, replica: &Replica) -> Result<Bytes, CallError> {
+        require_name(&self.name, name)?;
+        if !replica.has_read_head() {
+            return Err(restarted());
+        }
+        if self.owner != replica.owner() {
+            return Err(CallError::Failed("one of the two has a catalog that another has taken over from".into()));
+        }
+        let newest = replica.newest();
+        let Some(known) = newest.version.0.checked_sub(self.after.0) else { return answer::<Self>(newest.version) };
+        let extended = replica.extend(newest, self.commits.into_iter().skip(known as usize).collect());
+        answer::<Self>(extended.map_err(|error| CallError::Failed(error.to_string()))?.version)
+    }
+}
+
+fn require_name(meant: &str, own: &str) -> Result<(), CallError> {
+    if meant == own { Ok(()) } else { Err(CallError::Failed(format!("{own} has its address now"))) }
+}
+
+fn restarted() -> CallError {
+    CallError::Failed("it has not read the catalog since it started".into())
+}
+
 impl GetNewestWhole {
     pub async fn answer(self, env: &Arc<dyn Env>, replica: &Replica) -> Result<Bytes, CallError> {
         let newest = replica.newest();
@@ -34,10 +71,7 @@ impl GetNewestWhole {
 impl GetNewest {
     /// The reply of the node with this name and replica.
     pub fn answer(self, name: &str, replica: &Replica) -> Result<Bytes, CallError> {
-        if self.name != name {
-            return Err(CallError::Failed(format!("{name} has its address now")));
-        }
-        let restarted = || CallError::Failed("it has not read the catalog since it started".into());
+        require_name(&self.name, name)?;
         answer::<Self>(replica.newest_since(self.known).ok_or_else(restarted)?)
     }
 }

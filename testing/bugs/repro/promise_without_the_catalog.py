@@ -17,6 +17,7 @@ from harness import Cluster, call, need, promised, run
 
 MAX_STALE_S = 2
 ROUNDS = 14
+COORDINATORS = globals().get("COORDINATORS", 2)
 
 
 def inflict(cluster, etcd, rng):
@@ -41,7 +42,7 @@ def inflict(cluster, etcd, rng):
 
 
 def main():
-    cluster = Cluster(*SMALL, "--etcd", "127.0.0.1:2379", "--brokers", "3", "--coordinators", "2", "--max-stale", f"{MAX_STALE_S}s")
+    cluster = Cluster(*SMALL, "--etcd", "127.0.0.1:2379", "--brokers", "3", "--coordinators", str(COORDINATORS), "--max-stale", f"{MAX_STALE_S}s")
     etcd, rng = cluster.spawn(["etcd", "--data-dir", f"{cluster.dir}/etcd"]), random.Random("".join(sys.argv[1:]))
     with cluster:
         cluster.create("t", {"n": "long"})

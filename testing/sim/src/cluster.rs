@@ -28,7 +28,20 @@ const LOG: &str = "log";
 const INGESTERS: [&str; 3] = ["ingester-0", "ingester-1", "ingester-2"];
 const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
 const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
-const BROKERS: [&str; 2] = ["broker-0", "broker-1"];
+const BROKERS: [&str; 12] = [
+    "broker-0",
+    "broker-1",
+    "broker-2",
+    "broker-3",
+    "broker-4",
+    "broker-5",
+    "broker-6",
+    "broker-7",
+    "broker-8",
+    "broker-9",
+    "broker-10",
+    "broker-11",
+];
 
 pub struct Machine {
     pub name: &'static str,
@@ -42,6 +55,10 @@ impl Machine {
     /// The last that was started. It may be dead.
     pub fn process(&self) -> Arc<Process> {
         self.process.lock().clone()
+    }
+
+    pub fn broker(&self) -> Option<Arc<Broker>> {
+        self.broker.lock().clone()
     }
 }
 
@@ -67,7 +84,7 @@ impl Cluster {
             (Role::Ingester, &INGESTERS[..scenario.ingesters]),
             (Role::Server, &SERVERS[..scenario.servers]),
             (Role::Coordinator, &COORDINATORS[..scenario.coordinators]),
-            (Role::Broker, &BROKERS),
+            (Role::Broker, &BROKERS[..scenario.brokers]),
         ];
         let machine = |role, name| {
             let process = Mutex::new(world.process(name));
@@ -83,7 +100,9 @@ impl Cluster {
         }
         let witness = ledger.clone();
         let deep = Volume::deep(DEEP, move |path| witness.note_deletion(path));
-        let (history, damaged, network, newcomers_start) = Default::default();
+        let witness = ledger.clone();
+        let network = Arc::new(Network::new(move |node, version| witness.note_seen_by(node, version)));
+        let (history, damaged, newcomers_start) = Default::default();
         Arc::new(Self {
             world,
             scenario,
@@ -123,7 +142,7 @@ impl Cluster {
     }
 
     /// As [`Self::on_broker`], but also returns the oldest version that a query may pin. That is the head, unless the broker
-    /// polled meanwhile: a poll misses what only a newcomer has seen.
+    /// polled meanwhile: a poll misses what only a newcomer has seen, or only a minority of the quorum.
     pub async fn query<T: Send + 'static, F>(&self, work: impl FnOnce(Arc<Broker>) -> F) -> Option<(T, Version)>
     where
         F: Future<Output = T> + Send + 'static,

@@ -11,6 +11,7 @@ mod deadly;
 mod faults;
 mod keyed;
 mod outages;
+pub mod pins;
 mod scenario;
 pub mod scripts;
 mod swapped_log;
@@ -21,10 +22,10 @@ pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
     FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, LIVE_SEEDS,
-    REROUTING_SEEDS,
+    QUORUM_SEEDS, REROUTING_SEEDS,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
-pub use world::Whereabouts;
+pub use world::{Latency, Whereabouts};
 
 use check::{Violation, promises, settling};
 use clients::{admin, comparisons, dashboards, events, joins, queries, tuning};
@@ -117,6 +118,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = Scenario { has_tenants: seed % FIRST_DEDUPE_SEED >= FIRST_TENANT_SEED, ..scenario };
     let has_outages = (FIRST_OUTAGE_SEED..FIRST_BUSY_SEED).contains(&(seed % FIRST_ROLL_UP_SEED));
     let scenario = if has_outages { scenario.with_outages(&dice) } else { scenario };
+    let scenario =
+        if QUORUM_SEEDS.contains(&(seed % 5_000)) { Scenario { coordinators: 3, ..scenario } } else { scenario };
     let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let scenario = Scenario { joins: JOIN_SEEDS.contains(&(seed % 5_000)), ..scenario };
     let scenario = Scenario { comparisons: COMPARISON_SEEDS.contains(&(seed % 10_000)), ..scenario };

@@ -49,8 +49,9 @@ pub async fn inflict(cluster: &Arc<Cluster>) {
                 let Some(leader) = replicas().find(|it| leader.as_deref() == Some(it.name)) else { continue };
                 let unaware = replicas().filter(|it| it.name != leader.name);
                 let ahead = dice.duration(300, 2_000);
-                cut(cluster, unaware.flat_map(|it| [(it.name, SEQUENCE), (it.name, leader.name)]).collect(), ahead)
-                    .await;
+                let links =
+                    unaware.flat_map(|it| [(it.name, SEQUENCE), (it.name, leader.name), (leader.name, it.name)]);
+                cut(cluster, links.collect(), ahead).await;
                 leader.process().kill();
             }
             Outages::AmongFaults => links.retain(|_| dice.chance(0.8)),

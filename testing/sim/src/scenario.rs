@@ -76,6 +76,11 @@ pub struct Scenario {
     pub ingesters: usize,
     pub servers: usize,
     pub coordinators: usize,
+    pub brokers: usize,
+    /// Whether brokers poll before they read the sequence. If this is not set, each draws it when it starts.
+    pub polls: Option<bool>,
+    pub has_quorum: bool,
+    pub overlaps: bool,
     pub chunk: Millis,
     /// The share of events that are late or from the future.
     pub stray: f64,
@@ -133,6 +138,9 @@ pub const LIVE_SEEDS: Range<u64> = 500_000..700_000;
 
 /// In each five thousand seeds, these have joins.
 pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
+
+/// In each five thousand seeds, these have three coordinators, and so a quorum. Of the others, only a fifth do.
+pub const QUORUM_SEEDS: Range<u64> = 1_500..2_000;
 
 /// In each ten thousand seeds, these have dashboards.
 pub const DASHBOARD_SEEDS: Range<u64> = 5_000..9_000;
@@ -200,6 +208,10 @@ impl Scenario {
             ingesters: dice.one_of([2, 2, 3]),
             servers: dice.one_of([2, 3, 3, 4]),
             coordinators: if gentle { 2 } else { dice.one_of([1, 2, 2, 3]) },
+            brokers: 2,
+            polls: None,
+            has_quorum: true,
+            overlaps: true,
             chunk: dice.one_of([1, 2, 2, 5, 10, 60]) * SECOND,
             stray: dice.one_of([0.0, 0.05, 0.3]),
             garbage_grace: dice.duration(2_000, 6_000),
@@ -322,6 +334,7 @@ impl Scenario {
             expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
             rerouting_grace: ms(REROUTING_GRACE as u64),
+            names_quorum: self.has_quorum,
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)
         };
@@ -362,7 +375,12 @@ impl Scenario {
         };
         let config = baton_broker::Config {
             tuning,
-            pin: PinConfig { is_sequence_remote: dice.chance(0.5), max_stale: MAX_STALE, ..PinConfig::default() },
+            pin: PinConfig {
+                is_sequence_remote: self.polls.unwrap_or_else(|| dice.chance(0.5)),
+                overlaps: self.overlaps,
+                max_stale: MAX_STALE,
+                ..PinConfig::default()
+            },
             round_rows: 200,
             cache_bytes,
             sieves,

@@ -39,7 +39,7 @@ pub async fn status(Operator(by): Operator) -> Reply {
 
 async fn describe(service: &Service) -> Reply {
     let status = leader_status(service).await?;
-    let catalog = service.broker.head().await?;
+    let catalog = service.broker.head_for_operator().await?;
     let reported = |table: &Table| status.tables.iter().find(|reported| reported.id == table.id);
     // A coordinator that has stopped may have had the same address.
     let at_address = status.nodes.iter().filter(|it| Some(&it.node.address) == catalog.leader.as_ref());

@@ -142,12 +142,12 @@ impl KeyedRequest {
     }
 
     /// The response to a repeated request, or `None` if the catalog has no receipt for this key.
-    async fn earlier_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Response, ApiError>> {
+    async fn earlier_reply(&self, service: &Service, catalog: &Arc<Catalog>) -> Option<Result<Response, ApiError>> {
         Some(self.stored_reply(service, catalog).await?.map(|reply| axum::Json(reply).into_response()))
     }
 
     /// What [`Self::receipt`] has stored, with the version of its commit.
-    pub async fn stored_reply(&self, service: &Service, catalog: &Catalog) -> Option<Result<Value, ApiError>> {
+    pub async fn stored_reply(&self, service: &Service, catalog: &Arc<Catalog>) -> Option<Result<Value, ApiError>> {
         let (version, stored) = catalog.receipt(self.key)?;
         if let Err(error) = service.broker.until_known(catalog).await {
             return Some(Err(error.into()));
@@ -189,7 +189,7 @@ async fn reply_to_ended_token(service: &Service, parts: &Parts, body: Body) -> O
     let sender = guard::login(&parts.headers).map(|login| Credential::new(login.name.as_deref(), &login.token))?;
     own_user_route(parts, &sender).filter(|rest| rest.is_empty() || rest == "/token")?;
     let keyed = KeyedRequest::new(parts, &message::read(body, UNCOUNTED_BYTES).await.ok()?, &sender, None).ok()?;
-    let reply = keyed.earlier_reply(service, &*service.broker.head().await.ok()?).await;
+    let reply = keyed.earlier_reply(service, &service.broker.head().await.ok()?).await;
     reply.filter(|reply| !reply.as_ref().is_err_and(|error| error.code == Code::Conflict))
 }
 

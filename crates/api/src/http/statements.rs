@@ -76,7 +76,7 @@ async fn change(
         None => match statement.run(&by.caller).await {
             // Another copy of the request may have been committed since we looked.
             Err(error) if keyed.is_some() && error.code != Code::OutcomeUnknown => {
-                earlier_outcome(service, keyed.as_ref(), &*service.broker.head().await?).await.unwrap_or(Err(error))
+                earlier_outcome(service, keyed.as_ref(), &service.broker.head().await?).await.unwrap_or(Err(error))
             }
             outcome => outcome,
         },
@@ -102,7 +102,7 @@ async fn change(
 async fn earlier_outcome(
     service: &Service,
     keyed: Option<&KeyedRequest>,
-    catalog: &Catalog,
+    catalog: &Arc<Catalog>,
 ) -> Option<Result<Changed, ApiError>> {
     Some(keyed?.stored_reply(service, catalog).await?.map(|reply| Changed {
         rows: reply["rows"].as_u64().unwrap_or_default(),

@@ -1,12 +1,15 @@
 //! Chooses a query's version (rule 2): one that has every change which was acknowledged, and is no older than any answer
 //! which was given, before the query arrived.
 //!
-//! The catalog's head is such a version. So is the newest that any broker or coordinator has (`poll`). Queries share the
-//! *rounds* in which the broker learns one or the other, whichever comes first (`rounds`).
+//! The catalog's head is such a version. So is the newest that a majority of the quorum has (`poll`). Queries share the
+//! *rounds* in which the broker learns one or the other (`rounds`), and begin to read meanwhile (`overlap`). Before a client hears
+//! of a version, it must be *held* where every later poll finds it (`baton_catalog::Quorum`).
 
+mod overlap;
 mod poll;
 mod rounds;
 
+pub(crate) use overlap::is_giving_way;
 pub(crate) use rounds::{PinRounds, keep_running};
 
 use crate::{Broker, HEAD_TIMEOUT};
@@ -34,6 +37,8 @@ pub struct PinConfig {
     /// Whether it does so on a cluster with users too, where such an answer may honour a grant that has been revoked.
     /// Only an operator may choose that, by setting `max_stale`.
     pub allows_stale_rights: bool,
+    /// Whether queries read while their version is checked. It is off only to compare designs: see journal/pinning.md.
+    pub overlaps: bool,
 }
 
 impl Default for PinConfig {
@@ -44,11 +49,13 @@ impl Default for PinConfig {
             linger: Duration::from_millis(5),
             max_stale: Duration::from_secs(300),
             allows_stale_rights: false,
+            overlaps: true,
         }
     }
 }
 
 /// A query's version.
+#[derive(Clone)]
 pub struct PinnedVersion {
     pub catalog: Arc<Catalog>,
     /// Whether it keeps rule 2. If not, it is merely the newest that the broker has, and its answer must say so.
@@ -56,7 +63,7 @@ pub struct PinnedVersion {
 }
 
 impl Broker {
-    /// A version that keeps rule 2, for a request that is no query. A new broker has one before it may show it: see [`Self::until_known`].
+    /// A version that keeps rule 2, for a request that is no query. A client may hear of it only after [`Self::until_known`].
     pub async fn current(&self) -> Result<Arc<Catalog>, QueryError> {
         let catalog = self.current_where(|catalog| !catalog.needs_migration());
         timeout(HEAD_TIMEOUT, catalog).await.map_err(|_| self.cannot_pin())
@@ -64,10 +71,24 @@ impl Broker {
 
     /// The version for a query that has just arrived. See [`crate::QueryOptions::allow_stale`].
     pub async fn pin(&self, allow_stale: bool) -> Result<PinnedVersion, QueryError> {
-        let current = timeout(HEAD_TIMEOUT, self.current_where(|catalog| self.may_answer_from(catalog)));
+        let held = async {
+            let catalog = self.current_where(|catalog| self.may_answer_from(catalog)).await;
+            self.holders.until_held(&catalog).await;
+            catalog
+        };
+        self.in_time(held, allow_stale, Instant::now() + HEAD_TIMEOUT).await
+    }
+
+    /// The version that `current` gives, or if that takes too long an old one or an error.
+    async fn in_time(
+        &self,
+        current: impl Future<Output = Arc<Catalog>>,
+        allow_stale: bool,
+        give_up: Instant,
+    ) -> Result<PinnedVersion, QueryError> {
         tokio::select! {
             biased;
-            catalog = current => Ok(PinnedVersion { catalog: catalog.map_err(|_| self.cannot_pin())?, is_current: true }),
+            catalog = timeout_at(give_up, current) => Ok(PinnedVersion { catalog: catalog.map_err(|_| self.cannot_pin())?, is_current: true }),
             Some(catalog) = async { Box::pin(self.newest_once_overdue()).await }, if allow_stale => {
                 metrics::counter!("baton_broker_stale_pins_total").increment(1);
                 Ok(PinnedVersion { catalog, is_current: false })
@@ -76,9 +97,17 @@ impl Broker {
     }
 
     /// Waits until this broker may tell a client of `catalog`, or take an append. The others' polls do not reach a new broker
-    /// at once, so their answers could lack what it has shown.
-    pub async fn until_known(&self, catalog: &Catalog) -> Result<(), QueryError> {
-        if self.may_answer_from(catalog) { Ok(()) } else { Box::pin(self.pin(false)).await.map(drop) }
+    /// at once, nor a version that is not held, so their answers could lack what it has shown.
+    pub async fn until_known(&self, catalog: &Arc<Catalog>) -> Result<(), QueryError> {
+        if self.may_answer_from(catalog) {
+            self.until_held(catalog).await
+        } else {
+            Box::pin(self.pin(false)).await.map(drop)
+        }
+    }
+
+    pub(crate) async fn until_held(&self, catalog: &Arc<Catalog>) -> Result<(), QueryError> {
+        timeout(HEAD_TIMEOUT, self.holders.until_held(catalog)).await.map_err(|_| self.cannot_pin())
     }
 
     pub(crate) fn may_answer_from(&self, catalog: &Catalog) -> bool {
@@ -121,6 +150,8 @@ impl Broker {
         } else if !self.may_answer_from(&catalog) && self.replica.problem().is_none() {
             tracing::warn!("{}", catalog.describe_missing_witnesses(self.replica.owner(), &self.pins.node));
             "this broker is new, and has not been made known to the others yet; see `baton status`, and its log".into()
+        } else if self.holders.waiting_time() >= STALE_ANSWER_AFTER {
+            "this broker reaches neither most coordinators nor every other broker; see `baton status`".into()
         } else {
             let read = self.replica.problem().unwrap_or_else(|| "the catalog does not answer".into());
             if let Some(poll) = self.pins.poll_failure() {

@@ -1,14 +1,17 @@
 //! The one task that brings the broker's version up to date for the queries that wait. In each round, a poll and a read of
 //! the head race, and the cheaper of the two has a start. Which of them wins matters only for time and cost.
+//!
+//! With a quorum, rounds are cheap enough to overlap, so a query need not wait for the round under way before its own.
 
 use super::{
     HEDGE_AFTER, PinConfig,
-    poll::{PollError, others, poll},
+    poll::{PollError, Unanswered, poll},
 };
 use crate::Broker;
 use baton_catalog::Node;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, timeout, timeout_at},
@@ -24,6 +27,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 const FULL_ROUND: usize = 16;
 /// So many rounds may follow each other at once. Queries linger only while rounds keep coming faster than one a linger.
 const BURST_ROUNDS: u32 = 64;
+/// A poll of a quorum costs about this many times less than one of all nodes or a read, so queries linger so much less for it.
+const QUORUM_LINGER_DIVISOR: u32 = 3;
+/// At most so many rounds of a quorum are under way. In an outage, each of them keeps trying.
+const MAX_OVERLAPPING_ROUNDS: usize = 8;
 
 /// The rounds of one broker.
 pub(crate) struct PinRounds {
@@ -33,8 +40,13 @@ pub(crate) struct PinRounds {
     state: Mutex<State>,
     /// Notified for a round's first query, and for the one that fills it.
     wanted: Notify,
-    /// How many rounds have ended.
+    /// The last round that has ended. That ends all before it too.
     ended: watch::Sender<u64>,
+    /// Held while a poll copies a version whole.
+    pub(super) copying: tokio::sync::Mutex<()>,
+    /// How long it takes until a query's version is certain.
+    pub(super) seconds: metrics::Histogram,
+    pub(super) missed_guesses: metrics::Counter,
 }
 
 #[derive(Default)]
@@ -42,7 +54,10 @@ struct State {
     begun: u64,
     /// How many callers wait for a round that has not begun.
     waiting: usize,
-    under_way_since: Option<Instant>,
+    /// When the rounds began that are under way, up to the round `begun`.
+    under_way: VecDeque<Instant>,
+    /// Until when the read has the start, since it has lately won.
+    read_first_until: Option<Instant>,
     /// When the last round or direct read that has succeeded began.
     current_at: Option<Instant>,
     /// Why the last poll of the round under way failed, if it did.
@@ -58,6 +73,9 @@ impl PinRounds {
             state: Mutex::default(),
             wanted: Notify::new(),
             ended: watch::Sender::new(0),
+            copying: Default::default(),
+            seconds: metrics::histogram!("baton_broker_pin_seconds"),
+            missed_guesses: metrics::counter!("baton_broker_pin_missed_guesses_total"),
         }
     }
 
@@ -71,11 +89,15 @@ impl PinRounds {
             }
             state.begun + 1
         };
+        self.until_ended(round).await;
+    }
+
+    async fn until_ended(&self, round: u64) {
         _ = self.ended.subscribe().wait_for(|ended| *ended >= round).await;
     }
 
     pub fn under_way_since(&self) -> Option<Instant> {
-        self.state.lock().under_way_since
+        self.state.lock().under_way.front().copied()
     }
 
     /// The last moment as of which the broker's version is known to have been current.
@@ -103,16 +125,21 @@ impl PinRounds {
         }
     }
 
-    fn begin(&self) {
+    /// Returns the new round's number.
+    fn begin(&self) -> u64 {
         let mut state = self.state.lock();
-        (state.begun, state.waiting, state.under_way_since) = (state.begun + 1, 0, Some(Instant::now()));
+        (state.begun, state.waiting) = (state.begun + 1, 0);
+        state.under_way.push_back(Instant::now());
+        state.begun
     }
 
-    fn end(&self) {
+    fn end(&self, round: u64) {
         let mut state = self.state.lock();
-        (state.current_at, state.poll_failure) = (state.under_way_since.take().max(state.current_at), None);
+        let ended = state.under_way.len().saturating_sub((state.begun - round) as usize);
+        let began = state.under_way.drain(..ended).next_back();
+        (state.current_at, state.poll_failure) = (began.max(state.current_at), None);
         drop(state);
-        self.ended.send_modify(|ended| *ended += 1);
+        self.ended.send_modify(|ended| *ended = round.max(*ended));
     }
 }
 
@@ -124,59 +151,106 @@ enum Source {
 
 /// Runs rounds for as long as the broker lives.
 pub async fn keep_running(broker: Arc<Broker>) {
-    let (rounds, PinConfig { is_sequence_remote, linger, .. }) = (&broker.pins, broker.pins.config);
     let won = ["poll", "sequence"].map(|by| metrics::counter!("baton_broker_pin_rounds_total", "source" => by));
-    // `paid_until` is when the rounds so far would have ended at one a linger.
-    let (mut read_first_until, mut paid_until) = (Instant::now(), Instant::now());
+    let mut under_way = FuturesUnordered::new();
+    let mut pace = Pace { paid_until: Instant::now(), waited_alone: Duration::ZERO };
     loop {
-        rounds.until_waiting(1).await;
-        let now = Instant::now();
-        let debt = paid_until.saturating_duration_since(now + linger * BURST_ROUNDS);
-        if !debt.is_zero() {
-            _ = timeout_at(now + debt, rounds.until_waiting(FULL_ROUND)).await;
+        let mut is_due = std::pin::pin!(until_due(&broker, &mut pace));
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = under_way.next() => {}
+                () = &mut is_due => break,
+            }
         }
-        let now = Instant::now();
-        // A client that sends one query after another has nobody to wait for.
-        let has_waited_alone = debt >= linger / 2 && rounds.waiting() == 1;
-        paid_until = if has_waited_alone { now } else { paid_until.clamp(now, now + linger * BURST_ROUNDS) + linger };
-
-        let is_poll_cheaper =
-            is_sequence_remote && others(&broker.newest(), &broker.name).count() <= MAX_NODES_POLLED_FIRST;
-        let first = if is_poll_cheaper && now >= read_first_until { Source::Poll } else { Source::Sequence };
-        rounds.begin();
-        let winner = race(&broker, first).await;
-        rounds.end();
-        won[winner as usize].increment(1);
-        if winner != first {
-            read_first_until = if winner == Source::Sequence { Instant::now() + READ_FIRST_FOR } else { now };
-        }
+        under_way.push(run_round(&broker, broker.pins.begin(), &won));
     }
 }
 
-/// Tries `first`, and the other source too once that has failed or is slow, until one succeeds.
-async fn race(broker: &Broker, first: Source) -> Source {
+fn polls_quorum(broker: &Broker) -> bool {
+    !broker.newest().quorum(broker.replica.owner()).polls_everybody()
+}
+
+struct Pace {
+    /// When the rounds so far would have ended at one a linger.
+    paid_until: Instant,
+    /// For how long the latest rounds have lingered without a second query.
+    waited_alone: Duration,
+}
+
+/// Waits until the next round is to begin.
+async fn until_due(broker: &Broker, Pace { paid_until, waited_alone }: &mut Pace) {
+    let rounds = &broker.pins;
+    rounds.until_waiting(1).await;
+    let (overlapping, linger) = match polls_quorum(broker) {
+        true => (MAX_OVERLAPPING_ROUNDS, rounds.config.linger / QUORUM_LINGER_DIVISOR),
+        false => (1, rounds.config.linger),
+    };
+    let begun = rounds.state.lock().begun;
+    rounds.until_ended((begun + 1).saturating_sub(overlapping as u64)).await;
+    let now = Instant::now();
+    let debt = paid_until.saturating_duration_since(now + linger * BURST_ROUNDS);
+    if !debt.is_zero() {
+        _ = timeout_at(now + debt, rounds.until_waiting(FULL_ROUND)).await;
+    }
+    let now = Instant::now();
+    // A client that sends one query after another has nobody to wait for.
+    *waited_alone = if rounds.waiting() == 1 && !debt.is_zero() { *waited_alone + debt } else { Duration::ZERO };
+    let has_waited_alone = *waited_alone >= rounds.config.linger / 2;
+    *paid_until = if has_waited_alone { now } else { (*paid_until).clamp(now, now + linger * BURST_ROUNDS) + linger };
+}
+
+async fn run_round(broker: &Broker, round: u64, won: &[metrics::Counter; 2]) {
+    let (rounds, has_quorum) = (&broker.pins, polls_quorum(broker));
+    let is_poll_cheaper = rounds.config.is_sequence_remote
+        && (has_quorum || broker.newest().replicas().count() <= MAX_NODES_POLLED_FIRST + 1);
+    let has_read_won = rounds.state.lock().read_first_until.is_some_and(|until| Instant::now() < until);
+    let (first, start) = match (is_poll_cheaper, has_read_won) {
+        (true, false) => (Source::Poll, HEDGE_AFTER),
+        // One hiccup of the quorum must not slow the rounds of a whole second.
+        (true, true) if has_quorum => (Source::Sequence, Duration::ZERO),
+        _ => (Source::Sequence, HEDGE_AFTER),
+    };
+    let (winner, unanswered) = tokio::select! {
+        biased;
+        outcome = race(broker, first, start) => outcome,
+        () = rounds.until_ended(round) => return,
+    };
+    rounds.end(round);
+    won[winner as usize].increment(1);
+    if winner != first {
+        rounds.state.lock().read_first_until = (winner == Source::Sequence).then(|| Instant::now() + READ_FIRST_FOR);
+    }
+    // To drop a request would cost a message too, and its reply tells who holds the version.
+    unanswered.count().await;
+}
+
+/// Tries `first`, and the other source too once that has failed or has had its `start`, until one succeeds.
+async fn race(broker: &Broker, first: Source, start: Duration) -> (Source, Unanswered<'_>) {
     let has_failed = Notify::new();
-    let keep_trying = async |source| {
-        while !attempt(broker, source).await {
-            has_failed.notify_one();
-            sleep(RETRY_PAUSE).await;
+    let keep_trying = async |source| loop {
+        if let Some(unanswered) = attempt(broker, source).await {
+            return (source, unanswered);
         }
-        source
+        has_failed.notify_one();
+        sleep(RETRY_PAUSE).await;
     };
     let second = async {
-        _ = timeout(HEDGE_AFTER, has_failed.notified()).await;
+        if !start.is_zero() {
+            _ = timeout(start, has_failed.notified()).await;
+        }
         keep_trying(if first == Source::Poll { Source::Sequence } else { Source::Poll }).await
     };
     tokio::select! {
         biased;
-        winner = keep_trying(first) => winner,
-        winner = second => winner,
+        outcome = keep_trying(first) => outcome,
+        outcome = second => outcome,
     }
 }
 
-async fn attempt(broker: &Broker, source: Source) -> bool {
+async fn attempt(broker: &Broker, source: Source) -> Option<Unanswered<'_>> {
     match source {
-        Source::Sequence => broker.replica.head().await.is_ok(),
-        Source::Poll => poll(broker).await.map_err(|error| broker.pins.state.lock().poll_failure = Some(error)).is_ok(),
+        Source::Sequence => broker.replica.head().await.ok().map(|_| Unanswered::new()),
+        Source::Poll => poll(broker).await.map_err(|error| broker.pins.state.lock().poll_failure = Some(error)).ok(),
     }
 }

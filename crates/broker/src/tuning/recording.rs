@@ -77,6 +77,8 @@ impl<'a> Recording<'a> {
 
 impl Drop for Recording<'_> {
     fn drop(&mut self) {
+        // Tuning would take such a scan for one that the cache could not answer.
+        self.is_pending &= !crate::pin::is_giving_way();
         self.record(None);
     }
 }

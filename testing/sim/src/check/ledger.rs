@@ -39,6 +39,10 @@ struct State {
     catalog: Arc<Catalog>,
     /// When each version that was the newest witnessed one became that.
     witnessed: BTreeMap<Version, Duration>,
+    /// The names of the quorum's members, from each version on that has changed them. A forgotten one keeps its place.
+    quorums: BTreeMap<Version, Vec<String>>,
+    /// The newest version that each node has been seen to get.
+    seen: BTreeMap<&'static str, Version>,
     in_use: BTreeSet<FileId>,
     /// When each file that was once in use ceased to be.
     retired: BTreeMap<FileId, Duration>,
@@ -63,6 +67,7 @@ impl Ledger {
     }
 
     /// The newest version that a client has been shown, or that any node has read or made, but for a new one that may tell nobody yet.
+    /// A version with a quorum must have reached most of that.
     pub fn witnessed(&self) -> Version {
         self.witnessed_before(Duration::MAX)
     }
@@ -78,11 +83,20 @@ impl Ledger {
         }
     }
 
-    fn note_seen_by(&self, node: &str, version: Version) {
-        let catalog = self.catalog();
-        if catalog.witnesses(0).any(|it| it.name == node) || catalog.witnesses(0).all(|it| it.role != Role::Broker) {
-            self.note_witnessed(version);
-        }
+    pub fn note_seen_by(&self, node: &'static str, version: Version) {
+        let mut state = self.state.lock();
+        state.seen.entry(node).and_modify(|seen| *seen = version.max(*seen)).or_insert(version);
+        let quorum = |version| state.quorums.range(..=version).next_back().map_or(&[][..], |(_, members)| members);
+        let is_with_most = |version: &Version| {
+            let holders = quorum(*version).iter().filter(|name| state.seen.get(name.as_str()) >= Some(version));
+            2 * holders.count() > quorum(*version).len()
+        };
+        let is_polled = state.catalog.witnesses(0).any(|it| it.name == node)
+            || state.catalog.witnesses(0).all(|it| it.role != Role::Broker);
+        let alone = Some(version).filter(|_| quorum(version).is_empty() && is_polled);
+        let witnessed = state.seen.values().copied().filter(is_with_most).chain(alone).max();
+        drop(state);
+        witnessed.inspect(|version| self.note_witnessed(*version));
     }
 
     pub fn partly_expired_days(&self, table: &Table) -> Intervals {
@@ -110,6 +124,16 @@ impl Ledger {
         state.catalog = state.catalog.apply(commit.clone()).map_err(|error| unusable(error.to_string()))?.into();
         for op in &commit.ops {
             tracing::debug!("commit {position}: {op:?}");
+            if let Op::SetQuorum(quorum) = op {
+                let name = |id| state.catalog.nodes.get(id).map(|node| node.name.clone()).unwrap_or_default();
+                let members = quorum.members.iter().map(name).collect();
+                state.quorums.insert(position, members);
+                self.world.count(match (&quorum.next, quorum.members.is_empty()) {
+                    (Some(_), _) => "quorums announced",
+                    (None, true) => "quorums ended",
+                    (None, false) => "quorums in force",
+                });
+            }
             self.world.count(name(op));
         }
         if let Some(table) = state.catalog.table(TABLE).cloned() {

@@ -45,7 +45,18 @@ pub struct Weather {
     pub struck: f64,
 }
 
+/// The time that a message takes one way, where a script measures times.
+#[derive(Clone, Copy, Debug)]
+pub enum Latency {
+    Fixed(Duration),
+    /// A round trip takes at least 2 ms, 6 at the median, and about 50 at p99, as between machines whose hosts are busy.
+    BusyHosts,
+}
+
 pub struct World {
+    pub latency: Mutex<Option<Latency>>,
+    /// Messages from and to this node take so much longer.
+    pub slow_node: Mutex<Option<(&'static str, Duration)>>,
     pub dice: Dice,
     pub weather: Mutex<Weather>,
     /// Cancelled when the faults stop.
@@ -67,6 +78,8 @@ pub struct World {
 impl World {
     pub fn new(dice: Dice, origin: Millis) -> Arc<Self> {
         Arc::new(Self {
+            latency: Mutex::default(),
+            slow_node: Mutex::default(),
             dice,
             weather: Mutex::default(),
             calm: CancellationToken::new(),
@@ -112,7 +125,11 @@ impl World {
 
     /// The time that a message or a write takes on its way.
     async fn travel(&self, may_be_late: bool) {
-        if may_be_late && self.happens("late by seconds or minutes", |weather| weather.late) {
+        let latency = *self.latency.lock();
+        if let Some(latency) = latency {
+            let millis = || 1.5 / ((1 + self.dice.below(10_000)) as f64 / 10_000.0).powf(0.65);
+            sleep(if let Latency::Fixed(time) = latency { time } else { ms(millis() as u64) }).await;
+        } else if may_be_late && self.happens("late by seconds or minutes", |weather| weather.late) {
             self.flushed.run_until_cancelled(sleep(self.dice.duration(1_000, 180_000))).await;
         } else if self.happens("slow", |weather| weather.slow) {
             sleep(self.dice.duration(5, 700)).await;

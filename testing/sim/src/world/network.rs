@@ -3,6 +3,7 @@
 use super::{Process, World, ms};
 use async_trait::async_trait;
 use baton_catalog::{Op, TableOp};
+use baton_types::Version;
 use baton_wire::{CallError, Handler, Request, Transport, decode_request};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,7 +11,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 use tokio::{
@@ -27,7 +28,8 @@ type Listener = (Arc<Process>, Arc<dyn Handler>);
 /// Requests that only name a file are shorter than this. Others are not decoded just to be counted.
 const SHORT_REQUEST_BYTES: usize = 64;
 
-#[derive(Default)]
+type VersionObserver = Box<dyn Fn(&'static str, Version) + Send + Sync>;
+
 pub struct Network {
     listeners: Mutex<BTreeMap<&'static str, Listener>>,
     scans_are_deadly: AtomicBool,
@@ -35,9 +37,22 @@ pub struct Network {
     tunings: Mutex<BTreeMap<u64, Op>>,
     /// How often each node has asked another for its newest version.
     polls: Mutex<BTreeMap<&'static str, u64>>,
+    /// How often any node has sent commits to another.
+    passes: AtomicU64,
+    /// Is told of each version that a node has after it was sent commits.
+    on_passed: VersionObserver,
 }
 
 impl Network {
+    pub fn new(on_passed: impl Fn(&'static str, Version) + Send + Sync + 'static) -> Self {
+        let (listeners, scans_are_deadly, tunings, polls, passes) = Default::default();
+        Self { listeners, scans_are_deadly, tunings, polls, passes, on_passed: Box::new(on_passed) }
+    }
+
+    pub fn pin_requests(&self) -> u64 {
+        self.polls.lock().values().sum::<u64>() + self.passes.load(Relaxed)
+    }
+
     pub fn listen(&self, process: Arc<Process>, handler: Arc<dyn Handler>) {
         let former = self.listeners.lock().insert(process.name, (process, handler));
         drop(former);
@@ -87,6 +102,10 @@ fn broken() -> CallError {
 /// One way across the network. The sender of what is lost learns of it late, as it would from TCP.
 async fn cross(world: &World, from: &'static str, to: &'static str) -> Result<(), CallError> {
     world.travel(true).await;
+    let slow_node = *world.slow_node.lock();
+    if let Some((_, delay)) = slow_node.filter(|(node, _)| [from, to].contains(node)) {
+        sleep(delay).await;
+    }
     if world.happens("lost messages", |weather| weather.lost) {
         sleep(world.dice.duration(1, 8_000)).await;
         return Err(broken());
@@ -104,7 +123,13 @@ async fn cross(world: &World, from: &'static str, to: &'static str) -> Result<()
 }
 
 impl Socket {
-    async fn deliver(self, address: String, request: Bytes, left: CancellationToken) -> Result<Bytes, CallError> {
+    async fn deliver(
+        self,
+        address: String,
+        request: Bytes,
+        is_pass: bool,
+        left: CancellationToken,
+    ) -> Result<Bytes, CallError> {
         let (world, from) = (&self.process.world, self.process.name);
         let to = self.network.listeners.lock().get_key_value(&*address).map(|(name, _)| *name).ok_or_else(broken)?;
         cross(world, from, to).await?;
@@ -128,6 +153,11 @@ impl Socket {
         world.strike(&[&self.process, &callee], || is_step(&request));
         let began = Instant::now();
         let reply = callee.run(work).await.flatten();
+        if let Some(reply) = reply.as_ref().filter(|_| is_pass)
+            && let Ok(Ok::<_, CallError>(version)) = baton_types::format::decode(reply)
+        {
+            (self.network.on_passed)(to, version);
+        }
         tracing::trace!(from, to, what = ?decode_request(&request).map(|it| it.name()), took = ?began.elapsed(), "call");
         world.strike(&[&self.process, &callee], || is_step(&request));
         cross(world, to, from).await?;
@@ -142,9 +172,14 @@ impl Transport for Socket {
         if !self.process.is_alive() {
             return Err(broken());
         }
+        let mut is_pass = false;
         match decode_request(&request) {
             Ok(Request::Propose(proposal)) if matches!(proposal.op, Op::Table(_, TableOp::Tune { .. })) => {
                 self.network.tunings.lock().insert(proposal.id, proposal.op.clone());
+            }
+            Ok(Request::PassOn(_)) => {
+                self.network.passes.fetch_add(1, Relaxed);
+                is_pass = true;
             }
             Ok(Request::KeepLookup(_)) => world.count("look-up tables sent"),
             Ok(Request::FetchRuns(probe)) if probe.first_run == u32::MAX => world.count("probes after failed stages"),
@@ -152,12 +187,12 @@ impl Transport for Socket {
             _ => {}
         }
         if world.happens("repeated messages", |weather| weather.repeated) {
-            let again = self.clone().deliver(address.into(), request.clone(), CancellationToken::new());
+            let again = self.clone().deliver(address.into(), request.clone(), is_pass, CancellationToken::new());
             let wait = world.flushed.clone().run_until_cancelled_owned(sleep(world.dice.duration(1, 120_000)));
             world.start(async move { _ = (wait.await, again.await) });
         }
         let ((done, reply), delivery) =
-            (oneshot::channel(), self.clone().deliver(address.into(), request, left.clone()));
+            (oneshot::channel(), self.clone().deliver(address.into(), request, is_pass, left.clone()));
         let _tells_the_callee = left.drop_guard();
         // The message has a life of its own: it arrives even if its sender has died.
         world.start(async move { _ = done.send(delivery.await) });

@@ -1,7 +1,9 @@
+mod pins;
+
 use baton_sim::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
     FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, LIVE_SEEDS,
-    REROUTING_SEEDS, run, run_all, scripts, tick_scripts,
+    QUORUM_SEEDS, REROUTING_SEEDS, run, run_all, scripts, tick_scripts,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -236,6 +238,15 @@ fn assert_promises_hold(seeds: impl Iterator<Item = u64> + Send, must_happen: &[
     for what in must_happen {
         assert!(tally.get(what).is_some_and(|count| *count >= times), "too few {what}: {tally:#?}");
     }
+}
+
+#[test]
+fn the_promises_hold_with_a_quorum() {
+    let must_happen = ["quorums in force", "quorums ended"];
+    assert_promises_hold(QUORUM_SEEDS.start..QUORUM_SEEDS.start + OUTAGE_SEEDS / 2, &must_happen, 10);
+    let (first, must_happen) =
+        (FIRST_OUTAGE_SEED + QUORUM_SEEDS.start, [must_happen[1], "answers without the sequence"]);
+    assert_promises_hold(first..first + OUTAGE_SEEDS / 2, &must_happen, 10);
 }
 
 #[test]
