@@ -18,8 +18,6 @@ pub struct Config {
     /// How long background changes, such as compactions, may wait to share a commit with an urgent one. This saves money
     /// where the sequence is in an object store, which charges for each commit.
     pub commit_linger: Duration,
-    /// Whether three coordinators make a quorum. It is off only to compare designs: see journal/pinning.md.
-    pub names_quorum: bool,
     /// How long a server may be silent before its segments are copied elsewhere.
     pub repair_grace: Duration,
     /// How fast repair and balancing may copy segments.
@@ -65,7 +63,6 @@ impl Config {
             coordinators,
             commit_interval: Duration::from_millis(50),
             commit_linger: Duration::ZERO,
-            names_quorum: true,
             repair_grace: Duration::from_secs(60),
             pace: Pace::default(),
             release_delay: Duration::from_secs(5),

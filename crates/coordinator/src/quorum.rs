@@ -27,7 +27,7 @@ pub(crate) async fn keep_choosing(term: Arc<Term>) {
         let Quorum { members, next, .. } = catalog.quorum(owner).clone();
         let chosen = choose(&members, &term.members(Role::Coordinator));
         let wanted = Some(chosen.clone()).filter(|chosen| *chosen != members);
-        let step = if catalog.format < Format::V0_5 || !term.config.names_quorum || wanted.is_none() && next.is_none() {
+        let step = if catalog.format < Format::V0_5 || wanted.is_none() && next.is_none() {
             None
         } else if wanted != next {
             Some(Quorum { owner, members, next: wanted })

@@ -215,8 +215,6 @@ pub struct Load {
     pub latency: Latency,
     /// One node of this role, which no query is sent to, is so much further away each way.
     pub slow: Option<(Role, Duration)>,
-    pub has_quorum: bool,
-    pub overlaps: bool,
 }
 
 /// What the queries of a [`Load`] have cost. The times are sorted.
@@ -236,8 +234,8 @@ pub struct Costs {
 const LOAD_MS: u64 = 5_000;
 
 pub fn costs(seed: u64, load: Load) -> Costs {
-    let Load { brokers, has_quorum, overlaps, .. } = load;
-    let adjust = |drawn| Scenario { brokers, has_quorum, overlaps, ..with_quorum(drawn) };
+    let Load { brokers, .. } = load;
+    let adjust = |drawn| Scenario { brokers, ..with_quorum(drawn) };
     run_script(seed, adjust, move |cluster| async move {
         start(&cluster).await;
         let (world, tomorrow) = (&cluster.world, cluster.world.now() + DAY);

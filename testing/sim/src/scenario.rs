@@ -79,8 +79,6 @@ pub struct Scenario {
     pub brokers: usize,
     /// Whether brokers poll before they read the sequence. If this is not set, each draws it when it starts.
     pub polls: Option<bool>,
-    pub has_quorum: bool,
-    pub overlaps: bool,
     pub chunk: Millis,
     /// The share of events that are late or from the future.
     pub stray: f64,
@@ -210,8 +208,6 @@ impl Scenario {
             coordinators: if gentle { 2 } else { dice.one_of([1, 2, 2, 3]) },
             brokers: 2,
             polls: None,
-            has_quorum: true,
-            overlaps: true,
             chunk: dice.one_of([1, 2, 2, 5, 10, 60]) * SECOND,
             stray: dice.one_of([0.0, 0.05, 0.3]),
             garbage_grace: dice.duration(2_000, 6_000),
@@ -334,7 +330,6 @@ impl Scenario {
             expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
             rerouting_grace: ms(REROUTING_GRACE as u64),
-            names_quorum: self.has_quorum,
             snapshot_every: dice.spread(5, 100),
             ..baton_coordinator::Config::new(node, coordinators)
         };
@@ -377,7 +372,6 @@ impl Scenario {
             tuning,
             pin: PinConfig {
                 is_sequence_remote: self.polls.unwrap_or_else(|| dice.chance(0.5)),
-                overlaps: self.overlaps,
                 max_stale: MAX_STALE,
                 ..PinConfig::default()
             },

@@ -37,8 +37,6 @@ pub struct PinConfig {
     /// Whether it does so on a cluster with users too, where such an answer may honour a grant that has been revoked.
     /// Only an operator may choose that, by setting `max_stale`.
     pub allows_stale_rights: bool,
-    /// Whether queries read while their version is checked. It is off only to compare designs: see journal/pinning.md.
-    pub overlaps: bool,
 }
 
 impl Default for PinConfig {
@@ -49,7 +47,6 @@ impl Default for PinConfig {
             linger: Duration::from_millis(5),
             max_stale: Duration::from_secs(300),
             allows_stale_rights: false,
-            overlaps: true,
         }
     }
 }

@@ -85,10 +85,7 @@ impl Broker {
     fn guess(&self) -> Option<PinnedVersion> {
         let is_cut_off = self.pins.under_way_since().is_some_and(|since| since.elapsed() >= STALE_ANSWER_AFTER);
         let catalog = self.newest();
-        let is_worthwhile = self.pins.config.overlaps
-            && self.pins.config.is_sequence_remote
-            && !is_cut_off
-            && self.replica.has_read_head();
+        let is_worthwhile = self.pins.config.is_sequence_remote && !is_cut_off && self.replica.has_read_head();
         (is_worthwhile && self.may_answer_from(&catalog)).then_some(PinnedVersion { catalog, is_current: true })
     }
 

@@ -15,8 +15,6 @@ const STEADY: Load = Load {
     commits_per_s: 0,
     latency: Latency::Fixed(Duration::from_millis(4)),
     slow: None,
-    has_quorum: true,
-    overlaps: true,
 };
 
 fn percentile(times: &[Duration], percent: usize) -> Duration {
@@ -103,20 +101,17 @@ fn print_the_times_of_pins() {
         ("paused coordinator", Some((Role::Coordinator, paused))),
         ("paused broker", Some((Role::Broker, paused))),
     ];
-    for (has_quorum, overlaps) in [(false, false), (false, true), (true, false), (true, true)] {
-        for ((fault, slow), commits_per_s) in faults.map(|it| (it, 5)).into_iter().chain([(faults[0], 20)]) {
-            let latency = Latency::BusyHosts;
-            let load =
-                Load { brokers: 6, queries_per_s_and_broker: 260, commits_per_s, latency, slow, has_quorum, overlaps };
-            print!("quorum {has_quorum}, overlap {overlaps}, {fault}, {commits_per_s} commits/s:");
-            for costs in (0..3).map(|seed| pins::costs(seed, load)) {
-                let [query, request] =
-                    [&costs.query_times, &costs.request_times].map(|it| [50, 99].map(|at| percentile(it, at)));
-                let [runs, requests] =
-                    [costs.runs as f64, costs.pin_requests as f64].map(|it| it / costs.query_times.len() as f64);
-                print!(" {query:?} / {request:?}, {runs:.2} runs, {requests:.1} requests;");
-            }
-            println!();
+    for ((fault, slow), commits_per_s) in faults.map(|it| (it, 5)).into_iter().chain([(faults[0], 20)]) {
+        let latency = Latency::BusyHosts;
+        let load = Load { brokers: 6, queries_per_s_and_broker: 260, commits_per_s, latency, slow };
+        print!("{fault}, {commits_per_s} commits/s:");
+        for costs in (0..3).map(|seed| pins::costs(seed, load)) {
+            let [query, request] =
+                [&costs.query_times, &costs.request_times].map(|it| [50, 99].map(|at| percentile(it, at)));
+            let [runs, requests] =
+                [costs.runs as f64, costs.pin_requests as f64].map(|it| it / costs.query_times.len() as f64);
+            print!(" {query:?} / {request:?}, {runs:.2} runs, {requests:.1} requests;");
         }
+        println!();
     }
 }
