@@ -13,6 +13,7 @@ use anyhow::{Context, bail, ensure};
 use baton_types::{Millis, Span};
 use bytes::Bytes;
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::SeqCst},
@@ -23,12 +24,8 @@ use tokio::{task::JoinSet, time::MissedTickBehavior};
 use tokio_util::sync::CancellationToken;
 
 const TICK: Duration = Duration::from_millis(100);
-/// About 1.5 MB.
-const MOST_EVENTS_AT_ONCE: u64 = 5_000;
-/// A Kafka producer batches and compresses on one thread.
-const EVENTS_PER_S_A_PRODUCER: usize = 100_000;
-/// It sends a request for each partition, five at a time. With hundreds, some partitions wait for seconds.
-const PARTITIONS_A_PRODUCER: usize = 40;
+/// About 1.5 MB, and compressed well below the 1 MB that Kafka takes.
+const MOST_EVENTS_AT_ONCE: u64 = 3_000;
 const PRODUCTION_LATE_SHARE: f64 = 0.01;
 const LONGEST_OUTAGE: Duration = Duration::from_secs(300);
 
@@ -100,8 +97,8 @@ pub struct Feed {
 
 struct Feeder {
     client: Client,
-    /// Empty for the built-in log.
-    kafka: Vec<kafka::Producer>,
+    /// `None` for the built-in log.
+    kafka: Option<Arc<kafka::Topic>>,
     table: String,
     stream: Stream,
     spoil: bool,
@@ -113,24 +110,17 @@ struct Feeder {
 impl Feed {
     pub fn start(client: &Client, ledger: &Ledger, args: &FeedArgs, shard: Shard) -> anyhow::Result<Self> {
         let stream = ledger.streams.last().context("the ledger has no stream; run `baton bench plan` first")?;
-        let (table, partitions) = (&ledger.table, Vec::from_iter(shard.of(0..stream.partitions())));
-        let producers = (stream.events_per_s as usize / shard.count).div_ceil(EVENTS_PER_S_A_PRODUCER).max(1);
-        let producers = producers.max(partitions.len().div_ceil(PARTITIONS_A_PRODUCER));
-        let servers = table.source.kafka.iter().cycle().take(producers);
+        let table = &ledger.table;
         let feeder = Arc::new(Feeder {
             client: client.clone(),
-            kafka: servers.map(|servers| kafka::Producer::new(servers, table.topic())).collect::<Result<_, _>>()?,
+            kafka: table.source.kafka.as_ref().map(|servers| kafka::Topic::new(servers, table.topic())).transpose()?,
             table: table.name.clone(),
             stream: stream.clone(),
             spoil: args.spoil,
             end: stream.end.into(),
             behind: 0.into(),
         });
-        let partitions = partitions
-            .into_iter()
-            .zip(0..)
-            .map(|(partition, i)| feeder.clone().feed(partition, i % producers))
-            .collect();
+        let partitions = shard.of(0..stream.partitions()).map(|partition| feeder.clone().feed(partition)).collect();
         let (mut changes, ended) = (JoinSet::new(), CancellationToken::new());
         if ledger.has_labels && shard.index == 0 && args.change_every.0 > 0 {
             changes.spawn(dimension::keep_changing(client.clone(), ledger.clone(), args.change_every, ended.clone()));
@@ -150,10 +140,6 @@ impl Feed {
         while let Some(partition) = self.partitions.join_next().await {
             partition??;
         }
-        for kafka in &self.feeder.kafka {
-            kafka.flush().await?;
-            self.feeder.behind.fetch_max(kafka.longest_delivery(), SeqCst);
-        }
         self.ended.cancel();
         self.changes.join_next().await.transpose()?;
         println!("the feed has ended; it was at most {} ms behind", self.feeder.behind.load(SeqCst));
@@ -162,27 +148,19 @@ impl Feed {
 }
 
 impl Feeder {
-    async fn feed(self: Arc<Self>, partition: usize, producer: usize) -> anyhow::Result<()> {
+    async fn feed(self: Arc<Self>, partition: usize) -> anyhow::Result<()> {
         let stream = &self.stream;
         // Partitions take turns within a tick, as independent producers would.
         let turn = TICK.mul_f64(partition as f64 / stream.partitions() as f64);
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + turn, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let mut sent = 0;
+        let (mut sent, mut producer) = (0, self.kafka.clone().map(|topic| kafka::Producer::new(topic, partition)));
         loop {
             let (time, end) = (now(), self.end.load(SeqCst));
             let due = stream.due_before(partition, time.min(end));
             while sent < due {
                 let upto = due.min(sent + MOST_EVENTS_AT_ONCE);
-                let mut lines = stream.ndjson(partition, sent..upto);
-                if self.spoil && (partition, sent) == (0, 0) {
-                    lines.insert(0, '?');
-                }
-                let offset = stream.first_offsets[partition] + sent;
-                match self.kafka.get(producer) {
-                    Some(kafka) => kafka.send(partition, offset, &lines).await?,
-                    None => self.append(partition, offset, lines.into()).await?,
-                }
+                self.send(partition, sent..upto, producer.as_mut()).await?;
                 self.behind.fetch_max(now() - stream.due(stream.number(partition, sent)), SeqCst);
                 sent = upto;
             }
@@ -194,13 +172,45 @@ impl Feeder {
     }
 
     /// Repeats the same sequence number until the log answers, so that the events land once.
-    async fn append(&self, partition: usize, offset: u64, lines: Bytes) -> anyhow::Result<()> {
-        let (table, producer) = (&self.table, self.stream.start);
-        let path =
-            format!("/v1/tables/{table}/events?partition={partition}&producer=bench-{producer}&sequence={offset}");
+    async fn send(
+        &self,
+        partition: usize,
+        indexes: Range<u64>,
+        producer: Option<&mut kafka::Producer>,
+    ) -> anyhow::Result<()> {
+        enum Parcel<'a> {
+            Kafka(&'a mut kafka::Producer, kafka::Batch),
+            Builtin(String, Bytes),
+        }
+        let (first, offset) = (indexes.start, self.stream.first_offsets[partition] + indexes.start);
+        let push_record = |index: u64, to: &mut String| {
+            to.extend((self.spoil && (partition, index) == (0, 0)).then_some('?'));
+            self.stream.push_record(partition, index, to);
+        };
+        let mut parcel = match producer {
+            Some(producer) => Parcel::Kafka(
+                producer,
+                kafka::Batch::new(indexes.end - first, now(), |i, to| push_record(first + i, to))?,
+            ),
+            None => {
+                let (table, producer, mut lines) = (&self.table, self.stream.start, String::new());
+                for index in indexes {
+                    push_record(index, &mut lines);
+                    lines.push('\n');
+                }
+                let path = format!(
+                    "/v1/tables/{table}/events?partition={partition}&producer=bench-{producer}&sequence={offset}"
+                );
+                Parcel::Builtin(path, lines.into())
+            }
+        };
         let started = Instant::now();
         let landed = loop {
-            match self.client.append(&path, lines.clone()).await {
+            let attempt = match &mut parcel {
+                Parcel::Kafka(producer, batch) => producer.send(batch, first).await,
+                Parcel::Builtin(path, lines) => self.client.append(path, lines.clone()).await,
+            };
+            match attempt {
                 Ok(landed) => break landed,
                 Err(failure) if matches!(failure, Failure::Invalid(_)) || started.elapsed() > LONGEST_OUTAGE => {
                     bail!("cannot append to partition {partition}: {failure}")

@@ -239,7 +239,7 @@ impl LoadArgs {
 
 async fn create(client: &Client, ledger: &Ledger) -> anyhow::Result<()> {
     if let Some(servers) = &ledger.table.source.kafka {
-        kafka::create_topic(servers, ledger.table.topic(), ledger.partitions as u32).await?;
+        kafka::Topic::new(servers, ledger.table.topic())?.create(ledger.partitions as u32).await?;
     }
     client.create_table(&ledger.table).await?;
     if ledger.has_labels {

@@ -132,7 +132,7 @@ impl Field {
     }
 
     /// Appends the value as text, which never needs escaping in JSON or SQL.
-    #[inline]
+    #[inline(always)]
     pub fn push_text(self, value: u32, to: &mut String) {
         let (before, after) = match self {
             EventType => return to.push_str(EVENT_TYPES[value as usize]),
@@ -155,7 +155,9 @@ impl Field {
             Slot => ("slot-", ""),
             UserId | BidMicros | CostMicros | LatencyMs | CreativeId | SessionId | ViewMs => ("", ""),
         };
-        to.extend([before, itoa::Buffer::new().format(value), after]);
+        to.push_str(before);
+        to.push_str(itoa::Buffer::new().format(value));
+        to.push_str(after);
     }
 
     pub fn text(self, value: u32) -> String {
@@ -243,17 +245,34 @@ impl Event {
 
     /// Appends the event as one JSON object.
     pub fn push_json(self, time: Millis, with_id: bool, to: &mut String) {
-        to.extend([r#"{"__time":"#, itoa::Buffer::new().format(time)]);
-        for &field in self.market.fields() {
+        to.push_str(r#"{"__time":"#);
+        to.push_str(itoa::Buffer::new().format(time));
+        // Unrolled, each name is a constant and each field's `match` is gone.
+        macro_rules! push_fields {
+            ($($position:literal)*) => {
+                const { assert!([$($position),*].len() == Field::ALL.len()) };
+                $(self.push_field(Field::ALL[$position], to);)*
+            };
+        }
+        push_fields!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22);
+        if with_id {
+            to.extend([",\"", ID, "\":"]);
+            to.push_str(itoa::Buffer::new().format(self.id()));
+        }
+        to.push('}');
+    }
+
+    #[inline(always)]
+    fn push_field(self, field: Field, to: &mut String) {
+        if (field as usize) < self.market.fields().len() {
             let quote = if field.is_string() { "\"" } else { "" };
-            to.extend([",\"", field.name(), "\":", quote]);
+            to.push_str(",\"");
+            to.push_str(field.name());
+            to.push_str("\":");
+            to.push_str(quote);
             field.push_text(self.get(field), to);
             to.push_str(quote);
         }
-        if with_id {
-            to.extend([",\"", ID, "\":", itoa::Buffer::new().format(self.id())]);
-        }
-        to.push('}');
     }
 }
 

@@ -6,7 +6,6 @@ use baton_types::{
     time::{MINUTE, SECOND},
 };
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
 
 const IS_LATE: u64 = 100;
 const HOW_LATE: u64 = 101;
@@ -123,16 +122,11 @@ impl Stream {
         self.index_of(partition, self.count_before(time))
     }
 
-    /// A partition's events with those indexes, one JSON object a line.
-    pub fn ndjson(&self, partition: usize, indexes: Range<u64>) -> String {
-        let mut text = String::with_capacity((indexes.end - indexes.start) as usize * 300);
-        for index in indexes {
-            let number = self.number(partition, index);
-            let number = self.repeated(number).unwrap_or(number);
-            self.event(number).push_json(self.time(number), self.repeat_share.is_some(), &mut text);
-            text.push('\n');
-        }
-        text
+    /// Appends the `index`th record of a partition, as one JSON object.
+    pub fn push_record(&self, partition: usize, index: u64, to: &mut String) {
+        let number = self.number(partition, index);
+        let number = self.repeated(number).unwrap_or(number);
+        self.event(number).push_json(self.time(number), self.repeat_share.is_some(), to);
     }
 
     fn origin(&self) -> Millis {
@@ -158,8 +152,10 @@ mod tests {
     #[test]
     fn the_repeats_are_just_the_records_that_were_sent_before() {
         let stream = Stream { repeat_share: Some(0.1), ..Stream::steady(1, 1_700_000_000_000, 10, 3) };
-        let (records, mut seen) = (stream.ndjson(1, 0..5_000), std::collections::BTreeSet::new());
-        for (record, index) in records.lines().zip(0..) {
+        let mut seen = std::collections::BTreeSet::new();
+        for index in 0..5_000 {
+            let mut record = String::new();
+            stream.push_record(1, index, &mut record);
             assert_eq!(seen.insert(record), stream.repeated(stream.number(1, index)).is_none());
         }
         assert!((4_400..4_700).contains(&seen.len()));
