@@ -10,7 +10,7 @@ use crate::{
     view::RestrictedSnapshot,
 };
 use arrow_array::RecordBatch;
-use baton_broker::{Answer, AsOf, Broker, Lease, QueryOptions, Stale};
+use baton_broker::{Answer, AsOf, Broker, Lease, QueryOptions, Stale, phases};
 use baton_catalog::Catalog;
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
@@ -152,6 +152,7 @@ impl Service {
         let registry = Arc::new(Registry::new(broker.clone()));
         let renewals = Renewals::default();
         tokio::spawn(renewals.clone().keep_renewing(broker.clone()));
+        tokio::spawn(phases::keep_timing_commits(broker.clone()));
         let service = Arc::new(Self {
             renewals,
             broker,
@@ -324,7 +325,7 @@ impl Service {
         let dropped = OptionFuture::from(dropped.map(|caller| Box::pin(self.until_dropped(caller))));
         let answer = tokio::select! {
             biased;
-            answer = Abortable::new(self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work), cancelled) => answer,
+            answer = Abortable::new(phases::timed(is_timed, self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work)), cancelled) => answer,
             Some(error) = dropped => Ok(Err(error)),
         };
         let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {

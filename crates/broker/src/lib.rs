@@ -20,6 +20,7 @@ mod memory;
 mod outlived;
 mod overload;
 mod peers;
+pub mod phases;
 mod pin;
 mod pinned;
 mod probe;
@@ -476,6 +477,7 @@ impl Broker {
         let deadline = arrived + options.timeout.min(longest);
         let at_door = QueryOptions { is_long, ..options };
         let _turn = timeout_at(deadline, self.door.enter(&at_door)).await.unwrap_or(Err(QueryError::Deadline))?;
+        phases::note_admission();
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
         let run = |version, options| self.query_version(version, options, lease, arrived..deadline, &quota_in, &query);
@@ -506,6 +508,7 @@ impl Broker {
         let arrived = lease.map_or(arrived, |lease| lease.arrived);
         let check = Arc::new(freshness::Check::new(arrived, &options, is_current, lease.cloned()));
         let run = async {
+            phases::note_run();
             let mut missing: Vec<Missing> = Vec::new();
             let mut pilots = pinned::Pilots::default();
             let stage_place = Arc::default();
@@ -542,6 +545,7 @@ impl Broker {
                 match outcome {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
+                        phases::note_end_of_run(pinned.finished.lock().iter().map(|(_, trace)| &trace.times));
                         let (tables, stats) = pinned.outcome();
                         let as_of = AsOf { now, catalog, tables, filtered_tables: Vec::new() };
                         return Ok(Answer { value, missing, stale, as_of, stats: Some(stats) });

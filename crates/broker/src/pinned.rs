@@ -246,7 +246,8 @@ impl Pinned {
             }
             None => rows,
         };
-        let trace = reader.trace.into_inner();
+        let mut trace = reader.trace.into_inner();
+        trace.times.note_end();
         span.set("baton.cache", || trace.reused.unwrap_or("nothing"));
         span.end(&rows);
         recording.finish(rows.as_ref().map(|_| &trace));

@@ -1,6 +1,6 @@
 //! How a scan was answered, for `stats` and `EXPLAIN`.
 
-use crate::strategy::Strategy;
+use crate::{phases::ScanTimes, strategy::Strategy};
 use baton_catalog::{ScanPlan, Table};
 use baton_types::{ChoiceId, Interval, Intervals, Level, NodeId, SummaryId};
 use baton_wire::RowsRead;
@@ -82,6 +82,7 @@ pub(crate) struct Trace {
     summaries: BTreeMap<(SummaryId, Option<Level>), u64>,
     read: RowsRead,
     nodes: Vec<NodeId>,
+    pub times: ScanTimes,
 }
 
 impl Trace {
@@ -96,6 +97,7 @@ impl Trace {
                 None => self.raw_files += 1,
             }
         }
+        self.times.note_asking();
     }
 
     pub fn read(&self) -> RowsRead {
@@ -137,6 +139,11 @@ impl Trace {
     }
 
     pub fn answered(&mut self, node: NodeId, read: RowsRead) {
+        self.times.note_reply(read.cpu_us);
+        self.add_node(node, read);
+    }
+
+    fn add_node(&mut self, node: NodeId, read: RowsRead) {
         self.add_read(read);
         if !self.nodes.contains(&node) {
             self.nodes.push(node);
@@ -151,6 +158,7 @@ impl Trace {
     /// Adds the trace of one step of a partitioned group-by.
     pub fn add_step(&mut self, step: &Self) {
         self.steps += 1;
+        self.times.add(&step.times);
         self.kept(step.run_bytes, step.spilled_bytes);
         self.second_tries += step.second_tries;
         self.received_bytes += step.received_bytes;
@@ -160,7 +168,7 @@ impl Trace {
         }
         for (position, &node) in step.nodes.iter().enumerate() {
             // `step.read` is the sum over all nodes, so it is added only once.
-            self.answered(node, if position == 0 { step.read } else { RowsRead::default() });
+            self.add_node(node, if position == 0 { step.read } else { RowsRead::default() });
         }
     }
 
@@ -177,7 +185,8 @@ impl Trace {
         self.is_corrected |= other.is_corrected;
         other.summaries.iter().for_each(|(summary, pieces)| *self.summaries.entry(*summary).or_default() += pieces);
         self.add_read(other.read);
-        other.nodes.iter().for_each(|node| self.answered(*node, RowsRead::default()));
+        other.nodes.iter().for_each(|node| self.add_node(*node, RowsRead::default()));
+        self.times.add(&other.times);
     }
 
     /// Adds the trace of one of the scan's periods.

@@ -5,8 +5,13 @@ use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
 use baton_wire::{CallError, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
-use metrics::counter;
-use std::sync::Arc;
+use metrics::{Histogram, counter, histogram};
+use std::sync::{Arc, LazyLock};
+use tokio::time::Instant;
+
+/// A request's time on this node, its CPU time, and by how much the first is more: it was queued, or waited for a disk.
+static PHASES: LazyLock<[Histogram; 3]> =
+    LazyLock::new(|| ["all", "cpu", "queued"].map(|phase| histogram!("baton_scan_phase_seconds", "phase" => phase)));
 
 /// The answer to one [`RunScan`]. For each piece, the caller must either add all its rows, or add none and decline it.
 pub struct ScanAnswer {
@@ -21,6 +26,7 @@ pub struct ScanAnswer {
     declined: Vec<(u32, String)>,
     partners: Vec<baton_types::shuffle::PartnerFilter>,
     _lookups: Vec<Arc<KeptLookup>>,
+    began: Instant,
 }
 
 impl ScanAnswer {
@@ -44,6 +50,7 @@ impl ScanAnswer {
             declined: Vec::new(),
             partners: request.partners.clone(),
             _lookups: exchange.lookups.of(&request.scan)?,
+            began: Instant::now(),
         })
     }
 
@@ -87,7 +94,9 @@ impl ScanAnswer {
 
     /// The encoded reply.
     pub async fn finish(self, exchange: &Arc<Exchange>) -> Result<Bytes, CallError> {
-        let Self { query, scan, asked, limits, partial, stats, mut declined, .. } = self;
+        let Self { query, scan, asked, limits, partial, stats, mut declined, began, .. } = self;
+        let (took, cpu) = (began.elapsed(), stats.cpu);
+        PHASES.iter().zip([took, cpu, took.saturating_sub(cpu)]).for_each(|(phase, time)| phase.record(time));
         let partial = partial.map_or_else(|| Partial::empty(&scan), |(partial, _)| partial);
         tracing::debug!(%query, pieces = asked, rows = stats.raw + stats.summarised, "scanned");
         declined.sort_by_key(|(position, _)| *position);

@@ -12,6 +12,7 @@ use crate::{
     pace::Spacing,
     pack::UnwrittenFile,
     partition::PartitionState,
+    phases::{Phase, Stopwatch},
     policy::Packing,
     read::{Checkpointer, ReadError, UnsavedCheckpoint},
     save::{SaveError, Saver},
@@ -202,12 +203,14 @@ impl PartitionLeader {
             unstored,
             charge: _until_saved,
         } = unsaved;
+        let mut stopwatch = Stopwatch::start();
         let rows = file.as_ref().map_or(0, |(file, _)| file.rows());
         let UnstoredRecords { rejected, samples, records, filtered, too_old } = unstored;
         let tick = self.ticker.join(state, file.as_ref().map(|(_, rows)| rows.clone()), follows_failure);
         let segments = self.saver.store_segments(state, WriteKind::Checkpoint, Packing::ThisTick, Vec::from_iter(file));
         let committed = group_offset::commit(&*self.source.log, state, offsets.end);
         let (committed, files, ids, rejects, records) = tokio::join!(biased; committed, segments, self.store_ids(state, ids), self.store_rejects(state, samples), self.store_rejects(state, records));
+        stopwatch.lap(Phase::Writing);
         if committed.is_some() {
             landmarks.get_or_insert_default().group_offset = committed;
         }
@@ -235,6 +238,7 @@ impl PartitionLeader {
         self.saver.save(state, WriteKind::Checkpoint, &offsets, files, tick, checkpoint).await?;
         counter!("baton_ingest_checkpoints_total").increment(1);
         counter!("baton_ingest_rows_total").increment(rows);
+        stopwatch.lap(Phase::Commit);
         counter!("baton_ingest_rejected_total").increment(rejected);
         counter!("baton_ingest_filtered_total").increment(filtered);
         counter!("baton_ingest_too_old_total").increment(too_old);

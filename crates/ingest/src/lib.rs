@@ -34,6 +34,7 @@ mod merge;
 mod pace;
 mod pack;
 mod partition;
+mod phases;
 mod policy;
 mod pressure;
 mod probe;

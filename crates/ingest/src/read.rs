@@ -14,6 +14,7 @@ use crate::{
     pace::{self, Pace, STEPS_PER_INTERVAL},
     pack::Packer,
     partition::PartitionState,
+    phases::Phase,
     policy,
     source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
@@ -168,6 +169,8 @@ impl Checkpointer {
             if is_paced {
                 sleep_until(self.next_step(STEPS_PER_INTERVAL)).await;
             }
+            let mut stopwatch = std::mem::take(&mut cursor.stopwatch);
+            stopwatch.lap(Phase::Reading);
             landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
             if spec.has_key() && keys_shown == KeysShown::default() && fetches.iter().any(|it| !it.valueless.is_empty())
             {
@@ -198,6 +201,7 @@ impl Checkpointer {
                 unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
                 let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
                 state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
+                stopwatch.lap(Phase::Encoding);
                 _ = made.send(unsaved).await;
             }
             pace = pace.after_checkpoint(is_paced, Instant::now());
@@ -365,6 +369,7 @@ impl Checkpointer {
                 Ok(Ok(more)) => {
                     charge.set(charge.bytes() + charged_bytes(&more, &state.held.borrow().spec));
                     if !more.offsets.is_empty() {
+                        cursor.stopwatch.note_fetch(&more, self.context.env.now());
                         fetches.push_back(more);
                     }
                     let mut status = state.status.lock();
@@ -508,10 +513,12 @@ impl Checkpointer {
         let (gate, clock) = gate.unzip();
         let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches), gate));
         let (file, digest, ids, left_bytes) = loop {
+            let asked = Instant::now();
             let memory = budgets.checkpoints.reserve(reserved_bytes).await;
             let thread = self.parsers.clone().acquire_owned().await;
             let (spec, log, schemas, budgets) = (spec.clone(), log.clone(), schemas.clone(), budgets.clone());
             let turn = self.context.env.compute(move || {
+                Phase::Queued.record(asked.elapsed());
                 let _until_the_turn_ends = (memory, thread);
                 let mut headroom = Headroom::new(&budgets, reserved_bytes);
                 if draft.parser.is_none() {

@@ -2,7 +2,7 @@
 //!
 //! A table's offsets are the log's, unless an operator has skipped to a log that started again. [`Tail`] converts them.
 
-use crate::partition::PartitionState;
+use crate::{partition::PartitionState, phases::Stopwatch};
 use baton_catalog::{LogPartition, Tail};
 use baton_decode::{Registry, RegistryError, Schemas, keys_that_name_schemas};
 use baton_log::{Fetched, Log, LogError, Place, Reader, Stream};
@@ -51,7 +51,15 @@ impl LogSource {
             Place::at(tail.read_at(from), tail.log)
         };
         let reader = self.log.reader(&stream, partition, Place { limit: limit.map(|it| tail.log_offset(it)), ..place });
-        Cursor { reader, shift: tail.shift_at(from), position: from, caught_up: None, end: from, limit }
+        Cursor {
+            reader,
+            shift: tail.shift_at(from),
+            position: from,
+            caught_up: None,
+            end: from,
+            limit,
+            stopwatch: Stopwatch::default(),
+        }
     }
 
     /// The schemas that the fetched records name, if the source has a registry.
@@ -82,6 +90,8 @@ pub struct Cursor {
     pub end: Offset,
     /// No fetch goes beyond this offset, and none may begin at it.
     limit: Option<Offset>,
+    /// For the checkpoint that is being gathered.
+    pub stopwatch: Stopwatch,
 }
 
 impl Cursor {

@@ -3,15 +3,17 @@
 use crate::settings::{LogFormat, Settings};
 use anyhow::Context;
 use baton_catalog::{Node, Role};
-use metrics_exporter_prometheus::PrometheusBuilder;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder};
 use opentelemetry::KeyValue;
 use opentelemetry_otlp::{SpanExporter, WithExportConfig};
 use opentelemetry_sdk::{Resource, trace::SdkTracerProvider};
 use std::{io::IsTerminal, time::Duration};
 use tracing_subscriber::EnvFilter;
 
-/// The upper bounds of every histogram's buckets, in seconds.
+/// The upper bounds of most histograms' buckets, in seconds.
 const BUCKET_SECONDS: [f64; 14] = [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 5.0, 15.0, 60.0];
+/// Those of phases are finer: these for each power of ten, from 10 µs up to 70 s.
+const PHASE_BUCKETS: [f64; 6] = [10.0, 15.0, 20.0, 30.0, 50.0, 70.0];
 
 pub fn start_logging(settings: &Settings) -> anyhow::Result<()> {
     let filter = EnvFilter::try_new(&settings.log_level).context("--log-level: write it like info or debug")?;
@@ -53,7 +55,9 @@ pub fn start_tracing(settings: &Settings, node: &Node) -> anyhow::Result<()> {
 
 /// Installs the metrics recorder, and returns a function that renders the metrics for Prometheus.
 pub fn start_metrics(node: &Node) -> anyhow::Result<impl Fn() -> String + Clone + Send + Sync + use<>> {
-    let recorder = PrometheusBuilder::new().set_buckets(&BUCKET_SECONDS)?.install_recorder()?;
+    let fine = Vec::from_iter((0..=6).rev().flat_map(|power| PHASE_BUCKETS.map(|bound| bound / 10f64.powi(power))));
+    let builder = PrometheusBuilder::new().set_buckets_for_metric(Matcher::Suffix("_phase_seconds".into()), &fine)?;
+    let recorder = builder.set_buckets(&BUCKET_SECONDS)?.install_recorder()?;
     let (name, role) = (node.name.clone(), node.role.to_string());
     metrics::gauge!("baton_node_info", "node" => name, "role" => role, "version" => env!("CARGO_PKG_VERSION")).set(1);
     metrics::counter!("baton_panics_total").increment(0);
