@@ -117,6 +117,8 @@ struct SavedArgs {
 
 /// Fails if an answer was wrong. Slow and failed queries are results, not failures.
 pub async fn run(Args { url, token_file, ledger: path, command }: Args) -> anyhow::Result<()> {
+    // `report` and `judge` run where there is no cluster, and so perhaps no token.
+    let token_file = token_file.filter(|_| !matches!(command, Command::Report(_) | Command::Judge { .. }));
     let token = token_file.map(std::fs::read_to_string).transpose().context("cannot read --token-file")?;
     let client = Client::new(url, token.or_else(|| std::env::var("BATON_TOKEN").ok()).as_deref().map(str::trim))?;
     match command {

@@ -171,7 +171,7 @@ pub async fn drive(client: &Client, ledger: &Ledger, args: &AskArgs, shard: Shar
         asker.step(qps, args.seconds).await?;
         let (qps, record) = (f64::from(qps) / shard.count as f64, asker.tally.lock().restart());
         let measured = Measured { qps, seconds: args.seconds, from, record };
-        let step = Step::new(&measured, &before, &monitor.usage());
+        let step = Step::new(&measured, shard.count, &before, &monitor.usage());
         println!("{step}");
         asker.sight_both().await;
         let (samples, sightings) = (asker.sampler.lock().take(), asker.sightings.lock());

@@ -10,8 +10,12 @@ use crate::{
 };
 use baton_types::{Interval, Millis};
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use rayon::prelude::*;
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 /// The most events that one thread takes at a time.
 const LONGEST_STRETCH: u64 = 1 << 23;
@@ -107,7 +111,7 @@ impl Totals<'_> {
     }
 
     fn of(self, source: &Source) -> Groups {
-        let Source { seed, market, buckets, numbers, .. } = source;
+        let Source { market, buckets, numbers, .. } = source;
         let cycle = market.cycle();
         let length = cycle.events().min(numbers.end);
         let edges = buckets.iter().map(|it| &it.1).chain([numbers]).flat_map(|it| [it.start, it.end]);
@@ -118,11 +122,7 @@ impl Totals<'_> {
         let is_needed = |stretch: &Range<u64>| times_in(numbers, stretch.start, cycle.events()) > 0;
         let stretches = Vec::from_iter(cuts.windows(2).map(|cuts| cuts[0]..cuts[1]).filter(is_needed));
 
-        // Where in a round the query's advertiser has its events, if finding those is the shorter way.
-        let own = self.query.tests.iter().find(|test| matches!(test, Test::Is(Field::Advertiser, _)));
-        let places: Option<Vec<u64>> = own.filter(|_| numbers.end > numbers.start + cycle.round).map(|test| {
-            (0..cycle.round).into_par_iter().filter(|place| test.passes(market.event(*seed, *place))).collect()
-        });
+        let places = self.own_places(source);
         let add = |mut groups: Groups, stretch: Range<u64>| {
             let mut once = Groups::default();
             let mut visit = |place: u64| self.visit(source, place, &mut once, &mut groups);
@@ -151,6 +151,14 @@ impl Totals<'_> {
             groups
         };
         stretches.into_par_iter().fold(Groups::default, add).reduce(Groups::default, |a, b| self.merge(a, b))
+    }
+
+    /// Where in a round the query's advertiser has its events, unless the source has too few for that to be worth knowing.
+    fn own_places(self, source: &Source) -> Option<Vec<u64>> {
+        let own = self.query.tests.iter().find(|test| matches!(test, Test::Is(Field::Advertiser, _)))?;
+        let is_long = source.numbers.end > source.market.cycle().round / 16;
+        let advertisers = is_long.then(|| advertisers_of_round(source.seed, source.market))?;
+        Some((0..).zip(&*advertisers).filter(|(_, rank)| own.holds_for(**rank)).map(|(place, _)| place).collect())
     }
 
     /// Adds the event at this place of the cycle to `once`. If it may be late or left out, it goes to `groups` instead,
@@ -213,6 +221,14 @@ impl Totals<'_> {
         }
         larger
     }
+}
+
+/// Each is worked out once, for all the answers that this process judges.
+fn advertisers_of_round(seed: u64, market: Market) -> Arc<[u32]> {
+    type Known = HashMap<(u64, Market), Arc<[u32]>>;
+    static KNOWN: LazyLock<Mutex<Known>> = LazyLock::new(Mutex::default);
+    let all = || (0..market.cycle().round).map(|place| market.event(seed, place).get(Field::Advertiser)).collect();
+    KNOWN.lock().entry((seed, market)).or_insert_with(all).clone()
 }
 
 /// How many of `numbers` are at this place of a cycle.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 pub const ADVERTISERS: u32 = 4_095;
 
 /// Which events a table gets, and who asks what of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum Mix {
     /// 14 columns with declared summaries, and five panels for each kind of dashboard
@@ -17,7 +17,7 @@ pub enum Mix {
     Production,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Market {
     pub advertisers: u32,
     #[serde(default)]
@@ -27,7 +27,7 @@ pub struct Market {
 
 /// Events repeat in all but their times and ids, so that the totals of any number of them take one pass over a cycle.
 /// Their advertisers repeat sooner, so that one advertiser's events can be found without looking at the others.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cycle {
     /// After so many events the advertisers repeat.
     pub round: u64,

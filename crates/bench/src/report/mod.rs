@@ -65,7 +65,7 @@ impl Measured {
 
     /// The results without what the cluster used.
     pub fn step(&self) -> Step {
-        Step::new(self, &Usage::default(), &Usage::default())
+        Step::new(self, 1, &Usage::default(), &Usage::default())
     }
 }
 
@@ -100,9 +100,15 @@ pub struct Step {
 }
 
 impl Step {
-    pub fn new(measured @ Measured { qps, seconds, from, record }: &Measured, before: &Usage, after: &Usage) -> Self {
+    /// `measured` is of one of so many `drivers`, which ask alike.
+    pub fn new(
+        measured @ Measured { qps, seconds, from, record }: &Measured,
+        drivers: usize,
+        before: &Usage,
+        after: &Usage,
+    ) -> Self {
         let latency_ms = record.summaries();
-        let queries = latency_ms.get(&Line::All).map_or(0, |all| all.count);
+        let queries = latency_ms.get(&Line::All).map_or(0, |all| all.count * drivers);
         let in_time = latency_ms.iter().all(|(line, summary)| summary.p99 <= line.limit_ms());
         let cluster_ms = (after.cluster_cpu_s() - before.cluster_cpu_s()) * 1e3;
         Self {
