@@ -71,5 +71,6 @@ STEPS = [
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),
     Step("bench", 2, ["kafka"], " && ".join(f"scripts/soak target/release/baton 10 {it}" for it in ("kafka", "small-portal", "small-production"))),
+    Step("fleet", 4, ["kafka"], "python3 -B -m testing.fleet.rehearse"),
     Step("tutorial", 2, ["build"], "scripts/check-tutorial"),
 ]

@@ -270,8 +270,8 @@ fn released_sums_of_doubles_keep_every_bit() {
         let mut partial = Partial::decode(&scan, fs::read(sample(release, "groups.partial")).unwrap().into()).unwrap();
         let theirs = totals(&partial);
         let bits: Vec<_> = theirs.iter().flat_map(|(_, sum, _)| sum.to_le_bytes()).collect();
-        // 0.4 added the rows up in another order than the releases before it.
-        let written = if release == "0.4" { 0xd470_2386_e306_213c } else { 0xf82a_de46_3653_f302 };
+        // From 0.4 on, the rows are added up in another order.
+        let written = if release >= "0.4" { 0xd470_2386_e306_213c } else { 0xf82a_de46_3653_f302 };
         assert_eq!((theirs.len(), xxhash_rust::xxh3::xxh3_64(&bits)), (72, written), "{release}");
         partial.merge(&scan, &ours);
         for ((theirs, ours), merged) in theirs.into_iter().zip(totals(&ours)).zip(totals(&partial)) {
