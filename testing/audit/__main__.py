@@ -32,6 +32,7 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in parti
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in partitions", "partial answers", "changes: rollback", "appends held to 15 s"]
+LIVE_SETTINGS = ["--live-shards=true", "--live-shard-rate=20", "--live-retention=30s"]
 COLD_EVIDENCE = ["cold files at the end", "servers: deep_range_requests_total", "servers: cached_range_bytes_total"]
 ESTIMATE_EVIDENCE = ["estimates from stored samples", "estimates with weights", "estimates by value", "estimates of a top-N",
                      "estimates by ESTIMATE()", "exact answers where an estimate was allowed"]
@@ -68,6 +69,7 @@ def parse_options():
     add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
     add("--long-queries", action="store_true", help="also ask asynchronous queries, and export rows")
     add("--estimates", action="store_true", help="also allow estimates, from tables that store samples")
+    add("--live-shards", action="store_true", help="have servers hold live shards, several for each table, and require that queries read them")
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it. With --drills: their names, with commas")
@@ -232,6 +234,7 @@ def needed_evidence(options):
         return schedule.EVIDENCE
     needed = EVIDENCE + LONG_EVIDENCE * (options.timings and options.seconds >= 600)
     needed += upgrade.EVIDENCE * bool(options.upgrade_from)
+    needed += ["brokers: live_reads_total"] * options.live_shards
     needed += ["appends held to 15 s in an outage"] * bool(options.outages and options.timings)
     needed += ["lost segments restored"] * bool(options.losses) + ["changes: definition"] * bool(options.redefine_gap)
     needed += ["bits flipped without a trace"] * bool(options.rot) + ["changes repeated after a lost reply"] * bool(options.repeats)
@@ -262,7 +265,7 @@ def main():
         settings = campaign.SETTINGS if options.hostile else SETTINGS + roll_up.SETTINGS * bool(options.roll_ups or options.retention or options.together)
         if options.drills:
             settings = schedule.SETTINGS
-        with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates) as cluster:
+        with Cluster(options, settings + ["--sample-rows=10000"] * options.estimates + LIVE_SETTINGS * options.live_shards) as cluster:
             if not cluster.network.private:
                 print("no network namespaces here, so no partitions")
             web.admin_token, run = cluster.admin_token, Run(cluster)

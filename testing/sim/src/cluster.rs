@@ -228,7 +228,11 @@ impl Cluster {
                 Ingester::start(env, config, transport, deep, self.log(&process), pool)
             }
             Role::Server => {
-                let config = Scenario::server(dice, node, coordinators);
+                let mut config = Scenario::server(dice, node, coordinators);
+                // With little memory, a holder has only the newest ticks.
+                if self.scenario.live_shards && !self.scenario.gentle && dice.chance(0.3) {
+                    config.live_bytes = dice.spread(20_000, 2_000_000);
+                }
                 tracing::debug!(?config);
                 Server::start(env, config, transport, deep, disk, pool)
             }

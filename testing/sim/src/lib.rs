@@ -10,6 +10,7 @@ mod cluster;
 mod deadly;
 mod faults;
 mod keyed;
+pub mod live_scripts;
 mod outages;
 pub mod pins;
 mod scenario;

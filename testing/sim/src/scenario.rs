@@ -106,6 +106,8 @@ pub struct Scenario {
     pub comparisons: bool,
     /// Servers hold live shards, whose number follows the rate of events.
     pub live_shards: bool,
+    /// For scripts whose windows must find their ticks. Otherwise each start draws its own.
+    pub live_retention: Option<Duration>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
     pub checkpoint_interval: Option<Duration>,
 }
@@ -223,6 +225,7 @@ impl Scenario {
             joins: false,
             comparisons: false,
             live_shards: false,
+            live_retention: None,
             checkpoint_interval: None,
         }
     }
@@ -338,7 +341,7 @@ impl Scenario {
         config.policy.summary_rows = dice.spread(30, 300);
         if self.live_shards {
             config.live_shards = true;
-            config.live.retention = dice.duration(4_000, 60_000);
+            config.live.retention = self.live_retention.unwrap_or_else(|| dice.duration(4_000, 60_000));
             config.live.rows_per_second = dice.one_of([1, 1, 20, 1_000]);
         }
         if self.samples {

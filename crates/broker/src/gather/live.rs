@@ -83,6 +83,7 @@ impl<'a> Reader<'a> {
         if plan.live.is_empty() {
             return self.read(plan, strategy).await.map(Some);
         }
+        metrics::counter!("baton_broker_live_reads_total").increment(1);
         tokio::select! {
             biased;
             read = self.read(plan, strategy) => match read {

@@ -55,7 +55,10 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.server(settings::Server::defaults());
                 // Each of these sizes a cache, and as much again for what scans are using.
                 let cached = config.read_through_bytes + config.open_file_bytes;
+                let coordinator = self.settings.coordinator.apply(settings::Coordinator::defaults(), 0);
+                let live = if coordinator.live_shards { config.live_bytes } else { 0 };
                 scans
+                    + live as usize
                     + self.operator_bytes()
                     + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
             }

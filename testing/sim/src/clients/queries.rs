@@ -405,6 +405,8 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("sample of 1 in 64 ", "answers that used a sample of summaries"),
             ("cache corrected:", "cached partials from which erased rows were subtracted"),
             ("corrected:", "answers from which erased rows were subtracted"),
+            ("live:", "answers that used live shards"),
+            ("live shards given up:", "answers whose live shards had no holder"),
             ("mirror:", "answers that used a mirror"),
             ("sieve:", "answers that used a sieve"),
         ] {
@@ -412,6 +414,9 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
         }
         if ["family:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
             world.count("answers that took both cells and a deletion");
+        }
+        if ["live:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
+            world.count("answers that took both live rows and a deletion");
         }
         if is_restricted {
             // The time of such a refresh would show the tenant that others have panels open.

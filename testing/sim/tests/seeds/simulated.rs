@@ -3,7 +3,7 @@ mod pins;
 use baton_sim::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
     FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, LIVE_SEEDS,
-    QUORUM_SEEDS, REROUTING_SEEDS, run, run_all, scripts, tick_scripts,
+    QUORUM_SEEDS, REROUTING_SEEDS, live_scripts, run, run_all, scripts, tick_scripts,
 };
 use std::{collections::BTreeMap, ops::Range};
 
@@ -256,7 +256,7 @@ fn a_seed_gives_the_same_run_every_time() {
         for first in ranges
             .into_iter()
             .flat_map(|first| [first, first + FIRST_OUTAGE_SEED, first + FIRST_BUSY_SEED, first + FIRST_DEDUPE_SEED])
-            .chain([DASHBOARD_SEEDS.start])
+            .chain([DASHBOARD_SEEDS.start, LIVE_SEEDS.start + DASHBOARD_SEEDS.start])
         {
             threads.spawn(move || {
                 for seed in first..first + 12 {
@@ -332,4 +332,34 @@ fn the_promises_hold_while_ticks_are_sliced() {
     for first in [0, FIRST_SHAPED_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED].map(|it| it + LIVE_SEEDS.start) {
         assert_promises_hold(first..first + 60, &must_happen, 5);
     }
+}
+
+#[test]
+fn the_promises_hold_when_refreshes_read_live_shards() {
+    let must_happen = [
+        "answers that used live shards",
+        "answers whose live shards had no holder",
+        "answers that took both live rows and a deletion",
+        "answers whose start was read ahead",
+    ];
+    let ranges =
+        [0, FIRST_TENANT_SEED.next_multiple_of(10_000), FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED + FIRST_DEDUPE_SEED];
+    let firsts = [DASHBOARD_SEEDS.start, COMPARISON_SEEDS.start, FIRST_WIDE_SEED].map(|it| it + LIVE_SEEDS.start);
+    let seeds = ranges.into_iter().flat_map(|range| firsts.into_iter().flat_map(move |it| range + it..range + it + 12));
+    assert_promises_hold(seeds, &must_happen, 3);
+}
+
+#[test]
+fn a_refresh_from_live_shards_asks_one_node() {
+    SCRIPT_SEEDS.for_each(live_scripts::a_refresh_asks_one_node);
+}
+
+#[test]
+fn with_live_shards_a_broker_receives_no_stream() {
+    SCRIPT_SEEDS.for_each(live_scripts::a_broker_receives_no_stream);
+}
+
+#[test]
+fn refreshes_outlast_the_holders_of_live_shards() {
+    SCRIPT_SEEDS.for_each(live_scripts::holders_fail);
 }

@@ -1,0 +1,195 @@
+//! Counts the requests and bytes of refreshes from live shards, and takes their holders away one by one and together. Each
+//! script panics if Baton fails. See journal/live-shards.md.
+
+use crate::{
+    clients::{
+        admin,
+        events::{KEYS, Row},
+        queries::{Shape, ask},
+    },
+    cluster::{Cluster, Machine},
+    run_script,
+    scenario::{Scenario, WIDE_PARTITIONS},
+    world::{Sent, ms},
+};
+use baton_broker::QueryOptions;
+use baton_catalog::{Op, Role, TableOp};
+use baton_types::{
+    Interval, Millis, Offset, Partition, QueryId, TableSpec, Value,
+    time::{DAY, HOUR, MINUTE},
+};
+use baton_wire::{Piece, Request};
+use parking_lot::Mutex;
+use std::{collections::BTreeSet, sync::Arc};
+use tokio::time::sleep;
+
+/// One tenant's panel, and one of all tenants.
+const OF_TENANT: Shape = Shape::Series(DAY);
+const OF_ALL: Shape = Shape::ByKey;
+
+/// The table is so busy that, without live shards, brokers would mirror it and panels would form families.
+fn busy(drawn: Scenario) -> Scenario {
+    let scenario =
+        Scenario { gentle: true, kafka: true, coordinators: 1, servers: 4, ingesters: 3, chunk: MINUTE, ..drawn };
+    let scenario = Scenario { live_shards: true, live_retention: Some(ms(60_000)), ..scenario };
+    Scenario { partitions: WIDE_PARTITIONS, busy: true, dashboards: true, ..scenario }
+}
+
+/// A stream, and the windows over it.
+struct Watched {
+    cluster: Arc<Cluster>,
+    sent: Arc<Mutex<Vec<(Partition, Offset, Row)>>>,
+    from: Millis,
+}
+
+impl Watched {
+    /// Sends so many events each tenth of a second, of which a share is `late` by up to an hour. Returns once the shards have
+    /// settled, and both brokers have the windows.
+    async fn start(cluster: Arc<Cluster>, events: u32, late: f64) -> Self {
+        cluster.start();
+        admin::create_table(&cluster).await;
+        let spec = TableSpec { tenant: Some("key".into()), retention: None, ..TableSpec::clone(&cluster.table().spec) };
+        cluster.propose(Op::Table(cluster.table().id, TableOp::Update(spec.into()))).await.expect("nothing fails");
+        let watched = Self { from: cluster.world.now() - HOUR, cluster: cluster.clone(), sent: Arc::default() };
+        let sent = watched.sent.clone();
+        watched.cluster.world.start(async move {
+            let (world, dice) = (&cluster.world, &cluster.world.dice);
+            for number in 0.. {
+                let delay = if dice.chance(late) { dice.below(HOUR as u64) as Millis } else { 0 };
+                let row = Row { key: i64::from(number) % KEYS as i64, ..cluster.row(world.now() - delay, 0) };
+                let partition = Partition(dice.below(WIDE_PARTITIONS.into()) as u32);
+                sent.lock().push((partition, cluster.kafka.append(partition, row.json(), 0).0, row));
+                if number % events == 0 {
+                    sleep(ms(100)).await;
+                }
+            }
+        });
+        sleep(ms(30_000)).await;
+        for shape in [OF_TENANT, OF_ALL].repeat(15) {
+            watched.refresh(shape).await;
+        }
+        watched
+    }
+
+    /// Waits a moment, refreshes a window and checks its answer. Returns its id and how it was read.
+    async fn refresh(&self, shape: Shape) -> (QueryId, Vec<String>) {
+        let world = &self.cluster.world;
+        sleep(ms(350)).await;
+        let options = QueryOptions { timeout: ms(2_000), ..QueryOptions::new(QueryId(world.dice.word())) };
+        let window = Interval::new(self.from, world.now());
+        ask(self.cluster.clone(), shape, None, window, options).await;
+        let asked = self.cluster.history.lock().queries.pop().expect("a broker runs");
+        let (answer, sent) = (asked.outcome.expect("the query is answered"), self.sent.lock());
+        let saved = sent.iter().filter(|(partition, offset, _)| *offset < answer.offsets[partition.0 as usize]);
+        assert_eq!(answer.lines, shape.expected(saved.map(|it| it.2).filter(|row| window.contains(row.time))));
+        (options.id, answer.explained)
+    }
+
+    /// Refreshes a window so many times. Returns each refresh's requests for rows, and fails if anything else asks for some.
+    async fn requests(&self, shape: Shape, refreshes: usize) -> Vec<Vec<Sent>> {
+        let mut ids = Vec::new();
+        let refreshing = async {
+            for _ in 0..refreshes {
+                ids.push(self.refresh(shape).await.0);
+            }
+        };
+        let mut requests: Vec<_> = (0..refreshes).map(|_| Vec::new()).collect();
+        for sent in self.cluster.wiretap.record(refreshing).await {
+            match &sent.request {
+                Request::CopyTail(_) | Request::CopyUnsaved(_) => panic!("a broker copies the stream"),
+                Request::RunScan(scan) => match ids.iter().position(|id| *id == scan.query) {
+                    Some(position) => requests[position].push(sent),
+                    None => assert!(!scan.priority.is_protected(), "a window is refreshed in the background"),
+                },
+                _ => {}
+            }
+        }
+        requests
+    }
+
+    /// The holders of the shard that has the tenant's rows.
+    fn holders(&self) -> Vec<&Machine> {
+        let (catalog, table) = (self.cluster.ledger.catalog(), self.cluster.table());
+        let live = table.live().expect("the table has live shards");
+        let shard = live.sharding.shard_of(&Value::String("1".into())).expect("tenants are strings");
+        let holds =
+            |it: &&Machine| live.holders[shard.0 as usize].iter().any(|h| catalog.nodes[&h.node].name == it.name);
+        self.cluster.machines.iter().filter(holds).collect()
+    }
+
+    /// Whether some of so many refreshes of the tenant's panel have read tails.
+    async fn reads_tails(&self, refreshes: usize) -> bool {
+        self.requests(OF_TENANT, refreshes).await.iter().flatten().any(|sent| !is_live(sent))
+    }
+}
+
+fn is_live(sent: &Sent) -> bool {
+    matches!(&sent.request, Request::RunScan(scan) if scan.pieces.iter().all(|it| matches!(it, Piece::Live(_))))
+}
+
+/// A tenant's refresh makes at most one request, for one shard, and any other at most one for each holder. That holds with
+/// late events in all parts of the window, and under a row filter.
+pub fn a_refresh_asks_one_node(seed: u64) {
+    let adjust = |drawn| Scenario { has_tenants: seed.is_multiple_of(2), ..busy(drawn) };
+    run_script(seed, adjust, |cluster| async move {
+        let watched = Watched::start(cluster, 5, 0.2).await;
+        let of_tenant = watched.requests(OF_TENANT, 40).await;
+        assert!(of_tenant.iter().all(|requests| requests.len() <= 1 && requests.iter().all(is_live)));
+        assert!(of_tenant.iter().flatten().count() >= 10, "too few refreshes have had new rows");
+        let shard = |piece: &Piece| if let Piece::Live(piece) = piece { Some(piece.shard) } else { None };
+        let pieces = of_tenant.iter().flatten().flat_map(|sent| match &sent.request {
+            Request::RunScan(scan) => &scan.pieces[..],
+            _ => &[],
+        });
+        assert_eq!(pieces.map(shard).collect::<BTreeSet<_>>().len(), 1);
+        for requests in watched.requests(OF_ALL, 40).await {
+            let nodes: BTreeSet<_> = requests.iter().map(|sent| &sent.to).collect();
+            assert!(nodes.len() == requests.len() && requests.iter().all(is_live));
+        }
+    });
+}
+
+/// The bytes of a refresh's request and reply do not grow with the stream, and no other rows reach a broker.
+pub fn a_broker_receives_no_stream(seed: u64) {
+    let bytes_at = |events| {
+        run_script(seed, busy, |cluster| async move {
+            let requests = Watched::start(cluster, events, 0.0).await.requests(OF_TENANT, 30).await;
+            requests.iter().flatten().map(|sent| sent.bytes + sent.reply_bytes).max().expect("some ask a node")
+        })
+    };
+    let (thin, thick) = (bytes_at(2), bytes_at(20));
+    assert!(thick * 10 <= thin * 11, "{thin} bytes have become {thick}");
+}
+
+/// Every answer is right and in time. While one holder is left, no ingester is asked.
+pub fn holders_fail(seed: u64) {
+    run_script(seed, busy, |cluster| async move {
+        let watched = Watched::start(cluster.clone(), 5, 0.05).await;
+        let ([first, second], world) =
+            (<[_; 2]>::try_from(watched.holders()).ok().expect("there are two"), &cluster.world);
+        for holder in [first, second] {
+            holder.process().pause(ms(800));
+            assert!(!watched.reads_tails(15).await, "{} was paused", holder.name);
+        }
+
+        // Neither gets a push. Once the way is open again, they fetch what they have missed.
+        let ingesters = || cluster.with_role(Role::Ingester).map(|it| it.name);
+        world.cuts.lock().extend(ingesters().flat_map(|it| [(it, first.name), (it, second.name)]));
+        assert!(watched.reads_tails(6).await, "a holder has answered for slices that it never got");
+        let is_fetch = |sent: &Sent| matches!(sent.request, Request::FetchSlice(_)) && sent.reply_bytes > 100;
+        let mending = async {
+            sleep(ms(1_200)).await;
+            world.cuts.lock().clear();
+            sleep(ms(3_000)).await;
+        };
+        assert!(cluster.wiretap.record(mending).await.iter().any(is_fetch));
+
+        let faults: [&(dyn Fn(&Machine) + Sync); 2] = [&|it| it.process().pause(ms(3_000)), &|it| it.process().kill()];
+        for fault in faults {
+            watched.holders().into_iter().for_each(fault);
+            watched.requests(OF_ALL, 3).await;
+            watched.requests(OF_TENANT, 60).await;
+            assert!(!watched.reads_tails(10).await, "the holders are not used again");
+        }
+    });
+}
