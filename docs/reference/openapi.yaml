@@ -332,15 +332,7 @@ paths:
                       name: *string
                       etag: *string
                       marker: {type: boolean, description: It has no rows. Loads that agree on its etag may share it}
-                      first_row: &row_mark {type: object, description: Hashes that `baton load` computes, properties: {shaping: *integer, columns: *integer, row: *integer, record: *integer, recipe: *integer, read_fields: *integer, groups: {type: array, items: *integer}, telling_groups: *integer, spelling: {type: array, items: *integer}, last_row: *integer, all_rows: *integer}}
-                folder: &folder
-                  type: object
-                  required: [name, whole_loads, allows_repeats]
-                  properties:
-                    name: {type: integer, description: A hash of the folders that were listed}
-                    whole_loads: {type: array, items: *integer, description: The versions of the loads whose objects are all still there}
-                    allows_repeats: {type: boolean}
-                    has_several_new: {type: boolean, description: The load reads more than one object}
+                places: {type: integer, description: "Only at format 10: the first of the `places` of the load's folders"}
       responses:
         "200":
           description: Their states in the same order
@@ -350,24 +342,28 @@ paths:
                 type: object
                 properties:
                   objects: {type: array, items: {enum: [new, loaded, changed]}}
-                  gone:
-                    type: object
-                    description: If no object was named, the first rows of the caller's objects that may have left the folder
-                    properties:
-                      marks: {type: array, items: *row_mark}
-                      last_snapshot: {type: [object, "null"], description: "With a key, the mark of the one object whose load was the table's last change"}
-                      recipes:
-                        type: array
-                        description: What the table read when they were loaded, and a hash of how it filled each column
-                        items: {type: object, properties: {fields: {type: array, items: {type: array, items: *string}}, columns: {type: array, items: *integer}}}
-                  loads:
-                    type: array
-                    description: For each load that has some of them, how many of them it has, and how many objects in all
-                    items: {type: object, properties: {version: *integer, asked: *integer, objects: *integer}}
         default: *error
   /v1/tables/{table}/loads/{load}/objects:
     parameters: *load
     post: {summary: Adds to the objects that a load reads, requestBody: *objects, responses: *committed}
+  /v1/tables/{table}/loads/{load}/folders:
+    parameters: *load
+    post:
+      summary: Checks the folders that a load reads from. An append gets a 409 if they have lost loaded objects
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [folders, objects]
+              properties:
+                folders: {type: array, items: *string, description: "Their addresses, each with a last slash"}
+                objects: {type: array, items: *integer, description: "For every object under them, the first 8 bytes of its address's SHA-256, big-endian"}
+                places: {type: array, items: *integer, description: The hashes by which format 10 knew these folders}
+                accepts_gone: {type: boolean, description: "The objects that have gone hold up neither this load nor, once it has finished, a later one"}
+      responses:
+        "200": {description: The load may go on, content: {application/json: {schema: {type: object}}}}
+        default: *error
   /v1/tables/{table}/loads/{load}/run:
     parameters: *load
     post:
@@ -381,7 +377,6 @@ paths:
               properties:
                 command: {type: string, description: The client's own name for the load}
                 holds_rows: {type: boolean}
-                folder: *folder
                 access:
                   type: object
                   properties:

@@ -9,17 +9,15 @@ use crate::{
     commit::{Step, require},
 };
 use baton_types::{
-    GoneMarks, Interval, Intervals, LoadId, Recipe, RowMark, Version, format::Since0_4_1, shaping::Decoding,
+    Interval, Intervals, LoadId, RowMark, Version,
+    format::{Since0_4_1, Since0_5},
+    shaping::Decoding,
 };
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use std::{
-    cmp::Ordering,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
-/// About the memory that one object takes, without its mark.
+/// About the memory that one object takes, without its folders.
 const OBJECT_BYTES: usize = 64;
 /// The same for a load, without its objects.
 const LOAD_BYTES: usize = 256;
@@ -32,16 +30,22 @@ const MAX_SPANS: usize = 64;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ObjectName(pub [u8; 16]);
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ObjectTag {
     /// A hash of the object's ETag.
     pub etag: [u8; 8],
     /// A marker has no rows, so several loads may have it, as long as they agree on its ETag. An Iceberg table has one
     /// that changes when its files are rewritten.
     pub is_marker: bool,
-    /// With a hash of the folder that it was loaded from.
+    /// Format 10's hash of the folders that its load listed. The mark beside it is not used.
     #[serde(with = "Since0_4_1")]
     pub first_row: Option<([u8; 4], RowMark)>,
+    /// Hashes of the addresses of the folders that it lies in, from its bucket down.
+    #[serde(with = "Since0_5")]
+    pub folders: Box<[[u8; 8]]>,
+    /// The load does not read it. It has left its folder, and the load's user has said that this does no harm.
+    #[serde(with = "Since0_5")]
+    pub has_gone: bool,
 }
 
 impl ObjectTag {
@@ -64,6 +68,9 @@ pub(crate) struct LoadedObjects {
     /// The interval in which it has replaced the rows of its objects' earlier versions.
     #[serde(with = "Since0_4_1")]
     replaced: Option<Interval>,
+    /// The objects of earlier loads that [have gone](ObjectTag::has_gone), and hold up no later load.
+    #[serde(with = "Since0_5")]
+    gone: Arc<Vec<ObjectName>>,
 }
 
 /// How an object compares with the latest of its name in the loads that are in force.
@@ -83,13 +90,14 @@ struct Finding<'a> {
 }
 
 impl LoadedObjects {
-    fn tag_of(&self, name: &ObjectName) -> Option<ObjectTag> {
-        Some(self.objects[self.objects.binary_search_by_key(name, |it| it.0).ok()?].1)
+    fn tag_of(&self, name: &ObjectName) -> Option<&ObjectTag> {
+        Some(&self.objects[self.objects.binary_search_by_key(name, |it| it.0).ok()?].1)
     }
 
-    fn shared_with(&self, asked: &ObjectTags) -> Vec<(ObjectName, ObjectTag)> {
+    fn shared_with(&self, asked: &ObjectTags) -> Vec<(ObjectName, &ObjectTag)> {
         if self.objects.len() < asked.0.len() {
-            return self.objects.iter().filter(|(name, _)| asked.0.contains_key(name)).copied().collect();
+            let shared = self.objects.iter().filter(|(name, _)| asked.0.contains_key(name));
+            return shared.map(|(name, tag)| (*name, tag)).collect();
         }
         asked.0.keys().filter_map(|name| Some((*name, self.tag_of(name)?))).collect()
     }
@@ -113,54 +121,19 @@ impl Table {
         Tombstone::time_left(&load.time, load.version, self.tombstones.iter().filter(|it| self.frees_objects(it)))
     }
 
-    /// For each load that has some of the objects: its version, how many of them it has, and how many in all.
-    pub fn loads_among(&self, asked: &ObjectTags) -> impl Iterator<Item = (Version, usize, usize)> {
-        let loads = self.loaded_objects.iter().map(|it| (it.version, it.shared_with(asked).len(), it.objects.len()));
-        loads.filter(|(_, shared, _)| *shared > 0)
-    }
-
-    /// The first row of each of a folder's objects in the chosen loads that are in force, the latest first.
-    pub fn first_rows(&self, folder: [u8; 4], is_chosen: impl Fn(Version) -> bool) -> impl Iterator<Item = RowMark> {
-        let loads = self
-            .loaded_objects
-            .iter()
-            .rev()
-            .filter(move |it| is_chosen(it.version) && !self.time_in_force(it).is_empty());
-        let rows = loads.flat_map(|load| load.objects.iter().filter_map(|(_, tag)| tag.first_row));
-        rows.filter(move |it| it.0 == folder).map(|it| it.1)
-    }
-
-    /// See [`GoneMarks::last_snapshot`].
-    fn last_snapshot(&self, folder: [u8; 4]) -> Option<RowMark> {
-        let load = self
-            .loaded_objects
-            .back()
-            .filter(|it| self.history().is_some_and(|history| history.changed_at <= it.version))?;
-        let [(_, tag)] = load.objects[..] else { return None };
-        tag.first_row.filter(|it| it.0 == folder).map(|it| it.1)
-    }
-
-    pub fn gone_marks(&self, folder: [u8; 4], marks: Vec<RowMark>) -> GoneMarks {
-        let ids = BTreeSet::from_iter(marks.iter().map(|it| it.recipe));
-        GoneMarks {
-            marks,
-            recipes: ids.iter().filter_map(|id| self.recipes.get(id)).cloned().collect(),
-            last_snapshot: self.last_snapshot(folder),
+    /// The objects that `is_missing` picks among those of the loads in force, each with the time of its load. Left out are those
+    /// whose going a later load has accepted, and those whose rows have expired, which no load could bring back.
+    pub fn gone_objects(&self, is_missing: impl Fn(&ObjectName, &ObjectTag) -> bool) -> BTreeMap<ObjectName, Interval> {
+        let mut gone = BTreeMap::new();
+        for load in &self.loaded_objects {
+            load.gone.iter().for_each(|name| _ = gone.remove(name));
+            let missing = Vec::from_iter(load.objects.iter().filter(|(name, tag)| is_missing(name, tag)));
+            let time = if missing.is_empty() { continue } else { self.time_in_force(load) };
+            if time.overlaps(if self.spec.has_key() { Interval::ALL } else { self.kept() }) {
+                gone.extend(missing.into_iter().map(|(name, _)| (*name, time.hull())));
+            }
         }
-    }
-
-    /// Keeps the recipes by which a load may mark its objects now, and forgets those that no mark can name.
-    fn keep_recipes(&mut self) {
-        let present = [Recipe::of(&self.spec), Recipe::of(&self.spec.for_own_rows())].map(|it| (it.id(), Arc::new(it)));
-        if present.iter().all(|(id, _)| self.recipes.contains_key(id)) {
-            return;
-        }
-        if self.loads.values().all(|it| it.objects.0.is_empty()) {
-            let tags = self.loaded_objects.iter().flat_map(|it| it.objects.iter());
-            let named = BTreeSet::from_iter(tags.filter_map(|(_, tag)| Some(tag.first_row?.1.recipe)));
-            self.recipes.retain(|id, _| named.contains(id));
-        }
-        self.recipes.extend(present);
+        gone
     }
 
     /// Those of the objects whose names are in a load that is in force, in time that no later version of them has replaced.
@@ -179,7 +152,7 @@ impl Table {
                 *last_load = load;
                 *time = time.subtract(&replaced).union(&own).coarsen(MAX_SPANS);
                 if !own.is_empty() {
-                    *verdict = if asked.0[&name].is_same_version(&tag) { Loaded::Same } else { Loaded::Changed };
+                    *verdict = if asked.0[&name].is_same_version(tag) { Loaded::Same } else { Loaded::Changed };
                 }
             }
         }
@@ -201,7 +174,10 @@ impl Table {
 
     /// Refuses to finish a load that would append objects which another load has brought since this one began.
     pub(crate) fn require_new_objects(&self, load: &Load) -> Result<(), Refusal> {
-        let is_shared = |(name, loaded)| loaded == Loaded::Same && load.objects.0[&name].is_marker;
+        let is_shared = |(name, loaded)| {
+            let tag: &ObjectTag = &load.objects.0[&name];
+            tag.has_gone || loaded == Loaded::Same && tag.is_marker
+        };
         require!(
             load.replace.is_some() || self.loaded_among(&load.objects).into_iter().all(is_shared),
             Stale,
@@ -222,7 +198,7 @@ impl Table {
                 .iter()
                 .filter(move |it| it.version.cmp(&replacement) == order && !time_of(it).is_empty())
         };
-        let later = loads(Ordering::Greater).flat_map(|load| load.objects.iter().copied());
+        let later = loads(Ordering::Greater).flat_map(|load| load.objects.iter().cloned());
         let later = ObjectTags(later.filter(|(_, tag)| !tag.is_marker).collect());
         require!(
             loads(Ordering::Less).all(|load| load.shared_with(&later).is_empty()),
@@ -232,11 +208,11 @@ impl Table {
         );
         // A later load was checked against the replacement's markers, and would go on vouching for the rows that come back.
         let later = self.loaded_objects.iter().filter(|it| it.version > replacement).flat_map(|it| it.objects.iter());
-        let markers = ObjectTags(later.filter(|(_, tag)| tag.is_marker).copied().collect());
+        let markers = ObjectTags(later.filter(|(_, tag)| tag.is_marker).cloned().collect());
         require!(
             loads(Ordering::Less)
                 .flat_map(|load| load.shared_with(&markers))
-                .all(|(name, tag)| markers.0[&name].is_same_version(&tag)),
+                .all(|(name, tag)| markers.0[&name].is_same_version(tag)),
             Stale,
             "appends to an Iceberg table have been loaded on top of it, and do not fit the rows that it replaced; load the \
              snapshot that you want with --replace"
@@ -248,9 +224,6 @@ impl Table {
         if self.object_bytes() > FORGET_EXPIRED_BYTES {
             let kept = self.kept();
             self.loaded_objects.retain(|load| load.time.overlaps(kept));
-        }
-        if !self.forgets_as_0_4_0() {
-            self.keep_recipes();
         }
         let load = self.open_load(id)?;
         load.at = step.at;
@@ -267,9 +240,10 @@ impl Table {
             time = interval.into();
         }
         if !load.objects.0.is_empty() && !time.is_empty() {
-            let objects = Arc::new(load.objects.0.clone().into_iter().collect());
+            let (gone, objects): (Vec<_>, Vec<_>) = load.objects.0.clone().into_iter().partition(|it| it.1.has_gone);
+            let (gone, objects) = (Arc::new(gone.into_iter().map(|it| it.0).collect()), Arc::new(objects));
             let replaced = load.replace.filter(|it| *it != Interval::ALL && !self.forgets_as_0_4_0());
-            self.loaded_objects.push_back(LoadedObjects { version, time, objects, replaced });
+            self.loaded_objects.push_back(LoadedObjects { version, time, objects, replaced, gone });
         }
     }
 
@@ -296,9 +270,21 @@ impl Table {
         }
     }
 
+    /// Drops the hashes of rows that 0.4.1 kept, since they could confirm a guess at an erased value.
+    pub(crate) fn forget_row_marks(&mut self) {
+        self.recipes.clear();
+        for load in self.loaded_objects.iter_mut() {
+            let marks = Arc::make_mut(&mut load.objects).iter_mut().filter_map(|it| it.1.first_row.as_mut());
+            marks.for_each(|it| it.1 = RowMark::default());
+        }
+    }
+
     /// About the memory of the objects of its finished and its open loads.
     pub(crate) fn object_bytes(&self) -> usize {
-        let finished = self.loaded_objects.iter().map(|load| LOAD_BYTES + OBJECT_BYTES * load.objects.len());
+        let finished = self
+            .loaded_objects
+            .iter()
+            .map(|load| LOAD_BYTES + OBJECT_BYTES * load.objects.len() + size_of_val(&load.gone[..]));
         finished.chain(self.loads.values().map(|load| OBJECT_BYTES * load.objects.0.len())).sum()
     }
 }

@@ -108,6 +108,9 @@ impl Table {
         if self.spec.decoding < Decoding::V0_4_1 && step.format >= Format::V0_4_1 {
             self.late_summers_from = step.version;
         }
+        if step.format >= Format::V0_5 {
+            self.forget_row_marks();
+        }
         let conventions = with_decoding(self.spec.clone(), step.format).conventions_after(Some(&self.spec));
         self.read_on_by(&conventions, step);
     }

@@ -8,16 +8,14 @@ use baton_import::load::{
     gather::{self, Gatherer, LoadContext},
     part::PartWork,
     plan::LoadPlan,
-    repeats::GoneRows,
 };
 use baton_segment::Segment;
 use baton_storage::{ForeignBuckets, S3Access};
-use baton_types::{Format, MarkedObject, MetEnds, format, panics, sample::DrawGenerator};
+use baton_types::{format, panics, sample::DrawGenerator};
 use baton_wire::RunLoadPart;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeMap,
     io::{self, Read, Write},
     process::ExitCode,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -43,8 +41,6 @@ pub enum WorkerReport {
     Segment(Bytes),
     Done {
         filtered: u64,
-        marked: Vec<MarkedObject>,
-        met_ends: BTreeMap<String, MetEnds>,
         other_cases: baton_types::shaping::OtherCases,
     },
     Failed {
@@ -87,6 +83,10 @@ fn serve() -> anyhow::Result<()> {
 /// Reports the part's segments, and returns the last report.
 fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) -> anyhow::Result<WorkerReport> {
     let RunLoadPart { load, part, spec, format, file_bytes, one_in, work, gone, .. } = request;
+    anyhow::ensure!(
+        gone.marks.is_empty(),
+        "the folder has lost loaded objects; load with --replace or --allow-repeats"
+    );
     let work: PartWork =
         serde_json::from_str(&work).context("the servers do not understand this release's loads; add --on-client")?;
     let written = AtomicU64::new(0);
@@ -97,7 +97,6 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
         report(&WorkerReport::Segment(drawn.bytes().clone()))
     };
     let context = LoadContext {
-        gone: (format >= Format::V0_4_1).then(|| GoneRows::new(&spec, &gone)),
         plan: LoadPlan::of_one_worker(&spec, sorting_bytes),
         spec,
         cluster_format: format,
@@ -113,8 +112,7 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
     gatherer.begin_run(part as usize);
     work.run(buckets, runtime.handle(), &mut gatherer, |bytes| report(&WorkerReport::Read(bytes)))?;
     let other_cases = context.other_cases.lock().expect("no holder panics").clone();
-    let (marked, met_ends) = (gatherer.watch.marked, context.gone.as_ref().map(GoneRows::met_ends).unwrap_or_default());
-    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), marked, met_ends, other_cases })
+    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), other_cases })
 }
 
 /// Fails once the server has gone, which ends the worker.

@@ -27,7 +27,7 @@ pub use store::{
     bucket::{BucketStore, Provider},
     deferred::DeferredStore,
     dir::DirStore,
-    foreign::{ForeignBuckets, ForeignObject, ObjectVersion, REQUESTS_AT_ONCE},
+    foreign::{ForeignBuckets, ForeignObject, ListedFolder, ObjectVersion, REQUESTS_AT_ONCE},
     lent::{S3Access, S3Keys, S3Lender},
     memory::MemoryStore,
     probe::require_atomic_create,

@@ -49,7 +49,7 @@ pub use ids::{
 };
 pub use key_format::{KeyFindings, KeyFormat, KeyFormats, KeyReading, KeyReadings, KeysShown, Tombstones};
 pub use layout::{Choices, Layout, TuningMode};
-pub use row_mark::{COLUMN_GROUPS, GoneMarks, HAS_GONE_ROWS, MarkedObject, MetEnds, Recipe, RowMark};
+pub use row_mark::{GoneMarks, MarkedObject, MetEnds, Recipe, RowMark};
 pub use segment_meta::{
     Content, FileLayout, FileLimits, FileRef, HiddenRows, KeyRange, PackSlot, Reject, SegmentMeta, SummarySection,
 };

@@ -35,7 +35,7 @@ pub struct RunLoadPart {
     /// What to read, as the client wrote it. Only a worker process looks inside.
     pub work: Arc<str>,
     pub access: LentSecret,
-    /// The part fails if it has one of these rows.
+    /// Only a broker of 0.4.1 sends any. The part then fails, since no rows are compared.
     #[serde(with = "Since0_4_1")]
     pub gone: GoneMarks,
 }
@@ -45,9 +45,9 @@ pub struct LoadPartDone {
     pub files: Vec<SegmentMeta>,
     /// The number of records that gave no row.
     pub filtered: u64,
+    /// This and `met_ends` are always empty.
     #[serde(with = "Since0_4_1")]
     pub marked: Vec<MarkedObject>,
-    /// By the names of objects that other parts may read too.
     #[serde(with = "Since0_4_1")]
     pub met_ends: BTreeMap<String, MetEnds>,
     #[serde(with = "Since0_4_1")]

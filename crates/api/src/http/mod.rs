@@ -34,7 +34,7 @@ pub use cluster::gauges;
 pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
-pub use loaded_objects::Folder;
+pub use loaded_objects::{ListedFolders, listed_name};
 pub use message::interval;
 pub(crate) use message::{UploadShare, UploadShares};
 pub(crate) use restored::was_just_restored;
@@ -139,6 +139,7 @@ fn routes() -> Vec<(&'static str, Route)> {
         ("/v1/tables/{table}/loads/{load}/run", post(server_loads::run)),
         ("/v1/tables/{table}/loads/{load}/watch", post(server_loads::watch)),
         ("/v1/tables/{table}/loads/{load}/objects", post(loaded_objects::name)),
+        ("/v1/tables/{table}/loads/{load}/folders", post(loaded_objects::check_folders)),
         ("/v1/tables/{table}/loads/look-up", post(loaded_objects::look_up)),
         ("/v1/tables/{table}/delete", post(changes::delete)),
         ("/v1/tables/{table}/rollback", post(changes::rollback)),

@@ -2,7 +2,6 @@
 
 use super::{
     input::Surveyed,
-    objects::{self, Folder},
     open::{FinishedLoad, OpenLoad},
 };
 use crate::{
@@ -17,12 +16,11 @@ use baton_import::{
         self,
         gather::{self, Gatherer, LoadContext},
         plan,
-        repeats::GoneRows,
     },
 };
 use baton_segment::Segment;
-use baton_types::{Format, MarkedObject};
-use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
+use baton_types::Format;
+use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde_json::json;
@@ -66,14 +64,8 @@ pub async fn run(
     load: &OpenLoad,
     Surveyed { declared, spec, inputs, slices, nulls }: Surveyed,
     Limits { cluster_format, file_bytes, memory }: Limits,
-    folder: &Folder,
     interrupt: &CancellationToken,
 ) -> anyhow::Result<FinishedLoad> {
-    let is_watched = cluster_format >= Format::V0_4_1 && inputs.iter().any(|it| it.source.object_version().is_some());
-    let gone = match OptionFuture::from(is_watched.then(|| objects::gone_rows(load, folder))).await.transpose() {
-        Ok(marks) => marks.map(|it| GoneRows::new(&spec, &it)),
-        Err(error) => return Err(load.give_up(error).await),
-    };
     let memory = memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let bar = terminal::progress_bar();
     bar.set_length(slices.iter().map(|slice| slice.bytes).sum());
@@ -93,13 +85,12 @@ pub async fn run(
         split: gather::by_month(),
         file_bytes,
         upload,
-        gone,
         abandoned: false.into(),
         filtered: 0.into(),
         other_cases: Default::default(),
     });
     let checked = async {
-        objects::name_in(load, &build(&context, inputs, nulls, &bar).await?, Some(folder)).await?;
+        build(&context, inputs, nulls, &bar).await?;
         load.check_definition(&declared).await
     };
     if let Err(error) = interrupt.run_until_cancelled(checked).await.unwrap_or_else(|| Err(anyhow!("interrupted"))) {
@@ -127,7 +118,7 @@ async fn build(
     inputs: Vec<Input>,
     nulls: NullMarkers,
     bar: &ProgressBar,
-) -> anyhow::Result<Vec<MarkedObject>> {
+) -> anyhow::Result<()> {
     let (shared, mut workers) = (Arc::new((inputs, nulls, AtomicUsize::new(0))), JoinSet::new());
     for _ in 0..context.plan.workers {
         let (context, shared, bar) = (context.clone(), shared.clone(), bar.clone());
@@ -144,12 +135,11 @@ async fn build(
                 }
                 gatherer.write()?;
             }
-            anyhow::Ok(gatherer.watch.marked)
+            anyhow::Ok(())
         });
     }
-    let mut marked = Vec::new();
     while let Some(ended) = workers.join_next().await {
-        marked.extend(ended.context("a file could not be read; it may be damaged")??);
+        ended.context("a file could not be read; it may be damaged")??;
     }
-    Ok(marked)
+    Ok(())
 }

@@ -44,7 +44,7 @@ pub async fn blocking<T: Send + 'static>(
 pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
     let (buckets, mut all, mut seen) = (ForeignBuckets::of_environment(), Listing::default(), BTreeMap::new());
     for place in places {
-        let Listing { files, snapshots, notes, passed_over } = input::find(place, &buckets).await?;
+        let Listing { files, snapshots, notes, folders } = input::find(place, &buckets).await?;
         for file in files {
             let is_local = file.source.object_version().is_none();
             let identity = if is_local {
@@ -60,7 +60,7 @@ pub async fn find_all(places: &[PathBuf]) -> anyhow::Result<Listing> {
         }
         all.snapshots.extend(snapshots);
         all.notes.extend(notes);
-        all.passed_over.extend(passed_over);
+        all.folders.extend(folders);
     }
     BTreeSet::from_iter(&all.notes).into_iter().for_each(|note| infer::note(note));
     let mut facts = BTreeMap::new();

@@ -20,6 +20,7 @@ use crate::{
 };
 use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use baton_api::http::ListedFolders;
 use baton_import::{
     infer::Hints,
     input::{Input, Listing, Quoting, is_for_servers},
@@ -27,7 +28,7 @@ use baton_import::{
 };
 use baton_types::{Format, TableSpec, format};
 use input::{Reading, Surveyed};
-use objects::{Folder, ListedObject};
+use objects::ListedObject;
 use on_servers::{Outcome, Servers};
 use open::{FinishedLoad, OpenLoad, definition_request, nothing_loaded};
 use reqwest::Method;
@@ -66,8 +67,9 @@ pub struct Args {
     /// Read objects of S3 on this machine, as all other files are, and not on the servers
     #[arg(long)]
     on_client: bool,
-    // This is for a folder that is emptied after each load, and in which different events can be equal in every column.
-    /// Load objects even if they have rows of loaded ones that have left their folder, as compacted or renamed objects have
+    // This is for a folder that is emptied after each load, or whose objects expire. It is off because the rows of a compacted or
+    // renamed object would count twice. See journal/objects-of-a-folder.md.
+    /// Load a folder's new objects even though loaded ones have left it. Say so only if none was compacted or renamed
     #[arg(long)]
     allow_repeats: bool,
     /// Taken for symmetry: a replacement can be undone, so it does not ask
@@ -128,14 +130,11 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
         });
     }
 
-    let mut folder =
-        Folder { allows_repeats: run.args.allow_repeats || run.args.replace.is_some(), ..Folder::default() };
     let has_attached = run.attach().await?;
     if run.args.replace.is_none() {
         listing.require_files()?;
         // Objects may have come since the load that was attached to began.
-        let note =
-            run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing, &mut folder)).await?;
+        let note = run.prepare(objects::leave_out_loaded(&run.client, &run.args.table, &mut listing)).await?;
         note.filter(|_| !has_attached).inspect(|note| infer::note(note));
     } else if has_attached {
         return Ok(());
@@ -148,8 +147,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     }
 
     listing.refuse_unclear_folders(&run.args.files).map_err(nothing_loaded)?;
-    folder.has_several_new = listing.files.len() > 1;
-    let objects = objects::of(&listing);
+    let (objects, folders) = (objects::of(&listing), objects::folders_of(&listing, &run.args));
     let inputs = run.prepare(input::open_all(listing.files, &run.args.reading)).await?;
     if run.args.replace.is_some() {
         run.prepare(input::refuse_blank_replacement(&inputs)).await?;
@@ -159,7 +157,7 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     let is_new = run.args.replace.is_none() && run.prepare(create::if_absent(&run.client, &run.args, &inputs)).await?;
     // A table that was inferred from the files is made to read them as events.
     run.args.holds = if is_new { Some(Holds::Events) } else { run.args.holds };
-    let loaded = run.load(inputs, &objects, folder).await;
+    let loaded = run.load(inputs, &objects, &folders).await;
     // Others may be writing to the new table by now, so dropping it is left to the user.
     if is_new && loaded.is_err() {
         let table = &run.args.table;
@@ -231,10 +229,9 @@ impl Run {
         Ok(Surveyed { declared, spec, inputs, slices, nulls })
     }
 
-    async fn load(&self, inputs: Vec<Input>, objects: &[ListedObject], folder: Folder) -> anyhow::Result<()> {
+    async fn load(&self, inputs: Vec<Input>, objects: &[ListedObject], folders: &ListedFolders) -> anyhow::Result<()> {
         let Self { client, args, interrupt, .. } = self;
         let (surveyed, servers) = (self.prepare(self.survey(inputs)).await?, self.servers().await?);
-        let folder = &Folder { name: objects::folder_name(&args.files, surveyed.declared.has_key()), ..folder };
         let mut begin = json!({"replace": args.replace});
         if let Some(one_in) = args.sampled_one_in {
             begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
@@ -252,7 +249,7 @@ impl Run {
             infer::note("the table will not remember these objects, since `baton upgrade finish` has not been run");
         } else if !objects.is_empty() {
             let named = async {
-                objects::name_in(&load, objects, None).await?;
+                objects::name_in(&load, objects, folders, limits.cluster_format).await?;
                 load.check_definition(&surveyed.declared).await
             };
             if let Err(error) = self.unless_interrupted(named).await {
@@ -260,10 +257,9 @@ impl Run {
             }
         }
         let is_deduplicated = surveyed.spec.dedupe.is_some();
-        let (holds_rows, known_folder) =
-            (args.holds == Some(Holds::Rows), (limits.cluster_format >= Format::V0_4_1).then_some(folder));
+        let holds_rows = args.holds == Some(Holds::Rows);
         let on_servers = match servers {
-            Some(servers) => Some(servers.run(&load, &surveyed, holds_rows, known_folder, interrupt).await?),
+            Some(servers) => Some(servers.run(&load, &surveyed, holds_rows, interrupt).await?),
             None => None,
         };
         if let Some(Outcome::NotRun(why)) = &on_servers {
@@ -271,7 +267,7 @@ impl Run {
         }
         self.report(&match on_servers {
             Some(Outcome::Finished(finished)) => finished,
-            _ => here::run(&load, surveyed, limits, folder, interrupt).await?,
+            _ => here::run(&load, surveyed, limits, interrupt).await?,
         });
         if is_deduplicated {
             infer::note(baton_types::dedupe::Dedupe::NOTE_FOR_LOADS);

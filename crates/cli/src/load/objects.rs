@@ -1,27 +1,22 @@
 //! Leaves the objects that a table has loaded already out of a load, and tells the table which the load reads.
 
-use super::open::OpenLoad;
+use super::{Args, open::OpenLoad};
 use crate::{
-    client::{CHANGE_RETRY_TIMEOUT, Client, Failure},
+    client::{Client, Failure},
     sql::items,
     terminal,
 };
 use anyhow::{bail, ensure};
-pub use baton_api::http::Folder;
+use baton_api::http::{ListedFolders, listed_name};
 use baton_import::input::{Found, Listing};
-use baton_types::GoneMarks;
+use baton_types::Format;
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::json;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
-};
+use std::collections::BTreeSet;
 
 /// With names of the greatest length, this many fit the body of one request.
 const OBJECTS_PER_REQUEST: usize = 1_000;
-/// Only so many of the latest loads are named as whole, which bounds a request. The rows of older ones are compared in any case.
-const MAX_WHOLE_LOADS: usize = 10_000;
 
 #[derive(Serialize)]
 pub struct ListedObject {
@@ -56,64 +51,37 @@ pub fn of(listing: &Listing) -> Vec<ListedObject> {
     markers.chain(listing.files.iter().filter_map(of_file)).collect()
 }
 
-/// The endings of names that tell only a format or a compression.
-const ENDINGS: [&str; 15] = [
-    "json", "jsonl", "ndjson", "csv", "tsv", "txt", "parquet", "parq", "gz", "gzip", "zst", "zstd", "bz2", "zip",
-    "snappy",
-];
-
-/// The [name](Folder::name) of the folder that these places are, or whose objects their wildcards choose from.
-///
-/// With a key, the snapshots that `monday-*` or `*.monday.json` choose may repeat another day's rows. So there such patterns are
-/// folders of their own, unlike those that choose only by [`ENDINGS`].
-pub fn folder_name(places: &[PathBuf], has_key: bool) -> u64 {
-    let folder_of = |place: &PathBuf| {
-        let place = place.to_string_lossy();
-        let names = Vec::from_iter(place.trim_end_matches('/').split('/'));
-        let (folder, pattern) = names.split_at(names.iter().take_while(|it| !it.contains('*')).count());
-        let says_only_the_format = |word: &str| word.is_empty() || ENDINGS.contains(&&*word.to_lowercase());
-        let takes_any_name = |it: &&str| {
-            let (name, endings) = it.split_once('.').unwrap_or((it, ""));
-            name.chars().all(|it| it == '*') && endings.split(['.', '*']).all(says_only_the_format)
-        };
-        if has_key && !pattern.iter().all(takes_any_name) {
-            place.trim_end_matches(['/', '*']).to_owned()
-        } else {
-            folder.join("/")
-        }
+/// What the listing has seen in buckets' folders. A replacement that leaves no object to wildcards settles which have gone.
+pub fn folders_of(listing: &Listing, Args { files, allow_repeats, replace, .. }: &Args) -> ListedFolders {
+    // Format 10 hashed the places up to their wildcards, or with a key sometimes whole.
+    let hash = |shorten: fn(&str) -> &str| {
+        let places = BTreeSet::from_iter(files.iter().map(|it| shorten(&it.to_string_lossy()).to_owned()));
+        xxhash_rust::xxh3::xxh3_64(json!(places).to_string().as_bytes())
     };
-    xxhash_rust::xxh3::xxh3_64(json!(BTreeSet::from_iter(places.iter().map(folder_of))).to_string().as_bytes())
+    let has_wildcards = files.iter().any(|it| it.to_string_lossy().contains('*'));
+    ListedFolders {
+        folders: listing.folders.iter().map(|it| it.address.clone()).collect(),
+        objects: listing.folders.iter().flat_map(|it| &it.objects).map(|it| listed_name(it)).collect(),
+        places: vec![hash(before_wildcards), hash(|it| it.trim_end_matches(['/', '*']))],
+        accepts_gone: *allow_repeats || replace.is_some() && !has_wildcards,
+    }
+}
+
+/// `s3://b/x` for `s3://b/x/` and for `s3://b/x/2026-*/a`.
+fn before_wildcards(place: &str) -> &str {
+    place.split_once('*').and_then(|it| it.0.rsplit_once('/')).map_or(place.trim_end_matches('/'), |it| it.0)
 }
 
 /// Takes the objects that are loaded already out of the listing, and returns a note on them. It fails if one has
 /// changed since it was loaded.
-pub async fn leave_out_loaded(
-    client: &Client,
-    table: &str,
-    listing: &mut Listing,
-    folder: &mut Folder,
-) -> anyhow::Result<Option<String>> {
-    let (mut loaded, mut known_facts, mut listed) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
-    let chosen = of(listing);
-    // The table is also asked about the others, but only to learn which loads have all their objects left.
-    let mut others = BTreeSet::from_iter(&listing.passed_over);
-    chosen.iter().for_each(|it| _ = others.remove(&it.name));
-    let others = Vec::from_iter(others.into_iter().map(|name| json!({"name": name, "etag": ""})));
-    let requests = chosen.chunks(OBJECTS_PER_REQUEST).map(|objects| (objects, json!(objects)));
-    for (objects, asked) in requests.chain(others.chunks(OBJECTS_PER_REQUEST).map(|it| (&[][..], json!(it)))) {
-        let reply = match client.post(&["tables", table, "loads", "look-up"], &json!({"objects": asked})).await {
+pub async fn leave_out_loaded(client: &Client, table: &str, listing: &mut Listing) -> anyhow::Result<Option<String>> {
+    let (mut loaded, mut known_facts) = (BTreeSet::new(), BTreeSet::new());
+    for objects in of(listing).chunks(OBJECTS_PER_REQUEST) {
+        let reply = match client.post(&["tables", table, "loads", "look-up"], &json!({"objects": objects})).await {
             // There is no such table yet. Should there be another reason, the load's commit checks again.
             Err(Failure::Refused(_)) => return Ok(None),
             reply => reply?,
         };
-        for load in items(&reply["loads"]) {
-            let [version, asked, all] = ["version", "asked", "objects"].map(|it| load[it].as_u64().unwrap_or(0));
-            let listed = listed.entry(version).or_insert(0);
-            *listed += asked;
-            if *listed == all && folder.whole_loads.insert(version) && folder.whole_loads.len() > MAX_WHOLE_LOADS {
-                folder.whole_loads.pop_first();
-            }
-        }
         for (ListedObject { name, marker, change, yields_to, .. }, state) in
             objects.iter().zip(items(&reply["objects"]))
         {
@@ -146,16 +114,21 @@ pub async fn leave_out_loaded(
     Ok(loaded.first().map(|first| format!("left out {objects} already loaded, such as {first}")))
 }
 
-/// The first rows of the loaded objects that may have left the folder.
-pub async fn gone_rows(load: &OpenLoad, folder: &Folder) -> anyhow::Result<GoneMarks> {
-    let body = json!({"objects": [], "folder": folder});
-    let request = || load.client.request(Method::POST, &["tables", &load.table, "loads", "look-up"]).json(&body);
-    Ok(serde_json::from_value(load.client.send_with_retries(CHANGE_RETRY_TIMEOUT, request).await?["gone"].take())?)
-}
-
-pub async fn name_in(load: &OpenLoad, objects: &[impl Serialize], folder: Option<&Folder>) -> Result<(), Failure> {
+/// Tells the table which objects the load reads. Fails if their folders have lost loaded ones, and nothing allows that.
+pub async fn name_in(
+    load: &OpenLoad,
+    objects: &[ListedObject],
+    folders: &ListedFolders,
+    format: Format,
+) -> Result<(), Failure> {
+    if format >= Format::V0_4_1 && !folders.folders.is_empty() {
+        load.client.change(load.request(Method::POST, &["folders"]).json(folders)).await?;
+    }
     for objects in objects.chunks(OBJECTS_PER_REQUEST) {
-        let body = folder.map_or_else(|| json!({"objects": objects}), |it| json!({"objects": objects, "folder": it}));
+        let mut body = json!({"objects": objects});
+        if format == Format::V0_4_1 && !folders.folders.is_empty() {
+            body["places"] = json!(folders.places[0]);
+        }
         load.client.change(load.request(Method::POST, &["objects"]).json(&body)).await?;
     }
     Ok(())

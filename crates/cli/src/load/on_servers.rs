@@ -2,7 +2,6 @@
 
 use super::{
     input::Surveyed,
-    objects::Folder,
     open::{FinishedLoad, OpenLoad},
 };
 use crate::{
@@ -100,16 +99,12 @@ impl Servers {
         load: &OpenLoad,
         surveyed: &Surveyed,
         holds_rows: bool,
-        folder: Option<&Folder>,
         interrupt: &CancellationToken,
     ) -> anyhow::Result<Outcome> {
-        let mut body = match self.describe(surveyed, holds_rows) {
+        let body = match self.describe(surveyed, holds_rows) {
             Ok(body) => body,
             Err(why) => return Ok(Outcome::NotRun(why)),
         };
-        if let Some(folder) = folder {
-            body["folder"] = json!(folder);
-        }
         let run = async {
             match self.send(load, body.clone()).await {
                 Err(Failure::Denied(why) | Failure::Refused(why)) => return Ok(Outcome::NotRun(why)),

@@ -110,9 +110,9 @@ impl LoadingServer {
             match postcard::from_bytes(&frame).map_err(failed)? {
                 WorkerReport::Read(bytes) => _ = progress.read_bytes.fetch_add(bytes, Relaxed),
                 WorkerReport::Segment(bytes) => files.push(self.store(bytes, read_at).await?),
-                WorkerReport::Done { filtered, marked, met_ends, other_cases } => {
+                WorkerReport::Done { filtered, other_cases } => {
                     _ = worker.wait().await;
-                    return Ok(Some(LoadPartDone { files, filtered, marked, met_ends, other_cases }));
+                    return Ok(Some(LoadPartDone { files, filtered, other_cases, ..Default::default() }));
                 }
                 WorkerReport::Failed { why, may_pass: true } => return Err(failed(why)),
                 WorkerReport::Failed { why, may_pass: false } => return Err(Refusal::Invalid(why).into()),

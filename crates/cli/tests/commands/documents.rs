@@ -144,6 +144,7 @@ fn the_openapi_description_has_every_route_and_what_it_takes_and_gives() {
     call("post /v1/tables/{table}/loads/{load}/files", plain, "no segment".into(), 400);
     let objects = json!({"objects": [{"name": "s3://a/b", "etag": "1"}]});
     call("post /v1/tables/{table}/loads/look-up", "", objects.clone(), 200);
+    call("post /v1/tables/{table}/loads/{load}/folders", plain, json!({"folders": ["s3://a/"], "objects": [1]}), 200);
     call("post /v1/tables/{table}/loads/{load}/objects", plain, objects, 200);
     assert_eq!(call("post /v1/tables/{table}/loads/{load}/watch", plain, json!({}), 200)["state"], "idle");
     let empty = call("post /v1/tables/{table}/loads", "", json!({}), 200)["load"].take();

@@ -1,7 +1,7 @@
 //! CSV and its relatives: which character separates the cells, and which cells are null.
 
 use super::{
-    Input, Layout,
+    Input, Layout, OnRecord,
     cells::{Cell, Cells, Padding, Quoting, Splitter},
     fields::{Binding, field_of, path_of, time_field},
     pg_array,
@@ -201,7 +201,7 @@ impl Csv {
     }
 
     /// Whether a string column takes each of the file's columns as it is, to store it or for its `as`.
-    pub(super) fn taken_as_strings(&self, spec: &TableSpec) -> Vec<bool> {
+    fn taken_as_strings(&self, spec: &TableSpec) -> Vec<bool> {
         self.taken_by(spec, |column| column.kind == ColumnType::String)
     }
 
@@ -240,7 +240,7 @@ impl Csv {
         text: &mut dyn BufRead,
         spec: &TableSpec,
         nulls: &NullMarkers,
-        mut each: impl FnMut(&[u8], &Cells) -> anyhow::Result<ControlFlow<()>>,
+        each: OnRecord,
     ) -> anyhow::Result<()> {
         let (uses, mut event) = (self.uses(spec), Vec::new());
         let keys: Vec<_> = self.names.iter().map(|name| serde_json::json!(name).to_string() + ":").collect();
@@ -313,7 +313,7 @@ impl Csv {
                 }
             }
             event.push(b'}');
-            each(&event, record)
+            each(&event)
         })?;
         // What the table takes for a text or by a pattern, such as the month `11.2026`, is no number. A time since 1970 is one.
         let is_number = self.taken_by(spec, |it| {

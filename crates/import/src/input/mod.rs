@@ -10,7 +10,6 @@ mod parquet_rows;
 mod parquet_types;
 mod pg_array;
 mod read_ahead;
-pub(crate) mod record_hash;
 mod source;
 
 pub use self::csv::NullMarkers;
@@ -19,14 +18,13 @@ pub(crate) use fields::folded;
 pub use fields::{Binding, field_of, time_field};
 pub(crate) use folders::local_names_in;
 pub use json::OnRecord;
-pub(crate) use record_hash::SourceRecord;
 pub use source::Source;
 
 use self::csv::Csv;
 use crate::iceberg::{self, IcebergFile, IcebergSnapshot};
 use anyhow::{Context, bail, ensure};
 use baton_decode::MAX_RECORD_BYTES;
-use baton_storage::{ForeignBuckets, ForeignObject, ObjectVersion, lake};
+use baton_storage::{ForeignBuckets, ForeignObject, ListedFolder, ObjectVersion, lake};
 use baton_types::TableSpec;
 use compression::Compression;
 use folders::FolderMembers;
@@ -35,7 +33,7 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use serde::{Deserialize, Serialize};
 use std::{
     io::{BufRead, Read},
-    ops::{ControlFlow, Range},
+    ops::Range,
     path::{Path, PathBuf},
 };
 use tokio::runtime::Handle;
@@ -44,8 +42,6 @@ use tokio::runtime::Handle;
 const RANGE_BYTES: u64 = 32 << 20;
 /// This much of a text's start tells how it is laid out.
 const START_BYTES: u64 = 64 << 10;
-
-type OnSourceRecord<'a> = &'a mut dyn FnMut(&[u8], SourceRecord) -> anyhow::Result<ControlFlow<()>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Format {
@@ -122,8 +118,8 @@ pub struct Listing {
     pub snapshots: Vec<IcebergSnapshot>,
     /// What the user should know about the choice of files.
     pub notes: Vec<String>,
-    /// The addresses of the objects that wildcards have left out. They are not loaded, but have not left their folder.
-    pub passed_over: Vec<String>,
+    /// The folders of buckets that the files were chosen from.
+    pub folders: Vec<ListedFolder>,
 }
 
 impl Listing {
@@ -158,15 +154,15 @@ pub async fn find(place: &Path, buckets: &ForeignBuckets) -> anyhow::Result<List
     if let Some(table) = iceberg::find(&name, buckets).await.with_context(|| format!("the Iceberg table {name}"))? {
         return Ok(table);
     }
-    let (mut notes, mut passed_over) = (Vec::new(), Vec::new());
+    let (mut notes, mut folders) = (Vec::new(), Vec::new());
     let files = if name.contains("://") {
         let named = |object: ForeignObject| (object.version.address.clone(), Source::object(object, Handle::current()));
-        buckets.find(&name, &mut notes, &mut passed_over).await?.into_iter().map(named).collect()
+        buckets.find(&name, &mut notes, &mut folders).await?.into_iter().map(named).collect()
     } else {
         folders::local_files(place, &mut notes).context(name)?
     };
     let files = files.into_iter().map(|(name, source)| Found { name, source, iceberg: None }).collect();
-    Ok(Listing { files, snapshots: Vec::new(), notes, passed_over })
+    Ok(Listing { files, snapshots: Vec::new(), notes, folders })
 }
 
 /// An [`Input`] in a bucket, as another process opens it. That process guesses nothing anew, since two readers that
@@ -349,31 +345,11 @@ impl Input {
         nulls: &NullMarkers,
         each: OnRecord,
     ) -> anyhow::Result<()> {
-        self.read_records(range, spec, nulls, &mut |event, _| each(event))
-    }
-
-    /// [`Self::read_events`], with the record that each event was made of.
-    pub(crate) fn read_records(
-        &self,
-        range: Range<u64>,
-        spec: &TableSpec,
-        nulls: &NullMarkers,
-        each: OnSourceRecord,
-    ) -> anyhow::Result<()> {
         let mut folders = FolderMembers::of(self);
+        let mut each = |event: &[u8]| each(folders.add_to(event));
         match &self.layout {
-            Layout::Csv(csv) => self.with_text(|text| {
-                let is_string = &csv.taken_as_strings(spec);
-                csv.read_events(text, spec, nulls, |event, cells| {
-                    let record =
-                        SourceRecord::Csv { names: &csv.names, cells, is_string, folder_fields: &self.folder_fields };
-                    each(folders.add_to(event), record)
-                })
-            }),
-            _ => self.read_json(range, &mut |event| {
-                let event = folders.add_to(event);
-                each(event, SourceRecord::Json(event))
-            }),
+            Layout::Csv(csv) => self.with_text(|text| csv.read_events(text, spec, nulls, &mut each)),
+            _ => self.read_json(range, &mut each),
         }
     }
 

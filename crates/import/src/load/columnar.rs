@@ -2,8 +2,8 @@
 //!
 //! As a shortcut, a batch of scalars is converted a whole column at a time, where that is sure to give the same rows.
 
-use super::{gather::Gatherer, plan::Slice, repeats::Watch};
-use crate::input::{Binding, Input, Source, SourceRecord, field_of};
+use super::{gather::Gatherer, plan::Slice};
+use crate::input::{Binding, Input, field_of};
 use anyhow::{Context, ensure};
 use arrow_array::{
     Array, ArrayRef, Int64Array, RecordBatch, TimestampMillisecondArray,
@@ -110,9 +110,6 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
         Binding::new(&spec, schema.fields().iter().map(|it| it.name()).chain(file.folder_fields.keys()).cloned());
     let direct = direct_columns(&spec, &binding, &schema);
     let groups = slice.range.start as usize..slice.range.end as usize;
-    if groups.end < footer.metadata().num_row_groups() {
-        into.watch.expect_more_of(file);
-    }
     // Strings are read as views into their pages, without a copy. Dictionary-encoded columns are read as dictionaries,
     // so that each distinct value is looked up only once.
     let view = |field: &arrow_schema::FieldRef| match field.data_type() {
@@ -141,60 +138,24 @@ pub fn read(file: &Input, slice: &Slice, into: &mut Gatherer) -> anyhow::Result<
     let batch_rows = (BATCH_BYTES / longest.unwrap_or(1).max(1) as usize).clamp(1, BATCH_ROWS);
     let read_groups = footer.metadata().row_groups().get(groups.clone()).context("it has changed meanwhile")?;
     let bytes = file.source.prefetch(extent(read_groups), footer.parquet_schema().num_columns())?;
-    let all_columns = || {
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes.clone(), footer.clone());
-        reader.with_row_groups(groups.clone().collect()).with_batch_size(batch_rows)
-    };
-    let reader = all_columns().with_projection(wanted);
+    let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(bytes, footer);
+    let reader = reader.with_row_groups(groups.collect()).with_batch_size(batch_rows).with_projection(wanted);
     let live = file.live_rows(first..first + slice.rows);
     let expected = live.as_ref().map_or(slice.rows, |live| live.row_count() as u64);
     let reader = live.into_iter().fold(reader, |reader, live| reader.with_row_selection(live));
-    let (mut row, mut first_kept) = (first, None);
+    let mut row = first;
     for batch in reader.build()? {
         let batch = batch.with_context(|| format!("it is damaged after row {row}; write it again"))?;
         let batch = file.with_folder_columns(file.with_present_columns(batch)?)?;
-        let kept = match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
-            Some(converted) => into.push_batch(&converted).map(|()| Some(0))?,
+        match direct.as_ref().and_then(|direct| convert_all(&batch, direct)) {
+            Some(converted) => into.push_batch(&converted)?,
             None => into.push_records(&batch, row)?,
-        };
-        first_kept = first_kept.or(kept.map(|position| (row - first) as usize + position));
+        }
         into.write_if_full()?;
         row += batch.num_rows() as u64;
     }
     ensure!(row - first == expected, "it has {} rows where its footer says {expected}; write it again", row - first);
-    into.flush()?;
-    watch_records(file, all_columns(), first_kept, &mut into.watch)
-}
-
-/// Shows the watch those of a slice's records that it wants, with the columns that the table ignores. `first_kept` is the
-/// position of the first that gave a row.
-fn watch_records(
-    file: &Input,
-    reader: ParquetRecordBatchReaderBuilder<Source>,
-    first_kept: Option<usize>,
-    watch: &mut Watch,
-) -> anyhow::Result<()> {
-    let checks_all = watch.wants_all_records();
-    let (reader, mut position) = match first_kept {
-        _ if checks_all => (reader, 0),
-        Some(first) if watch.wants_first_record() => (reader.with_offset(first).with_limit(1), first),
-        _ => return Ok(()),
-    };
-    // A column that cannot be decoded fails no load that ignores it.
-    for batch in reader.build().into_iter().flatten().map_while(Result::ok) {
-        let batch = file.with_folder_columns(batch)?;
-        for row in 0..batch.num_rows() {
-            let record = SourceRecord::Parquet(&batch, row);
-            if first_kept == Some(position) {
-                watch.mark_record(record);
-            }
-            if checks_all {
-                watch.check_record(record)?;
-            }
-            position += 1;
-        }
-    }
-    Ok(file.source.check_reads()?)
+    Ok(())
 }
 
 fn coded_strings() -> DataType {

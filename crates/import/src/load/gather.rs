@@ -1,10 +1,6 @@
 //! Buffers one load worker's rows, writes them as segments, and uploads those.
 
-use super::{
-    plan::LoadPlan,
-    repeats::{GoneRows, Watch},
-};
-use crate::input::{Input, NullMarkers};
+use super::plan::LoadPlan;
 use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
@@ -31,8 +27,6 @@ pub struct LoadContext {
     /// The most decoded bytes that the cluster takes in one file.
     pub file_bytes: u64,
     pub upload: Upload,
-    /// `None` if the table cannot remember rows yet.
-    pub gone: Option<GoneRows>,
     /// Set when the load has failed, so that the other workers stop.
     pub abandoned: AtomicBool,
     /// The number of records that gave no row.
@@ -41,14 +35,12 @@ pub struct LoadContext {
 }
 
 impl LoadContext {
-    /// Returns whether a record gave a row, and counts it if not. A rejected record is an error, which fails the load.
-    fn count(&self, outcome: Outcome) -> anyhow::Result<bool> {
+    /// Counts a record that gave no row. A rejected record is an error, which fails the load.
+    fn count(&self, outcome: Outcome) -> anyhow::Result<()> {
         if outcome == Outcome::Filtered {
             self.filtered.fetch_add(1, Ordering::Relaxed);
-            return Ok(false);
         }
-        outcome.into_result()?;
-        Ok(true)
+        Ok(outcome.into_result()?)
     }
 }
 
@@ -66,7 +58,6 @@ pub struct Gatherer<'a> {
     shaper: Shaper,
     /// How many rows there were when their memory was last measured.
     measured: usize,
-    pub watch: Watch<'a>,
 }
 
 impl<'a> Gatherer<'a> {
@@ -77,7 +68,6 @@ impl<'a> Gatherer<'a> {
             shaper: Shaper::for_loads(&context.spec, &rows, context.cluster_format)?,
             rows,
             measured: 0,
-            watch: Watch::default(),
         })
     }
 
@@ -90,44 +80,22 @@ impl<'a> Gatherer<'a> {
         self.rows.begin_part(number as u32);
     }
 
-    /// Has `read` push rows of an input, and watches them.
-    pub(super) fn read_from(
-        &mut self,
-        input: &Input,
-        is_first_slice: bool,
-        nulls: &NullMarkers,
-        read: impl FnOnce(&mut Self) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let LoadContext { spec, gone, .. } = self.context;
-        self.watch.begin(input, is_first_slice, spec, nulls, gone.as_ref());
-        read(self)?;
-        self.flush()?;
-        self.watch.end(input)
-    }
-
-    pub(super) fn flush(&mut self) -> anyhow::Result<()> {
-        self.shaper.flush(&mut self.rows);
-        self.watch.look_at_rows(&self.rows, &self.context.spec)
-    }
-
-    /// Returns whether the event gave a row.
-    pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<bool> {
+    pub fn push_json(&mut self, event: &[u8]) -> anyhow::Result<()> {
         let mut outcome = Outcome::Filtered;
         self.shaper.push_buffered(&mut self.rows, &[Record::of(event)], |_, only| outcome = only);
         self.context.count(outcome)
     }
 
     /// Shapes each of the batch's rows as a record. `first_row` is the number of the file's rows before this batch, for
-    /// error messages. Returns the position of the first that gave a row.
-    pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<Option<usize>> {
-        let (mut failure, mut first_kept) = (None, None);
-        self.shaper.push_batch(&mut self.rows, batch, |position, outcome| match self.context.count(outcome) {
-            Ok(gave_a_row) => first_kept = first_kept.or(gave_a_row.then_some(position)),
-            Err(error) => {
+    /// error messages.
+    pub fn push_records(&mut self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<()> {
+        let mut failure = None;
+        self.shaper.push_batch(&mut self.rows, batch, |position, outcome| {
+            if let Err(error) = self.context.count(outcome) {
                 failure.get_or_insert_with(|| error.context(format!("row {}", first_row + position as u64 + 1)));
             }
         })?;
-        failure.map_or(Ok(first_kept), Err)
+        failure.map_or(Ok(()), Err)
     }
 
     pub fn push_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
@@ -147,10 +115,10 @@ impl<'a> Gatherer<'a> {
 
     pub fn write(&mut self) -> anyhow::Result<()> {
         self.context.other_cases.lock().expect("no holder panics").add(self.shaper.other_cases())?;
-        self.flush()?;
+        self.shaper.flush(&mut self.rows);
         let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();
-        (self.measured, self.watch.seen) = (0, 0);
+        self.measured = 0;
         let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.context.file_bytes);
         (self.context.upload)(files.extract_if(.., is_small).collect())?;
         files.reverse();

@@ -5,11 +5,9 @@
 //! ```
 
 mod columnar;
-mod copies;
 pub mod gather;
 pub mod part;
 pub mod plan;
-pub mod repeats;
 
 use crate::input::{Binding, Format, Input, Layout, NullMarkers, time_field};
 use baton_types::TableSpec;
@@ -84,26 +82,12 @@ fn text_slices(input: &Input, position: usize, spec: &TableSpec) -> Vec<Slice> {
 }
 
 pub fn read(input: &Input, slice: &Slice, nulls: &NullMarkers, into: &mut Gatherer) -> anyhow::Result<()> {
-    into.read_from(input, slice.range.start == 0, nulls, |into| {
-        if input.format() == Format::Parquet {
-            return columnar::read(input, slice, into);
-        }
-        if slice.range.end < input.source.bytes() {
-            into.watch.expect_more_of(input);
-        }
-        let spec = into.spec().clone();
-        input.read_records(slice.range.clone(), &spec, nulls, &mut |event, record| {
-            if into.push_json(event)? {
-                into.watch.mark_record(record);
-            }
-            into.write_if_full().map(ControlFlow::Continue)
-        })?;
-        into.flush()?;
-        if !into.watch.wants_all_records() {
-            return Ok(());
-        }
-        input.read_records(slice.range.clone(), &spec, nulls, &mut |_, record| {
-            into.watch.check_record(record).map(ControlFlow::Continue)
-        })
+    if input.format() == Format::Parquet {
+        return columnar::read(input, slice, into);
+    }
+    let spec = into.spec().clone();
+    input.read_events(slice.range.clone(), &spec, nulls, &mut |event| {
+        into.push_json(event)?;
+        into.write_if_full().map(ControlFlow::Continue)
     })
 }

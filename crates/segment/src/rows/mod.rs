@@ -4,7 +4,6 @@
 mod arrow;
 mod changes;
 mod digest;
-mod hashes;
 mod load;
 mod runs;
 mod values;

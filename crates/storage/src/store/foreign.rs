@@ -78,6 +78,13 @@ impl ObjectVersion {
     }
 }
 
+/// All that was under a folder when it was listed, whether or not wildcards chose it.
+pub struct ListedFolder {
+    /// It ends with a slash.
+    pub address: String,
+    pub objects: Vec<String>,
+}
+
 fn bare(etag: &Option<String>) -> Option<&str> {
     etag.as_deref().map(|etag| etag.trim_matches('"'))
 }
@@ -118,13 +125,12 @@ impl ForeignBuckets {
 
     /// The objects at an address such as `s3://BUCKET/KEY`, in order of their keys. The key may be that of a folder, or
     /// have wildcards. [Hidden](is_hidden) names are then left out. The files of a table that has a log are refused.
-    /// `notes` gets what the user should know about the choice, and `passed_over` the addresses of the other objects in the
-    /// folder that the wildcards were matched in.
+    /// `notes` gets what the user should know about the choice, and `folders` the folder that was listed for it, if any.
     pub async fn find(
         &self,
         address: &str,
         notes: &mut Vec<String>,
-        passed_over: &mut Vec<String>,
+        folders: &mut Vec<ListedFolder>,
     ) -> Result<Vec<ForeignObject>, StoreError> {
         let place = &self.place(address)?;
         let pattern = place.key.contains('*').then(|| Pattern::new(&place.key)).transpose();
@@ -139,11 +145,10 @@ impl ForeignBuckets {
         let keys = || found.iter().map(|it| it.location.as_ref());
         let mut listed = listing.iter().flat_map(|it| &it.objects).map(|it| &it.location);
         notes.extend(listed.find(|it| has_unfinished_name(it.parts())).map(unfinished_note));
-        if let Some(Listing { objects, .. }) = listing.as_ref().filter(|_| place.key.contains('*')) {
-            let is_found = |meta: &&ObjectMeta| found.binary_search_by(|it| it.location.cmp(&meta.location)).is_ok();
-            passed_over
-                .extend(objects.iter().filter(|it| !is_found(it)).map(|it| place.version_of(it.clone()).address));
-        }
+        folders.extend(listing.as_ref().map(|Listing { prefix, objects }| ListedFolder {
+            address: format!("{}/{prefix}", place.root),
+            objects: objects.iter().map(|it| place.version_of(it.clone()).address).collect(),
+        }));
         for log in PossibleLog::of(keys()) {
             match unless_forbidden(exists(&*place.bucket, &log, listing.as_ref()).await).map_err(failed)? {
                 Some(true) => return Err(StoreError::Failed(format!("{address}: {}", log.refusal()))),

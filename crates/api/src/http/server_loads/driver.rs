@@ -4,13 +4,10 @@
 //! all files of one attempt are staged in one operation, which the catalog takes only once for each part.
 
 use super::{PartOfLoad, Watched, servers};
-use crate::{
-    ApiError, Code,
-    http::{guard::TableWriter, loaded_objects::Folder},
-};
+use crate::{ApiError, Code, http::guard::TableWriter};
 use baton_broker::Broker;
 use baton_catalog::{Load, Op, Refusal, RequestKey, TableOp};
-use baton_types::{HAS_GONE_ROWS, LoadId, MetEnds, SegmentMeta, TableSpec, shaping::OtherCases};
+use baton_types::{LoadId, SegmentMeta, TableSpec, shaping::OtherCases};
 use baton_wire::{CallError, LentSecret, LoadPartDone, RunLoadPart, TransportExt};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -39,7 +36,6 @@ pub struct Driver<'a> {
     spec: Arc<TableSpec>,
     one_in: u32,
     parts: Vec<PartOfLoad>,
-    folder: Folder,
     watched: &'a Watched,
     /// The parts that are still to be run.
     waiting: Mutex<VecDeque<u32>>,
@@ -49,9 +45,6 @@ pub struct Driver<'a> {
     total_bytes: f64,
     /// Of the parts that this driver has run.
     other_cases: Mutex<OtherCases>,
-    met_ends: Mutex<BTreeMap<String, MetEnds>>,
-    /// The parts that an earlier driver has staged, in order.
-    inherited: Vec<u32>,
 }
 
 /// A part that a server is running. It goes back among the waiting ones when this is dropped, unless it was staged.
@@ -95,16 +88,11 @@ impl<'a> Driver<'a> {
         id: LoadId,
         holds_rows: bool,
         parts: Vec<PartOfLoad>,
-        folder: Folder,
         watched: &'a Watched,
     ) -> Self {
         let (load, spec) = (by.table.loads[&id].clone(), &by.table.physical.spec);
         let (staged, mut waiting): (Vec<_>, Vec<_>) =
             (0..parts.len() as u32).partition(|part| load.uploads.contains_key(&key_of(*part)));
-        // What the staged parts have met was lost with their driver, which may have staged the last before it had read them all.
-        if MetEnds::are_needed_for(spec) && !folder.gone_rows(&by).marks.is_empty() {
-            waiting.extend(&staged);
-        }
         // With the largest first, the servers end at nearly the same time.
         waiting.sort_by_key(|part| Reverse(parts[*part as usize].bytes));
         let driver = Self {
@@ -115,12 +103,9 @@ impl<'a> Driver<'a> {
             read_bytes: vec![0; parts.len()].into(),
             total_bytes: parts.iter().map(|it| it.bytes as f64).sum::<f64>().max(1.0),
             other_cases: Mutex::default(),
-            met_ends: Mutex::default(),
-            inherited: staged.clone(),
             by,
             id,
             parts,
-            folder,
             watched,
         };
         driver.note_read(staged.iter().map(|part| (*part, u64::MAX)).collect());
@@ -199,19 +184,6 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Fails if the parts so far have, between them, both ends of a gone object in one new object.
-    fn add_met_ends(&self, more: BTreeMap<String, MetEnds>) -> Result<(), Refusal> {
-        let mut by_object = self.met_ends.lock();
-        for (name, more) in more {
-            let all = by_object.entry(name.clone()).or_default();
-            all.add(more);
-            if all.show_a_gone_object() {
-                return Err(Refusal::Invalid(format!("{name}: {HAS_GONE_ROWS}")));
-            }
-        }
-        Ok(())
-    }
-
     pub fn next_attempt(&'a self) -> Option<Attempt<'a>> {
         let part = self.waiting.lock().pop_front()?;
         Some(Attempt { driver: self, part, is_staged: false })
@@ -248,20 +220,11 @@ impl Attempt<'_> {
             one_in: driver.one_in,
             work: driver.parts[part as usize].work.clone(),
             access,
-            gone: driver.folder.gone_rows(&driver.by),
+            gone: Default::default(),
         };
-        let LoadPartDone { mut files, filtered, marked, met_ends, other_cases } =
+        let LoadPartDone { mut files, filtered, other_cases, .. } =
             broker.transport().call(address, request, PART_TIMEOUT).await?;
         driver.other_cases.lock().add(other_cases).map_err(|why| Refusal::Invalid(why.to_string()))?;
-        driver.add_met_ends(met_ends)?;
-        if driver.inherited.binary_search(&part).is_ok() {
-            self.is_staged = true;
-            return Ok(());
-        }
-        if !marked.is_empty() {
-            let objects = driver.folder.tags_of(marked, &driver.by);
-            driver.propose(TableOp::NameObjects { load: driver.id, objects }).await?;
-        }
         pool_ranges(&mut files);
         let rows = rows_of(&files);
         driver.propose(TableOp::StagePart { load: driver.id, key: key_of(part), files }).await?;

@@ -13,7 +13,6 @@ mod servers;
 
 use super::{
     guard::TableWriter,
-    loaded_objects::Folder,
     loads,
     message::{self, Json, Name, Reply},
 };
@@ -48,8 +47,6 @@ struct RunLoad {
     #[serde(default)]
     holds_rows: bool,
     parts: Vec<PartOfLoad>,
-    #[serde(default)]
-    folder: Folder,
 }
 
 #[derive(Deserialize)]
@@ -119,7 +116,7 @@ pub async fn list(access: TableWriter) -> Reply {
 pub async fn run(access: TableWriter, load: Name, body: Body) -> Reply {
     let id = loads::id(&access, load)?;
     let (body, _memory) = message::read_upload(&access, 1, body, MAX_PARTS_BYTES).await?;
-    let (RunLoad { command, access: lent, holds_rows, parts, folder }, held) = message::parse(&body, 1)?;
+    let (RunLoad { command, access: lent, holds_rows, parts }, held) = message::parse(&body, 1)?;
     if access.caller.catalog.format < Format::V0_4 {
         return Err(Code::Conflict.because("loads run on the servers only after `baton upgrade finish`"));
     }
@@ -150,7 +147,7 @@ pub async fn run(access: TableWriter, load: Name, body: Body) -> Reply {
         _ => return Ok(json!({}).into()),
     };
     tokio::spawn(async move {
-        Driver::new(access, id, holds_rows, parts, folder, &watched).run().await;
+        Driver::new(access, id, holds_rows, parts, &watched).run().await;
         drop((held, watched.access.lock().take()));
         tokio::time::sleep(REMEMBERED_FOR).await;
         service.server_loads.0.lock().remove(&id);
