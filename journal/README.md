@@ -12,6 +12,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [inference](inference.md) | From a file or a topic to a table: how much is read, `NA`, and one implementation for the console and the command |
 | [lake](lake.md) | Loads from S3 on the servers, objects that are loaded once, Iceberg, and `LOOKUP` |
 | [objects-of-a-folder](objects-of-a-folder.md) | Why a load stops when its folder has lost objects, and no longer compares rows |
+| [exports-and-replacements](exports-and-replacements.md) | Why a table remembers its exports, and refuses a replacement that would hide later rows |
 | [loads](loads.md) | A load obeys its table or refuses: units, bare numbers, exports, and names that differ by case |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |

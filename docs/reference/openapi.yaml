@@ -288,7 +288,7 @@ paths:
         default: *error
     post:
       summary: Begins a load, or a replacement of FROM/TO
-      requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string, sampled: {type: object, required: [one_in, interval], properties: {one_in: *integer, interval: *string}}}}}}}
+      requestBody: {content: {application/json: {schema: {type: object, properties: {replace: *string, overwrite: {type: boolean}, sampled: {type: object, required: [one_in, interval], properties: {one_in: *integer, interval: *string}}}}}}}
       responses:
         "200":
           description: Its id, and the most that one of its files may take in memory

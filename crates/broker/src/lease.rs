@@ -2,11 +2,11 @@
 
 use crate::{Broker, Stale};
 use baton_catalog::{Catalog, Op, QueryOp, QueryState, Refusal};
-use baton_types::{Millis, QueryError, QueryId, TableId};
+use baton_types::{Intervals, Millis, QueryError, QueryId, TableId};
 use baton_wire::CallError;
 use parking_lot::Mutex;
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -33,6 +33,8 @@ pub struct Lease {
     pub(crate) stale: Mutex<Vec<Stale>>,
     /// The tables that have been found fresh enough. The readings that showed it are soon dropped, and other brokers never had them.
     pub(crate) fresh: Mutex<BTreeSet<TableId>>,
+    /// The time that the query has asked of each table.
+    scanned: Mutex<BTreeMap<TableId, Intervals>>,
     planned_rows: AtomicU64,
     read_rows: AtomicU64,
     /// In thousandths. A query with several scans plans more rows as it goes, but its progress never falls.
@@ -68,7 +70,7 @@ impl Lease {
         catalog: Arc<Catalog>,
         shows_progress: bool,
     ) -> Arc<Self> {
-        let (stale, fresh, planned_rows, read_rows, highest_progress) = Default::default();
+        let (stale, fresh, scanned, planned_rows, read_rows, highest_progress) = Default::default();
         Arc::new(Self {
             id,
             catalog,
@@ -77,6 +79,7 @@ impl Lease {
             shows_progress,
             stale,
             fresh,
+            scanned,
             planned_rows,
             read_rows,
             highest_progress,
@@ -86,6 +89,14 @@ impl Lease {
     /// The stale tables that the query has found after the first `known` ones. Each is here before any of its rows is read.
     pub fn stale_after(&self, known: usize) -> Vec<Stale> {
         self.stale.lock().iter().skip(known).cloned().collect()
+    }
+
+    pub fn scanned(&self) -> BTreeMap<TableId, Intervals> {
+        self.scanned.lock().clone()
+    }
+
+    pub(crate) fn note_scanned(&self, table: TableId, time: &Intervals) {
+        self.scanned.lock().entry(table).and_modify(|it| *it = it.union(time)).or_insert_with(|| time.clone());
     }
 
     pub(crate) fn note_planned(&self, rows: u64) {

@@ -97,6 +97,7 @@ impl Pinned {
             self.freshness.admit(&self.broker, &self.catalog, &self.catalog.tables[&id]).await?;
         }
         let Some(table) = self.catalog.table(&scan.table) else { return Ok(()) };
+        self.lease.iter().for_each(|lease| lease.note_scanned(table.id, &scan.intervals));
         self.freshness.admit(&self.broker, &self.catalog, table).await
     }
 

@@ -335,6 +335,8 @@ pub enum TableOp {
     /// Saves the checkpoints of several partitions, all or none, under the table's next tick number.
     SaveTick(crate::NewTick),
     Live(crate::LiveOp),
+    /// Has the table watch the time that an export has read.
+    NoteExport(crate::Export),
 }
 
 /// Why an op changed nothing.

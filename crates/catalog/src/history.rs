@@ -169,7 +169,7 @@ impl Table {
             return Err(self.too_old_to_load(file));
         }
         match replace {
-            None => self.changes.rewritten(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
+            None => self.changes.added(step.version, files.values().flat_map(|file| file.spans.iter()).collect()),
             Some(interval) => {
                 // A day may have closed while the files were arriving.
                 self.require_applicable(interval, &Filter::TRUE)?;

@@ -376,6 +376,10 @@ impl Table {
             TableOp::Stage { load, files } => self.stage(load, files, step),
             TableOp::StageOnce { load, key, file } => self.stage_once(load, key, vec![file], step),
             TableOp::StagePart { load, key, files } => self.stage_once(load, key, files, step),
+            TableOp::NoteExport(export) => {
+                self.remember_export(export, step.at);
+                Ok(())
+            }
             TableOp::NameObjects { load, objects } => self.name_objects(load, objects, step),
             TableOp::FinishLoad { load, files } => self.finish_load(load, files, step),
             TableOp::FinishReplay(replay) => self.finish_replay(replay, step),
@@ -424,6 +428,9 @@ pub(crate) struct Changes {
     /// It is here so that no change can pass it by.
     #[serde(with = "Since0_5")]
     pub live: Option<Live>,
+    /// These are kept up to date for longer than the changes themselves are kept.
+    #[serde(with = "Since0_5")]
+    pub exports: crate::exports::Exports,
 }
 
 /// One change to the rows that a table has.
@@ -451,7 +458,14 @@ const CHANGES_KEPT: usize = 16_384;
 
 impl Changes {
     pub fn appended(&mut self, version: Version, spans: Intervals, partition: Partition, offsets: Offsets) {
+        self.exports.note_added_rows(&spans);
         self.push(Change { version, spans, appended: Some((partition, offsets)), only_removes: false });
+    }
+
+    /// As [`Self::rewritten`], for a load that replaces nothing.
+    pub fn added(&mut self, version: Version, spans: Intervals) {
+        self.exports.note_added_rows(&spans);
+        self.rewritten(version, spans);
     }
 
     pub fn rewritten(&mut self, version: Version, spans: Intervals) {

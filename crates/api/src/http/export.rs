@@ -2,7 +2,7 @@
 
 use super::{
     guard::Known,
-    long_queries,
+    loads, long_queries,
     message::{self, MAX_JSON_BYTES},
     sql::{QUERY_COPIES, Request},
 };
@@ -13,9 +13,9 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use baton_broker::Lease;
-use baton_catalog::QueryOp;
+use baton_catalog::{Export, Op, QueryOp, Right, TableOp};
 use baton_sql::Parameter;
-use baton_types::QueryError;
+use baton_types::{Format, Intervals, QueryError};
 use bytes::Bytes;
 use futures::{future::try_join, stream};
 use serde_json::json;
@@ -103,7 +103,22 @@ async fn send_rows(
     };
     let forward = baton_types::cpu_usage::charged_to(by.credential.account(), forward);
     let (stale, rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
+    note_in_tables(by, lease).await?;
     Ok(Frame::End(json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)})))
+}
+
+/// Has each table that the user could replace watch the time that was read, so that loading the export back hides no later rows.
+async fn note_in_tables(by: &Known, lease: &Lease) -> Result<(), ApiError> {
+    let head = by.service.broker.newest();
+    for (id, time) in lease.scanned().into_iter().filter(|_| head.format >= Format::V0_5) {
+        if let Some(table) = head.tables.get(&id).filter(|it| by.caller.rows(&it.spec.name, Right::Admin).is_ok()) {
+            // With a key, a later row of any time can take the place of an exported one.
+            let time = if table.spec.has_key() { Intervals::all() } else { time };
+            let export = Export { user: loads::user_of(by), read_at: lease.catalog.version, time };
+            by.service.broker.propose(Op::Table(id, TableOp::NoteExport(export))).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn send(to_client: &ToClient, frame: Frame) -> Result<(), ApiError> {

@@ -1,15 +1,15 @@
 //! The routes of a bulk load. A client begins it, uploads segments, and then finishes it in one commit or aborts it.
 
 use super::{
-    guard::TableWriter,
+    guard::{Known, TableWriter},
     idempotency::request_key,
     message::{self, Json, Name, Reply},
 };
 use crate::{ApiError, Code};
 use axum::{body::Body, http::HeaderMap};
 use baton_broker::UPLOAD_COPIES;
-use baton_catalog::{Right, SampledLoad, TableOp};
-use baton_types::{Env, LoadId, SystemEnv, TableSpec, dedupe::Dedupe};
+use baton_catalog::{Op, Right, SampledLoad, TableOp};
+use baton_types::{Env, Interval, LoadId, SystemEnv, TableSpec, dedupe::Dedupe};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -28,6 +28,10 @@ pub struct Begin {
     // held the true value in 99.1% of cells. It is off because that time then has no exact answers. Turn it on whenever
     // the files are a sample, or counts and sums will be too small. See journal/sampled-history.md.
     sampled: Option<Sampled>,
+    // This lets a replacement hide rows that came after its user's export of that time. It is off because those rows would be lost if
+    // the files were made from that export. Turn it on if they were not. See journal/exports-and-replacements.md.
+    #[serde(default)]
+    overwrite: bool,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +61,7 @@ pub(super) fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiEr
 }
 
 pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
-    let replaced = |text| if text == "all" { Ok(baton_types::Interval::ALL) } else { message::interval(text) };
+    let replaced = |text| if text == "all" { Ok(Interval::ALL) } else { message::interval(text) };
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(replaced).transpose()?);
     check_right(&access, replace.is_some() || begin.sampled.is_some())?;
     let (max_file_bytes, format) = (access.service.broker.max_upload_bytes(), access.caller.catalog.format);
@@ -70,7 +74,34 @@ pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
             TableOp::BeginSampledLoad { load, replace, sampled }
         }
     };
-    access.change_with_reply("the start of a load", op, reply).await
+    let checked = replace.filter(|_| !begin.overwrite);
+    check_exports(&access, checked).await?;
+    let reply = access.change_with_reply("the start of a load", op, reply).await?;
+    // Rows may have come just now. The replacement spares all later ones, and its client learns that it was abandoned.
+    if let Err(refusal) = check_exports(&access, checked).await {
+        // If this fails, the coordinator abandons the load.
+        _ = access.service.broker.propose(Op::Table(access.table.id, TableOp::AbortLoad(load))).await;
+        return Err(refusal);
+    }
+    Ok(reply)
+}
+
+/// See [`baton_catalog::Export::user`].
+pub(super) fn user_of(by: &Known) -> u64 {
+    super::listed_name(&json!(by.credential.name()).to_string())
+}
+
+/// Refuses to replace time that has got rows since the user last exported it.
+async fn check_exports(access: &TableWriter, replaced: Option<Interval>) -> Result<(), ApiError> {
+    let Some(replaced) = replaced else { return Ok(()) };
+    let head = access.service.broker.head().await?;
+    let added =
+        head.tables.get(&access.table.id).and_then(|it| it.added_since_export(user_of(access), replaced, head.at));
+    let Some((version, time)) = added else { return Ok(()) };
+    Err(Code::Conflict.because(format!(
+        "rows within {time} were added after your export at version {version}, and the replacement would hide them. Export that \
+         time again, or add --overwrite if the files do not come from that export"
+    )))
 }
 
 /// Tells whoever adds rows to a table with `dedupe`, other than through its log, that those are not deduplicated.

@@ -142,6 +142,7 @@ impl Table {
             | StageOnce { .. }
             | StagePart { .. }
             | NameObjects { .. }
+            | NoteExport(_)
             | FinishLoad { .. }
             | AbortLoad(_) => op,
             HoldBefore(..) | Repeat(_) => op,

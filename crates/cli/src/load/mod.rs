@@ -47,6 +47,10 @@ pub struct Args {
     /// Put these rows in the place of all that the table has in this interval, or with `all` in any; `table rollback` undoes it
     #[arg(long, value_name = "FROM/TO")]
     replace: Option<String>,
+    // This switch is explained at `Begin::overwrite` in crates/api/src/http/loads.rs.
+    /// Replace the interval even if it has got rows since you exported it, which are then lost
+    #[arg(long, requires = "replace")]
+    overwrite: bool,
     // This switch is explained at `Begin::sampled` in crates/api/src/http/loads.rs.
     /// The rows are a sample: each event had one chance in N to be among them. Only estimates can then be asked of their time
     #[arg(long, value_name = "N", requires = "sampled_time")]
@@ -87,6 +91,7 @@ impl Args {
             table,
             files,
             replace: None,
+            overwrite: false,
             sampled_one_in: None,
             sampled_time: None,
             holds: None,
@@ -233,6 +238,9 @@ impl Run {
         let Self { client, args, interrupt, .. } = self;
         let (surveyed, servers) = (self.prepare(self.survey(inputs)).await?, self.servers().await?);
         let mut begin = json!({"replace": args.replace});
+        if args.overwrite {
+            begin["overwrite"] = true.into();
+        }
         if let Some(one_in) = args.sampled_one_in {
             begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
         }
