@@ -13,6 +13,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [lake](lake.md) | Loads from S3 on the servers, objects that are loaded once, Iceberg, and `LOOKUP` |
 | [objects-of-a-folder](objects-of-a-folder.md) | Why a load stops when its folder has lost objects, and no longer compares rows |
 | [exports-and-replacements](exports-and-replacements.md) | Why a table remembers its exports, and refuses a replacement that would hide later rows |
+| [unclear-files](unclear-files.md) | Four rules in place of guesses: decimal signs, CSV's header, pandas' metadata, and names of one letter |
 | [loads](loads.md) | A load obeys its table or refuses: units, bare numbers, exports, and names that differ by case |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |

@@ -41,7 +41,6 @@ pub enum WorkerReport {
     Segment(Bytes),
     Done {
         filtered: u64,
-        other_cases: baton_types::shaping::OtherCases,
     },
     Failed {
         why: String,
@@ -105,14 +104,12 @@ fn read(request: RunLoadPart, buckets: &ForeignBuckets, sorting_bytes: usize) ->
         upload: Box::new(move |files| files.into_iter().try_for_each(&upload)),
         abandoned: false.into(),
         filtered: 0.into(),
-        other_cases: Default::default(),
     };
     let runtime = baton_types::threads::runtime(1).enable_all().build()?;
     let mut gatherer = Gatherer::new(&context)?;
     gatherer.begin_run(part as usize);
     work.run(buckets, runtime.handle(), &mut gatherer, |bytes| report(&WorkerReport::Read(bytes)))?;
-    let other_cases = context.other_cases.lock().expect("no holder panics").clone();
-    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed), other_cases })
+    Ok(WorkerReport::Done { filtered: context.filtered.load(Relaxed) })
 }
 
 /// Fails once the server has gone, which ends the worker.

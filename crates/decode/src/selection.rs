@@ -1,6 +1,9 @@
 //! Which of a record's values a table wants: the paths of its columns, as a tree.
 
-use crate::cell::Input;
+use crate::{
+    cell::Input,
+    rejection::{Rejection, Result},
+};
 use baton_types::{
     ColumnType,
     shaping::{Decoding, FieldNames, Found, PathStep},
@@ -262,10 +265,25 @@ impl Selection {
         self.letters.get_mut().insert(letter);
     }
 
-    /// The paths of the names whose other case has been met in this way.
-    pub fn letters_with(&self, other: OtherCase) -> BTreeSet<String> {
+    /// The paths of the names that an object has had in both cases.
+    pub fn letters_in_both_cases(&self) -> BTreeSet<String> {
         let path = |&(node, letter, _): &Letter| format!("{}{}", self.node(node).path, char::from(letter));
-        self.letters.borrow().iter().filter(|it| it.2 == other).map(path).collect()
+        self.letters.borrow().iter().filter(|it| it.2 == OtherCase::Beside).map(path).collect()
+    }
+
+    /// Fails if the record that was just read has a name of one letter only in its other case. Feeds with such names often use
+    /// both, so nothing says whether that is the same field.
+    #[inline]
+    pub fn refuse_other_case(&self) -> Result<()> {
+        let letters = self.letters_of_record.borrow();
+        if letters.is_empty() || self.decoding < Decoding::V0_5 {
+            return Ok(());
+        }
+        let Some(&(node, own, _)) = letters.iter().find(|it| it.2 == OtherCase::Instead) else { return Ok(()) };
+        let [own, other] = [own, own ^ (b'a' - b'A')].map(|it| format!("{}{}", self.node(node).path, char::from(it)));
+        Err(Rejection::new(format_args!(
+            "the field {other:?} may or may not be {own:?}; if it is, name it in the column's from, and if not, declare both cases"
+        )))
     }
 
     fn fields_noting<'a>(
@@ -309,8 +327,8 @@ impl Selection {
 /// The places of the fields of a schema's record types, so that their names are looked up once and not for each record.
 #[derive(Default)]
 pub struct FieldPlaces {
-    /// By node and record type: where its fields start in `places`.
-    starts: HashMap<(NodeId, usize), usize>,
+    /// By node and record type: where its fields start in `places`, and a name that it has only in the other case.
+    starts: HashMap<(NodeId, usize), (usize, Option<Letter>)>,
     places: Vec<Place>,
 }
 
@@ -324,15 +342,16 @@ impl FieldPlaces {
         record: usize,
         names: impl Iterator<Item = &'a str>,
     ) -> usize {
-        *self.starts.entry((node, record)).or_insert_with(|| {
-            let start = self.places.len();
-            self.places.extend(selection.fields_noting(
-                node,
-                names.map(str::as_bytes),
-                &mut selection.letters.borrow_mut(),
-            ));
-            start
-        })
+        let &mut (start, other_case) = self.starts.entry((node, record)).or_insert_with(|| {
+            let (start, mut letters) = (self.places.len(), BTreeSet::new());
+            self.places.extend(selection.fields_noting(node, names.map(str::as_bytes), &mut letters));
+            selection.letters.borrow_mut().extend(&letters);
+            (start, letters.into_iter().find(|it| it.2 == OtherCase::Instead))
+        });
+        if let Some(letter) = other_case {
+            selection.letters_of_record.borrow_mut().insert(letter);
+        }
+        start
     }
 
     #[inline(always)]

@@ -11,7 +11,7 @@ use crate::{
     nanos::WithTwins,
     rejection::{Rejection, Result},
     schema,
-    selection::{OtherCase, Selection},
+    selection::Selection,
     stage::Stage,
     value::{Allowance, Text, Value},
     writer::Writer,
@@ -193,14 +193,9 @@ impl Shaper {
         let units = spec.columns.declared().iter().zip(inputs).filter_map(unit).collect();
         Conventions {
             units,
-            exact_names: &selection.letters_with(OtherCase::Beside) - &spec.conventions.exact_names,
+            exact_names: &selection.letters_in_both_cases() - &spec.conventions.exact_names,
             ..Conventions::default()
         }
-    }
-
-    pub fn other_cases(&self) -> baton_types::shaping::OtherCases {
-        let [beside, instead] = [OtherCase::Beside, OtherCase::Instead].map(|it| self.table.selection.letters_with(it));
-        baton_types::shaping::OtherCases { beside, instead }
     }
 
     /// Goes on after records whose [`KeyEvidence::last`] was this.
@@ -538,7 +533,7 @@ impl Table {
                 to.add_cell(*input, converted);
             }
         }
-        let read = decode(&mut to);
+        let read = decode(&mut to).and_then(|()| selection.refuse_other_case());
         stage.end_record(first_cell, read, selection.exploded_depths() > 0, allowance);
     }
 

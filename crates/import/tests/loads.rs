@@ -129,10 +129,10 @@ fn amounts_that_stay_text_are_told_from_codes() {
         let lines: String = cells.split('|').map(|cell| format!("0\t{cell}\n")).collect();
         sample("a.tsv", format!("__time\tx\n{lines}")).propose("t", &Hints::default()).unwrap().amounts_as_text == ["x"]
     };
-    for cells in ["$1,249.50|$3", "12%|3%", "(1,249.50)|3", "3.25-|3", "1.5|2|-", "1,253|3", "1.250|980"] {
+    for cells in ["$1,249.50|$3", "12%|3%", "(1,249.50)|3", "3.25-|3", "1.5|2|-", "1,253|3", "1.250|980", "1.253|3"] {
         assert!(is_doubted(cells), "{cells}");
     }
-    for cells in ["007|123", "1.2|1.2.3", "10.0.0.1", "555 123 456", "1|2|X", "{1,2}", "1,249.50|3", "1.253|3"] {
+    for cells in ["007|123", "1.2|1.2.3", "10.0.0.1", "555 123 456", "1|2|X", "{1,2}", "1,249.50|3", "1.25|3"] {
         assert!(!is_doubted(cells), "{cells}");
     }
 }
@@ -175,8 +175,11 @@ fn files_that_spell_a_name_differently_give_one_column() {
 
 #[test]
 fn one_file_that_spells_a_name_in_two_ways_gives_one_column() {
-    let records =
-        [r#""userId": 1, "a": {"B": 1}, "e": 1"#, r#""User ID": 2.5, "A": {"b": 2}, "E": "x""#, r#""e": 1, "E": 1"#];
+    let records = [
+        r#""userId": 1, "at": {"By": 1}, "e": 1"#,
+        r#""User ID": 2.5, "At": {"by": 2}, "E": "x""#,
+        r#""e": 1, "E": 1"#,
+    ];
     let file = sample("a.json", records.map(|fields| format!("{{\"__time\": 0, {fields}}}\n")).concat());
     assert_eq!([inferred(&file), stored(&file, "userId double")], ["double long long string", "1.0|2.5|"]);
 }
@@ -211,16 +214,16 @@ fn an_array_may_be_written_as_postgresql_does() {
 
 #[test]
 fn hives_folders_give_fields() {
-    let folders = "lake/year=2024/city=K%C3%B6ln%2FBonn+/none=__HIVE_DEFAULT_PARTITION__/n=9";
+    let folders = "lake/year=2024/city=K%C3%B6ln%2FBonn+/none=__HIVE_DEFAULT_PARTITION__/no=9";
     for (name, bytes) in [
-        ("x=1.csv", "__time,n\n0,1".into()),
-        ("a.json", r#"{"__time": 0, "n": 1}"#.into()),
-        ("b.json", r#"{"__time": 0, "N": 1}"#.into()),
-        ("a.parquet", parquet(vec![("n", Arc::new(Int64Array::from(vec![1])))])),
+        ("x=1.csv", "__time,no\n0,1".into()),
+        ("a.json", r#"{"__time": 0, "no": 1}"#.into()),
+        ("b.json", r#"{"__time": 0, "No": 1}"#.into()),
+        ("a.parquet", parquet(vec![("no", Arc::new(Int64Array::from(vec![1])))])),
     ] {
         let file = sample(&format!("{folders}/{name}"), bytes);
         assert_eq!(inferred(&file), "long long string string");
-        let values = ["n long", "year long", "city string", "none string"].map(|it| stored(&file, it));
+        let values = ["no long", "year long", "city string", "none string"].map(|it| stored(&file, it));
         assert_eq!(values, ["1", "2024", "Köln/Bonn+", ""], "{name}");
     }
 }

@@ -45,7 +45,7 @@ pub struct LoadPartDone {
     pub files: Vec<SegmentMeta>,
     /// The number of records that gave no row.
     pub filtered: u64,
-    /// This and `met_ends` are always empty.
+    /// This and the next two are always empty.
     #[serde(with = "Since0_4_1")]
     pub marked: Vec<MarkedObject>,
     #[serde(with = "Since0_4_1")]

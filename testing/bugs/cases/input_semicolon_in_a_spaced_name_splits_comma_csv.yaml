@@ -11,6 +11,6 @@
       <header>
       Berlin, "52.5;13.4"
       Munich, "48.1;11.6"
-  flags: [--fixed-time, "2024-01-01"]
+  flags: [--header, --fixed-time, "2024-01-01"]
   right:
     SELECT * FROM <table>: [["2024-01-01T00:00:00.000Z", Berlin, "52.5;13.4"], ["2024-01-01T00:00:00.000Z", Munich, "48.1;11.6"]]

@@ -14,5 +14,5 @@
       - [5, csv, "a,\"b\tc\"\n1,2\n", 1, 2]
   load: t<number>
   files: {<number>.<ending>: <text>}
-  flags: [--fixed-time, "2024-03-01"]
+  flags: [--header, --fixed-time, "2024-03-01"]
   right: {SELECT * FROM t<number>: [["2024-03-01T00:00:00.000Z", <first>, <second>]]}

@@ -29,7 +29,7 @@ def main():
         columns = {"__time": {"type": "timestamp", "from": "$kafka.timestamp"}, **dict.fromkeys(FIELDS, "long")}
         tables = [
             c.create("t", columns, replicas=1, source={"kafka": kafka.address, "format": "avro", "registry": registry.url}),
-            c.create("trades", {"e": "string", "x": "long"}, replicas=1, source={"partitions": 1}),
+            c.create("trades", {"e": "string", "x": {"type": "long", "from": "X"}}, replicas=1, source={"partitions": 1}),
         ]
         for step, event in enumerate([{"e": "trade", "E": 1, "X": 1}, {"E": 2, "X": 2}]):
             registry.add(step + 1, avro_record("R", **{name: {"type": "long", **both[step][0]} for name, both in FIELDS.items()}))

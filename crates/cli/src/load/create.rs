@@ -42,10 +42,14 @@ async fn infer_table(args: &Args, inputs: &[Input]) -> anyhow::Result<Value> {
     let proposal = infer::from_files(&args.table, inputs, &nulls, &args.hints).await?;
     ensure!(!proposal.lacks_times, "every row needs a time; correct the files, or name another --time-column");
     ensure!(
+        !proposal.may_lack_header || args.reading.header,
+        "line 1 may be a record; add a header, or --header if it is one"
+    );
+    ensure!(
         proposal.amounts_as_text.is_empty(),
-        "the numbers in {} would be stored as text. Name any placeholder with --null, and save the file without currency \
-         signs, % or brackets. Or create the table from what `baton infer` prints, where a column can stay a string or \
-         become a double with the format 1,234.5 or 1.234,5",
+        "the numbers in {} would be stored as text, since their decimal sign is unclear or they are not all plain numbers. Create \
+         the table from what `baton infer` prints, where a column can stay a string or become a double with the format 1,234.5 or \
+         1.234,5. Or name any placeholder with --null, and save the file without currency signs, % or brackets",
         proposal.amounts_as_text.join(", ")
     );
     ensure!(

@@ -87,7 +87,6 @@ pub async fn run(
         upload,
         abandoned: false.into(),
         filtered: 0.into(),
-        other_cases: Default::default(),
     });
     let checked = async {
         build(&context, inputs, nulls, &bar).await?;

@@ -25,6 +25,9 @@ pub struct Reading {
     /// Whether cells of CSV may be quoted [default: on, but a quoted cell whose lines look like records is refused]
     #[arg(long, value_enum)]
     pub quoting: Option<Quoting>,
+    /// Line 1 of CSV is the header [default: so it is, but a file without times is refused if nothing shows that]
+    #[arg(long)]
+    pub header: bool,
 }
 
 impl Reading {
@@ -81,11 +84,13 @@ pub fn files_at_once() -> usize {
 
 pub async fn open_all(
     found: Vec<Found>,
-    &Reading { format, quoting, ref null }: &Reading,
+    &Reading { format, quoting, ref null, header }: &Reading,
 ) -> anyhow::Result<Vec<Input>> {
     let open = |file: Found| {
         let markers = null.clone();
-        blocking(move || Ok(file.open(format)?.with_quoting(quoting).with_null_folders(&markers)))
+        blocking(move || {
+            Ok(file.open(format)?.with_quoting(quoting).with_sure_header(header).with_null_folders(&markers))
+        })
     };
     stream::iter(found).map(open).buffered(files_at_once()).try_collect().await
 }

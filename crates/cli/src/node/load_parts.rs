@@ -110,9 +110,9 @@ impl LoadingServer {
             match postcard::from_bytes(&frame).map_err(failed)? {
                 WorkerReport::Read(bytes) => _ = progress.read_bytes.fetch_add(bytes, Relaxed),
                 WorkerReport::Segment(bytes) => files.push(self.store(bytes, read_at).await?),
-                WorkerReport::Done { filtered, other_cases } => {
+                WorkerReport::Done { filtered } => {
                     _ = worker.wait().await;
-                    return Ok(Some(LoadPartDone { files, filtered, other_cases, ..Default::default() }));
+                    return Ok(Some(LoadPartDone { files, filtered, ..Default::default() }));
                 }
                 WorkerReport::Failed { why, may_pass: true } => return Err(failed(why)),
                 WorkerReport::Failed { why, may_pass: false } => return Err(Refusal::Invalid(why).into()),

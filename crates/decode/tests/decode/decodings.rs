@@ -137,12 +137,56 @@ fn a_field_may_be_spelled_otherwise_unless_the_very_name_is_there() {
         let record = format!(r#"{{"t": 0, {fields}}}"#);
         assert_eq!(before_and_since_0_4(column, json!({}), record.as_bytes()), expected, "{fields}");
     }
-    let spec = newest_table(&["e long", "E long", "a long[]", "all json from=$"], json!({}));
+    let of_0_4_1 = |spec| TableSpec { decoding: Decoding::V0_4_1, ..spec };
+    let spec = of_0_4_1(newest_table(&["e long", "E long", "a long[]", "all json from=$"], json!({})));
     let row = json!([0, null, 1, "[2]", r#"{"A":[2],"E":1,"T":0}"#]);
     assert_eq!(shape(&spec, &[r#"{"T": 0, "E": 1, "A": [2]}"#; 2]).0, json!([row, row]));
-    let exploded = newest_table(&["v long from=a.b"], json!({"explode": "a"}));
+    let exploded = of_0_4_1(newest_table(&["v long from=a.b"], json!({"explode": "a"})));
     let rows = shape(&exploded, &[r#"{"A": [{"B": 1}, {"b": 2}], "t": 0}"#, r#"{"A": [{"B": 3}], "t": 1}"#]).0;
     assert_eq!(rows, json!([[0, 1], [0, 2], [1, 3]]));
+}
+
+/// One record of `{"t": 0, NAME: 1}` in each format: its table's source, and its bytes.
+fn in_each_format(name: &str) -> [(Value, Vec<u8>); 3] {
+    let fields = json!([{"name": "t", "type": "long"}, {"name": name, "type": "long"}]);
+    let avro = json!({"type": "record", "name": "R", "fields": fields}).to_string();
+    let protobuf = format!("syntax = 'proto3'; message M {{ int64 t = 1; int64 {name} = 2; int64 unset = 3; }}");
+    let source = |format, schema| json!({"kafka": "k:1", "format": format, "schema": schema});
+    [
+        (json!({}), json!({"t": 0, name: 1}).to_string().into()),
+        (source("avro", avro), vec![0, 2]),
+        (source("protobuf", protobuf), vec![0x10, 1]),
+    ]
+}
+
+#[test]
+fn a_letter_is_no_longer_taken_for_its_other_case() {
+    for (source, record) in in_each_format("E") {
+        let by_each = |columns: &[&str]| {
+            let spec = table(&[&[MILLIS], columns].concat(), source.clone());
+            by([Decoding::V0_4_1, Decoding::V0_5], &spec, &Schemas::default(), Record::of(&record))
+        };
+        assert_eq!(by_each(&["e long"]), ["1", "rejected"], "{source}");
+        assert_eq!(by_each(&["e long from=E"]), ["1", "1"], "{source}");
+        assert_eq!(by_each(&["v long from=E", "e long"]), ["1", "1"], "{source}");
+        let outcomes = shape(&newest_table(&["e long"], source), &[&record, &record]).1;
+        assert_starts(&outcomes, &[r#"the field "E" may or may not be "e""#; 2]);
+    }
+}
+
+#[test]
+fn fields_that_no_column_takes_are_counted() {
+    for (source, record) in in_each_format("price") {
+        for (column, expected) in
+            [("prize long", vec![("price".to_owned(), 3)]), ("Price long", vec![]), ("all json from=$", vec![])]
+        {
+            let spec = newest_table(&[column], source.clone());
+            let mut rows = Rows::with_offsets(&spec);
+            let mut shaper = Shaper::new(&spec, &rows, &Schemas::default()).unwrap();
+            shaper.push_all(&mut rows, &[Record::of(&record); 3], |_, outcome| outcome.into_result().unwrap());
+            assert_eq!(shaper.unread_fields(), expected, "{column} of {source}");
+        }
+    }
 }
 
 #[test]

@@ -36,7 +36,7 @@ impl Input {
                 let read = csv.read(text, None, |record| {
                     let cells = record.iter().map(|cell| Some(cell.text).filter(|cell| !nulls.is_null(cell)));
                     if !record.is_empty() {
-                        own.add_cells(csv.names.iter().map(String::as_str).zip(cells), csv.delimiter);
+                        own.add_cells(csv.names.iter().map(String::as_str).zip(cells));
                     }
                     Ok(ControlFlow::Continue(()))
                 });
@@ -52,6 +52,7 @@ impl Input {
     }
 
     fn add_parquet_to(&self, profile: &mut Profile) -> anyhow::Result<()> {
+        self.refuse_values_in_metadata(|_| true)?;
         let rows = self.first_rows(PARQUET_ROWS)?;
         profile.add_batch(&rows)?;
         if let Some(iceberg) = &self.iceberg {

@@ -1,9 +1,6 @@
 //! What has been seen in each field of some records. Profiles of parts of the input can be merged.
 
-use super::{
-    points::{Evidence, Spelling},
-    times::TimeFits,
-};
+use super::{points::Spelling, times::TimeFits};
 use crate::input::folded;
 use arrow_array::{Array, ArrayRef, RecordBatch, StructArray, cast::AsArray};
 use arrow_cast::cast;
@@ -12,7 +9,7 @@ use baton_decode::{
     Annotation, MAP_MARK, MAX_EXACT_WHOLE, NULL_MARK, NUMBER_MARK, TypeOfNull, Wrapper, is_changed_amount,
     is_changed_as_double, loses_digits_as_double,
 };
-use baton_types::{ColumnType, TableSpec, convert, number_text::DecimalSign};
+use baton_types::{ColumnType, TableSpec, convert};
 use indexmap::IndexMap;
 use serde::de::{self, Deserializer};
 use serde_json::value::RawValue;
@@ -171,8 +168,8 @@ pub struct Profile {
     /// The field that stands for the whole record, so its `objects` counts the records.
     pub(super) root: Field,
     fields: usize,
-    /// What separates the cells of its files of CSV.
-    pub(super) delimiters: BTreeSet<u8>,
+    /// Semicolons separate the cells of some file of CSV.
+    pub(super) has_semicolons: bool,
 }
 
 impl Profile {
@@ -180,31 +177,11 @@ impl Profile {
         self.root.objects
     }
 
-    pub(super) fn evidence_of_decimal_commas(&self) -> Evidence {
-        let of_file = |&delimiter| self.root.members.values().map(move |it| it.spelling.evidence(it.cells, delimiter));
-        self.delimiters
-            .iter()
-            .flat_map(of_file)
-            .max()
-            .unwrap_or(Evidence::None)
-            .beside_decimal_points(self.has_decimal_points())
-    }
-
-    pub(super) fn has_decimal_points(&self) -> bool {
-        self.root.members.values().any(|it| it.spelling.has_decimal_points())
-    }
-
-    /// Notes the decimal sign of the one file of CSV that this is the profile of, since the next may be from another locale.
+    /// Notes what the one file of CSV that this is the profile of leaves open, since the next may be from another locale.
     pub(super) fn end_file(&mut self, delimiter: u8) {
-        let sign = match self.evidence_of_decimal_commas() {
-            Evidence::Strong | Evidence::Certain => DecimalSign::Comma,
-            _ if self.has_decimal_points() => DecimalSign::Point,
-            _ if delimiter == b',' => {
-                return self.root.members.values_mut().for_each(|it| it.spelling.end_file_with_commas());
-            }
-            _ => return,
-        };
-        self.root.members.values_mut().for_each(|it| it.spelling.end_file(sign));
+        self.has_semicolons = delimiter == b';';
+        let has_commas = self.root.members.values().any(|it| it.spelling.has_decimal_commas(it.cells, false));
+        self.root.members.values_mut().for_each(|it| it.spelling.end_file(delimiter == b',' && !has_commas));
     }
 
     /// Fails, and adds nothing, unless the record is a JSON object.
@@ -215,8 +192,7 @@ impl Profile {
     }
 
     /// A record of CSV, as each column's name and its text. Null cells have none.
-    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)> + Clone, delimiter: u8) {
-        self.delimiters.insert(delimiter);
+    pub fn add_cells<'a>(&mut self, cells: impl Iterator<Item = (&'a str, Option<&'a str>)> + Clone) {
         self.root.objects += 1;
         for (position, (name, text)) in cells.clone().enumerate() {
             if let (Some(field), Some(text)) = (self.root.member(name, position, 0, &mut self.fields), text) {
@@ -230,10 +206,6 @@ impl Profile {
     pub(super) fn add_repeated(&mut self, name: &str, text: Option<&str>, records: u64) {
         if let (Some(field), Some(text)) = (self.root.member(name, 0, 0, &mut self.fields), text) {
             (0..records).for_each(|_| field.add_scalar(text, true));
-            // Programs name folders, whatever the locale of the files in them.
-            if field.cells == 0 && Scalar::of(text) == Scalar::Fraction {
-                field.spelling.end_file(DecimalSign::Point);
-            }
         }
     }
 
@@ -249,7 +221,7 @@ impl Profile {
     /// Fields keep the order in which they were first seen, so `later` is to be of later records.
     pub fn merge(&mut self, later: &Self) {
         self.root.merge(&later.root, 0, &mut self.fields);
-        self.delimiters.extend(&later.delimiters);
+        self.has_semicolons |= later.has_semicolons;
     }
 }
 
@@ -295,12 +267,15 @@ impl Field {
     }
 
     /// A table takes `Price` for `price`, so records that have one each must not give two columns, each half null.
+    /// A name of one letter stands for no other.
     /// `joined` gets each name that stays, with one that it now stands for.
     pub fn join_spellings(&mut self, joined: &mut impl FnMut(&str, &str)) {
         let mut first_names = BTreeMap::<_, String>::new();
         for (name, member) in std::mem::take(&mut self.members) {
             let key = folded(&name);
-            if let Some(first) = first_names.get(&key).filter(|_| !self.distinct_spellings.contains(&key)) {
+            if let Some(first) =
+                first_names.get(&key).filter(|_| name.len() > 1 && !self.distinct_spellings.contains(&key))
+            {
                 self.members[first].merge(&member, 0, &mut 0);
                 joined(first, &name);
             } else {

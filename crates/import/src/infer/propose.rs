@@ -1,13 +1,13 @@
 //! From what was seen in the fields to a table file, with a note on each choice that its owner should check.
 
 use super::{
-    points::Evidence,
     profile::{Field, Profile, Scalar},
     times::TimeFormat,
 };
+use crate::input::USUAL_MARKERS;
 use arrow_schema::DataType;
 use baton_decode::TypeOfNull;
-use baton_types::{ColumnType, TIME, TableSpec, convert, number_text::DecimalSign, time};
+use baton_types::{ColumnType, TIME, TableSpec, convert, time};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 
@@ -25,8 +25,6 @@ const LONGEST_NAME_BYTES: usize = 120;
 /// Words in a field's name that say that its numbers are times.
 const TIME_WORDS: [&str; 13] =
     ["time", "timestamp", "ts", "date", "datetime", "dt", "day", "month", "year", "at", "epoch", "created", "when"];
-/// Those that say that they are degrees, which programs write with a decimal point in any locale.
-const DEGREE_WORDS: [&str; 5] = ["lat", "latitude", "lon", "lng", "longitude"];
 
 /// What the user has said about the table.
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
@@ -93,6 +91,8 @@ pub struct Proposal {
     pub amounts_as_text: Vec<String>,
     /// The fields that became text because a double would round them. The same holds for these.
     pub too_precise: Vec<String>,
+    /// Nothing shows that line 1 of CSV is a header, so a load must be told.
+    pub may_lack_header: bool,
 }
 
 /// A field that becomes a column.
@@ -159,9 +159,14 @@ impl Leaf<'_> {
         self.field.cells > 0 && self.time_rank().is_some() && self.field.times.would_fit(self.names[0].trim())
     }
 
-    /// Whether it is a column of CSV that holds numbers, and has one for its name.
-    fn is_named_by_a_number(&self) -> bool {
-        self.field.cells > 0 && self.field.scalar_type().is_number() && convert::double(self.names[0].trim()).is_ok()
+    /// For a column of CSV that holds other values than text: whether its name cannot be one of them.
+    fn shows_header(&self) -> Option<bool> {
+        let (Self { field, .. }, name) = (self, self.names[0].trim());
+        let is_typed = field.scalar_type() != ColumnType::String || field.spelling.are_surely_amounts();
+        let may_be_null = name.starts_with("column_") || USUAL_MARKERS.contains(&name);
+        let is_word =
+            name.contains(char::is_alphabetic) && matches!(Scalar::of(name), Scalar::Text | Scalar::Letter(_));
+        (is_typed && !may_be_null).then_some(is_word)
     }
 
     /// How well it would do as the event time, the lowest best. `None` if it does not hold times.
@@ -228,9 +233,7 @@ struct Proposer<'a> {
     lacks_times: bool,
     amounts_as_text: Vec<String>,
     too_precise: Vec<String>,
-    decimal_commas: Evidence,
-    has_decimal_points: bool,
-    delimiters_differ: bool,
+    has_semicolons: bool,
     notes: Vec<String>,
 }
 
@@ -256,18 +259,21 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         lacks_times: false,
         amounts_as_text: Vec::new(),
         too_precise: Vec::new(),
-        decimal_commas: profile.evidence_of_decimal_commas(),
-        has_decimal_points: profile.has_decimal_points(),
-        delimiters_differ: profile.delimiters.len() > 1,
+        has_semicolons: profile.has_semicolons,
         notes,
     };
     proposer.flatten(&[], &root, true, 0);
     if let Some(leaf) = proposer.leaves.iter().find(|leaf| leaf.is_named_by_a_record()) {
         return Err(InferError::NoHeader(leaf.names[0].to_owned()));
     }
-    // Without times nothing tells a first row from a header such as `country,2023,2024`.
-    if hints.fixed_time.is_some() && proposer.leaves.iter().any(Leaf::is_named_by_a_number) {
-        proposer.notes.push("Line 1 has numbers, but is taken for the header. If it is a row, add a header.".into());
+    // Without times nothing tells a first row from a header such as `country,2023,2024`, or from one above text alone.
+    let cells = || proposer.leaves.iter().filter(|leaf| leaf.field.cells > 0);
+    let has_times = cells()
+        .any(|leaf| leaf.time_rank().is_some() || Some(leaf.path()) == hints.time_column || leaf.names == [TIME]);
+    let may_lack_header =
+        cells().count() > 0 && !has_times && cells().filter_map(Leaf::shows_header).min() != Some(true);
+    if may_lack_header {
+        proposer.notes.push("Line 1 could be a row, but is taken for the header. If it is a row, add a header.".into());
     }
     if let Some(explode) = hints.explode.as_ref().filter(|_| !proposer.is_exploded) {
         return Err(InferError::NoSuchArray(explode.clone()));
@@ -299,7 +305,7 @@ pub fn propose(name: &str, profile: &Profile, source: Value, hints: &Hints) -> R
         table["source"] = source;
     }
     let Proposer { notes, lacks_times, amounts_as_text, too_precise, .. } = proposer;
-    Ok(Proposal { table, notes, lacks_times, amounts_as_text, too_precise })
+    Ok(Proposal { table, notes, lacks_times, amounts_as_text, too_precise, may_lack_header })
 }
 
 fn column(name: &str, kind: ColumnType, from: Option<String>, format: Option<&str>) -> Value {
@@ -438,30 +444,20 @@ impl<'a> Proposer<'a> {
             }
             self.notes.push(format!("{path} is always null, so its type is a guess."));
         }
-        let may_group = kind == ColumnType::Double
-            && field.cells > 0
-            && field.spelling.may_group_by_points(field.scalars, self.decimal_commas);
         // A producer that quotes all of a field's values means them as text.
-        let may_be_numbers =
-            (may_group || kind == ColumnType::String) && field.is_unquoted && field.declared.is_empty();
-        let formatted = field.spelling.formatted(self.decimal_commas).filter(|_| may_be_numbers);
-        let plain_sign = (kind == ColumnType::Double && !may_group).then_some(DecimalSign::Point);
-        if formatted
-            .map(|it| it.1)
-            .or(plain_sign)
-            .is_some_and(|sign| field.spelling.is_misread_by(sign, self.delimiters_differ))
-        {
+        let is_bare = field.is_unquoted && field.declared.is_empty();
+        if is_bare && field.spelling.has_unclear_sign() {
             self.notes.push(format!(
-                "{path} stays text, since its files seem to differ in their decimal sign. Load those with 1,234.5 apart from \
-                 those with 1.234,5, and give the column that format each time."
+                "{path} stays text, since 1.250 or 1,250 may be a fraction or thousands. Make it a double with the format 1,234.5 \
+                 or 1.234,5. If its files differ in that, load each kind apart."
             ));
             self.amounts_as_text.push(path);
             return (ColumnType::String, None);
         }
-        // The decimal commas of one column do not speak for another, in a file that has both signs.
-        let may_have_own_sign = field.spelling.may_all_be_fractions()
-            && (self.has_decimal_points || words_of(&path).iter().any(|word| DEGREE_WORDS.contains(&&**word)));
-        if let Some((kind, sign)) = formatted.filter(|_| !may_have_own_sign) {
+        let may_be_numbers = is_bare && kind == ColumnType::String;
+        if let Some((kind, sign)) =
+            field.spelling.formatted(field.scalars, self.has_semicolons).filter(|_| may_be_numbers)
+        {
             if kind == ColumnType::Double && field.spelling.has_long_numbers {
                 self.note_too_precise(path);
                 return (ColumnType::String, None);

@@ -6,10 +6,7 @@ use super::{
     fields::{Binding, field_of, path_of, time_field},
     pg_array,
 };
-use crate::infer::{
-    is_named_like_a_time,
-    points::{Evidence, UnclearPoints},
-};
+use crate::infer::{is_named_like_a_time, points::Points};
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
@@ -25,7 +22,7 @@ use std::{collections::BTreeSet, io::BufRead, ops::ControlFlow};
 /// The delimiters that are detected. The earlier one wins a tie, but see [`delimiter`].
 const DELIMITERS: [u8; 4] = *b",\t;|";
 /// How R, spreadsheets, databases and Python write a missing value.
-pub(super) const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
+pub(crate) const USUAL_MARKERS: [&str; 10] = ["NA", "N/A", "n/a", "#N/A", "NULL", "null", "\\N", "NaN", "nan", "None"];
 /// How many of each file's first records are searched for markers.
 const SEARCHED_RECORDS: usize = 10_000;
 
@@ -39,6 +36,9 @@ pub struct Csv {
     padding: Padding,
     pub quoting: Option<Quoting>,
     pub names: Vec<String>,
+    /// The user has said that line 1 is the header. Only the command asks.
+    #[serde(skip)]
+    pub has_sure_header: bool,
     /// Its first record has its time as `baton export` writes it, or its header has an export's mark.
     pub is_like_an_export: bool,
     /// Its writer puts all text in quotes, as R does, so a marker without them is not text.
@@ -122,7 +122,15 @@ impl Csv {
         let is_like_an_export =
             splitter.next(&mut first).is_ok() && (is_marked || names.iter().zip(first.iter()).any(is_the_time));
         let quotes_all_text = header.iter().all(|name| name.is_quoted) && quotes_all_text(first, &mut splitter);
-        Ok(Self { delimiter, padding, quoting: None, names, is_like_an_export, quotes_all_text })
+        Ok(Self {
+            delimiter,
+            padding,
+            quoting: None,
+            names,
+            has_sure_header: false,
+            is_like_an_export,
+            quotes_all_text,
+        })
     }
 
     /// Reads the records after the header. An empty one counts only if it has as many cells as the header.
@@ -256,20 +264,10 @@ impl Csv {
         // Without a time, `""` or a space can be a row's key.
         let has_time = spec.columns.find(TIME).is_some();
         let is_bare = |cell: Cell| cell.text.is_empty() && !cell.is_quoted;
-        let mut numbers = self.unclear_numbers(spec);
-        // Any other column may show the file's decimal sign.
-        let mut others = Vec::new();
-        if numbers.iter().any(Option::is_some) {
-            others.extend(numbers.iter().map(|it| it.is_none().then(UnclearPoints::default)));
-        }
+        let mut points = self.watched_points(spec);
         self.read(text, Some(spec), |record| {
             if !has_fixed_time && record.is_empty() && (has_time || record.iter().all(is_bare)) {
                 return Ok(ControlFlow::Continue(()));
-            }
-            for (points, cell) in others.iter_mut().zip(record.iter()) {
-                if let Some(points) = points.as_mut().filter(|_| !nulls.is_null(cell.text)) {
-                    points.add(cell.text.trim());
-                }
             }
             event.clear();
             event.push(b'{');
@@ -293,7 +291,7 @@ impl Csv {
                     _ if nulls.is_null(cell.text) => continue,
                     _ => cell.text.trim(),
                 };
-                if let Some((points, _)) = &mut numbers[place] {
+                if let Some(points) = &mut points[place] {
                     points.add(text);
                 }
                 event.extend_from_slice(if event.len() > 1 { b"," } else { b"" });
@@ -315,20 +313,8 @@ impl Csv {
             event.push(b'}');
             each(&event)
         })?;
-        // What the table takes for a text or by a pattern, such as the month `11.2026`, is no number. A time since 1970 is one.
-        let is_number = self.taken_by(spec, |it| {
-            let has_pattern = matches!(it.value_format(), Ok(Some(ValueFormat::Pattern(_))));
-            it.kind.is_number() || it.kind == ColumnType::Timestamp && !has_pattern
-        });
-        let watched = || {
-            let places = (0..others.len()).filter(|place| is_number[*place] || uses[*place] == Use::Ignored);
-            places.filter_map(|place| numbers[place].as_ref().map(|it| &it.0).or(others[place].as_ref()))
-        };
-        let has_points =
-            watched().any(UnclearPoints::has_decimal_points) && !watched().any(UnclearPoints::has_decimal_commas);
-        for (name, (points, evidence)) in self.names.iter().zip(&numbers).filter_map(|it| Some((it.0, it.1.as_ref()?)))
-        {
-            if let Some(cell) = points.example(evidence.beside_decimal_points(has_points)) {
+        for (name, points) in self.names.iter().zip(points) {
+            if let Some(Points::Unclear(cell)) = points {
                 bail!(
                     "{name}: the point in {cell} may separate thousands; give the column the format 1.234,5 if it does, or \
                      1,234.5 if not"
@@ -338,17 +324,13 @@ impl Csv {
         Ok(())
     }
 
-    /// For each of the file's columns that is read as numbers whose decimal sign nothing declares: a watch for its cells, and how
-    /// much else says that the sign is the comma. Commas between the cells rule that out.
-    fn unclear_numbers(&self, spec: &TableSpec) -> Vec<Option<(UnclearPoints, Evidence)>> {
-        let has_commas =
-            self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format())).contains(&true);
-        let taken_as = |kind| self.taken_by(spec, |it| it.kind == kind && it.format.is_none());
-        let watch = |(is_long, is_double): (bool, bool)| {
-            let evidence = if has_commas || is_long { Evidence::Strong } else { Evidence::Weak };
-            ((is_long || is_double) && self.delimiter != b',').then(|| (UnclearPoints::default(), evidence))
-        };
-        taken_as(ColumnType::Long).into_iter().zip(taken_as(ColumnType::Double)).map(watch).collect()
+    /// A watch for each of the file's columns that is read as numbers whose decimal sign nothing declares. Commas between the
+    /// cells declare the point, unless the table reads decimal commas in the file.
+    fn watched_points(&self, spec: &TableSpec) -> Vec<Option<Points>> {
+        let with_commas = self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format()));
+        let is_open = self.delimiter != b',' || with_commas.contains(&true);
+        let bare = self.taken_by(spec, |it| is_open && it.kind.is_number() && it.format.is_none());
+        bare.into_iter().map(|it| it.then(Points::default)).collect()
     }
 }
 

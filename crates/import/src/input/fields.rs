@@ -131,6 +131,11 @@ impl<'a> Binding<'a> {
         self.reads_whole_records || self.fields.get(field).is_some_and(Option::is_some)
     }
 
+    /// Whether a field of this name matters to the file's rows, or would if the file had it too.
+    pub fn would_read(&self, field: &str) -> bool {
+        Self::new(self.spec, self.fields.keys().cloned().chain([field.into()]).collect::<IndexSet<_>>()).reads(field)
+    }
+
     /// What the owner of a file with a header should know about how its columns differ from the table's.
     pub fn notes(&self) -> Vec<String> {
         let of_field = |(field, name): (&String, &Option<String>)| match name {
@@ -142,11 +147,17 @@ impl<'a> Binding<'a> {
         self.fields.iter().filter_map(of_field).chain(absent).collect()
     }
 
-    /// A field that the table reads, if it reads none of these names, which may then be the cells of a record.
-    pub fn missed_in_header(&self, names: &[String]) -> Option<String> {
-        let is_blank = names.iter().all(|it| it.trim().is_empty());
-        let is_foreign = !is_blank && !names.iter().any(|it| self.reads(it));
-        self.spec.columns.declared().iter().filter(|_| is_foreign).find_map(|it| self.lacked_by(it))
+    /// Whether line 1 of CSV, which has these cells, cannot be a record. It must name a field of the time or the key, without
+    /// which no row is stored. Otherwise it must name all the fields that the table reads, or only such.
+    pub fn is_surely_header(&self, names: &[String]) -> bool {
+        let Self { spec, fields, .. } = self;
+        let required = spec.needed_for(&spec.key.iter().cloned().chain([TIME.into()]).collect());
+        let required =
+            spec.columns.declared().iter().filter(|it| required.contains(&*it.name) && spec.reads_input_of(it));
+        let required = Vec::from_iter(required.filter_map(|it| first_name(path_of(spec, it))));
+        let named = Vec::from_iter(names.iter().filter_map(|it| fields[it].as_ref()));
+        let lacks_none = spec.columns.declared().iter().all(|it| self.lacked_by(it).is_none());
+        named.iter().any(|it| required.contains(it)) || named.len() == names.len() || lacks_none && !named.is_empty()
     }
 
     fn lacked_by(&self, column: &DeclaredColumn) -> Option<String> {

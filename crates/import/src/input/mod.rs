@@ -6,6 +6,7 @@ mod csv;
 mod fields;
 mod folders;
 mod json;
+mod pandas;
 mod parquet_rows;
 mod parquet_types;
 mod pg_array;
@@ -13,6 +14,7 @@ mod read_ahead;
 mod source;
 
 pub use self::csv::NullMarkers;
+pub(crate) use self::csv::USUAL_MARKERS;
 pub use cells::Quoting;
 pub(crate) use fields::folded;
 pub use fields::{Binding, field_of, time_field};
@@ -263,6 +265,14 @@ impl Input {
     pub fn with_quoting(mut self, quoting: Option<Quoting>) -> Self {
         if let Layout::Csv(csv) = &mut self.layout {
             csv.quoting = quoting;
+        }
+        self
+    }
+
+    /// Says whether line 1 of CSV is the header even if nothing shows that.
+    pub fn with_sure_header(mut self, is_sure: bool) -> Self {
+        if let Layout::Csv(csv) = &mut self.layout {
+            csv.has_sure_header = is_sure;
         }
         self
     }

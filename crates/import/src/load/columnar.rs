@@ -69,7 +69,10 @@ fn direct_columns(spec: &TableSpec, fields: &Binding, schema: &Schema) -> Option
     }
     let mut direct = Vec::new();
     for column in spec.columns.queryable() {
-        if let Some(field) = fields.in_file(&field_of(spec, column)?) {
+        let name = field_of(spec, column)?;
+        if let Some(field) = fields.in_file(&name) {
+            // The shaper says why it takes no letter for its other case.
+            (field.len() > 1 || field == name).then_some(())?;
             // A field that the schema lacks is a folder's.
             let found = schema.field_with_name(field).map_or(&DataType::Utf8, |it| it.data_type());
             let stored = Column { name: column.stored_name().into(), kind: column.kind };

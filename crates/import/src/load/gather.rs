@@ -5,9 +5,9 @@ use anyhow::ensure;
 use arrow_array::RecordBatch;
 use baton_decode::{Outcome, Record, Shaper};
 use baton_segment::{Rows, Segment, Split};
-use baton_types::{FileLimits, Format, Interval, Level, TableSpec, shaping::OtherCases};
+use baton_types::{FileLimits, Format, Interval, Level, TableSpec};
 use std::sync::{
-    Arc, Mutex,
+    Arc,
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
@@ -31,7 +31,6 @@ pub struct LoadContext {
     pub abandoned: AtomicBool,
     /// The number of records that gave no row.
     pub filtered: AtomicU64,
-    pub other_cases: Mutex<OtherCases>,
 }
 
 impl LoadContext {
@@ -114,7 +113,6 @@ impl<'a> Gatherer<'a> {
     }
 
     pub fn write(&mut self) -> anyhow::Result<()> {
-        self.context.other_cases.lock().expect("no holder panics").add(self.shaper.other_cases())?;
         self.shaper.flush(&mut self.rows);
         let mut files = self.rows.write(&self.context.split)?;
         self.rows.clear();

@@ -10,6 +10,7 @@ pub mod part;
 pub mod plan;
 
 use crate::input::{Binding, Format, Input, Layout, NullMarkers, time_field};
+use anyhow::ensure;
 use baton_types::TableSpec;
 use gather::Gatherer;
 use plan::Slice;
@@ -42,6 +43,7 @@ pub fn survey(
         );
     }
     fields.refuse_former_names()?;
+    input.refuse_values_in_metadata(|name| fields.would_read(name))?;
     let notes = fields.notes();
     if let Layout::Csv(csv) = &input.layout {
         // A job writes such a part for a task that had no rows. Uncompressed, a folder would not even list it.
@@ -55,10 +57,16 @@ pub fn survey(
     }
     let time = time_field(spec);
     let time_in_file = time.as_ref().and_then(|time| fields.in_file(time));
-    let missing = time.filter(|_| time_in_file.is_none()).or_else(|| match &input.layout {
-        Layout::Csv(csv) => fields.missed_in_header(&csv.names),
-        _ => None,
-    });
+    let missing = time.filter(|_| time_in_file.is_none());
+    if let Layout::Csv(csv) = &input.layout
+        && missing.is_none()
+    {
+        ensure!(
+            csv.has_sure_header || fields.is_surely_header(&csv.names),
+            "line 1 must name the columns, and may be a record, since its cells differ from the table's fields; add a header, or \
+             --header if it is one"
+        );
+    }
     match (input.format(), missing) {
         (Format::Ndjson, _) => Ok((text_slices(input, position, spec), Vec::new())),
         (Format::Csv, Some(field)) => anyhow::bail!("line 1 must name the columns, {field} among them"),

@@ -2,8 +2,8 @@
 //!
 //! The field of that very name does. If there is none, so does the last one that differs from it only as [`fold_name`] allows,
 //! unless the table names that field too, or the name is among its [exact ones](super::Conventions::exact_names).
+//! Since 0.5, a record is rejected where a name of one letter would get its other case in that way.
 
-use crate::SpecError;
 use hashbrown::HashMap;
 use std::collections::BTreeSet;
 
@@ -35,26 +35,11 @@ pub struct FieldNames<T> {
     folded: HashMap<Box<[u8]>, Option<T>>,
 }
 
-/// The names of one letter, with their paths, whose other case the records of a load have had.
+/// What servers of 0.4.1 report about names of one letter. It is only decoded.
 #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct OtherCases {
-    /// An object had both cases, so they are two fields.
-    pub beside: BTreeSet<String>,
-    /// The other case has stood in for the name.
-    pub instead: BTreeSet<String>,
-}
-
-impl OtherCases {
-    /// Adds what further records have had. Fails if a name has been given the value of a field that is known to be another.
-    pub fn add(&mut self, more: Self) -> Result<(), SpecError> {
-        self.beside.extend(more.beside);
-        self.instead.extend(more.instead);
-        let Some(name) = self.beside.intersection(&self.instead).next() else { return Ok(()) };
-        Err(SpecError(format!(
-            "some records have the field {name:?} in both cases, and others only in the other case; declare a column for that \
-             too, which may have \"stored\": false"
-        )))
-    }
+    beside: BTreeSet<String>,
+    instead: BTreeSet<String>,
 }
 
 impl<T> Default for FieldNames<T> {

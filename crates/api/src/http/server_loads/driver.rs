@@ -6,8 +6,8 @@
 use super::{PartOfLoad, Watched, servers};
 use crate::{ApiError, Code, http::guard::TableWriter};
 use baton_broker::Broker;
-use baton_catalog::{Load, Op, Refusal, RequestKey, TableOp};
-use baton_types::{LoadId, SegmentMeta, TableSpec, shaping::OtherCases};
+use baton_catalog::{Load, Op, RequestKey, TableOp};
+use baton_types::{LoadId, SegmentMeta, TableSpec};
 use baton_wire::{CallError, LentSecret, LoadPartDone, RunLoadPart, TransportExt};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -43,8 +43,6 @@ pub struct Driver<'a> {
     /// How much of each part some attempt has read.
     read_bytes: Mutex<Vec<u64>>,
     total_bytes: f64,
-    /// Of the parts that this driver has run.
-    other_cases: Mutex<OtherCases>,
 }
 
 /// A part that a server is running. It goes back among the waiting ones when this is dropped, unless it was staged.
@@ -102,7 +100,6 @@ impl<'a> Driver<'a> {
             waiting: Mutex::new(waiting.into()),
             read_bytes: vec![0; parts.len()].into(),
             total_bytes: parts.iter().map(|it| it.bytes as f64).sum::<f64>().max(1.0),
-            other_cases: Mutex::default(),
             by,
             id,
             parts,
@@ -205,7 +202,7 @@ impl<'a> Driver<'a> {
 }
 
 impl Attempt<'_> {
-    /// Has the server at `address` run the part, and stages its files. Only [`Refusal::Invalid`] is final.
+    /// Has the server at `address` run the part, and stages its files. Only [`baton_catalog::Refusal::Invalid`] is final.
     pub async fn run(mut self, address: &str) -> Result<(), CallError> {
         let Self { driver, part, .. } = self;
         let (broker, head) = (driver.broker(), driver.broker().head().await?);
@@ -222,9 +219,7 @@ impl Attempt<'_> {
             access,
             gone: Default::default(),
         };
-        let LoadPartDone { mut files, filtered, other_cases, .. } =
-            broker.transport().call(address, request, PART_TIMEOUT).await?;
-        driver.other_cases.lock().add(other_cases).map_err(|why| Refusal::Invalid(why.to_string()))?;
+        let LoadPartDone { mut files, filtered, .. } = broker.transport().call(address, request, PART_TIMEOUT).await?;
         pool_ranges(&mut files);
         let rows = rows_of(&files);
         driver.propose(TableOp::StagePart { load: driver.id, key: key_of(part), files }).await?;
