@@ -773,6 +773,7 @@ components:
               filtered: *integer
               too_old: *integer
               duplicates: *integer
+              unread_fields: {type: object, additionalProperties: *integer, description: How often each field that no column takes has come}
               expired_before: *optional
               deleted_before: *optional
               closed_before: *optional

@@ -52,6 +52,19 @@ fn describe(status: &Value) -> String {
             "Once its table file is mended, `baton table replay {name}` reads its {kept} kept events again.\n"
         );
     }
+    for table in items(&status["tables"]) {
+        let fields = table["unread_fields"].as_object().into_iter().flatten();
+        let fields = Vec::from_iter(
+            fields.map(|(name, count)| format!("{name:?} ({})", HumanCount(count.as_u64().unwrap_or(0)))),
+        );
+        if !fields.is_empty() {
+            text += &format!(
+                "No column of {} takes these fields of its events: {}.\n",
+                terminal::cell(&table["name"]),
+                fields.join(", ")
+            );
+        }
+    }
     if items(&status["tables"]).any(|table| table["too_old"] != 0) {
         text += "Events that are too_old were older than their table's retention, as times in epoch seconds are.\n";
     }

@@ -84,6 +84,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
                         state,
                         lost: Vec::new(),
                         problem: None,
+                        unread_fields: Default::default(),
                     }
                 });
             // The catalog says whether it has stopped. A report can be older, and there may be none.

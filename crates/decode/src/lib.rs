@@ -32,6 +32,7 @@ mod schema;
 mod selection;
 mod shaper;
 mod stage;
+mod unread;
 mod value;
 mod writer;
 
@@ -53,6 +54,7 @@ pub use schema::{
     records_for_inference, validate_schema, without_schema_id,
 };
 pub use shaper::{Numbering, Outcome, Record, Shaper, push_json};
+pub use unread::{MAX_UNREAD_NAMES, OTHER_UNREAD_NAMES};
 pub use value::most_memory;
 
 /// The size limit of one record. A larger record is rejected.

@@ -3,6 +3,7 @@
 use crate::{
     cell::Input,
     rejection::{Rejection, Result},
+    unread::UnreadFields,
 };
 use baton_types::{
     ColumnType,
@@ -83,11 +84,13 @@ pub struct Place {
     pub withdraws: bool,
     /// Set if all that a value here needs is to become a cell of this input, which is the usual case.
     pub only_input: Option<(u16, ColumnType)>,
+    /// For a field that is not wanted: its counter among the [`Selection::unread`].
+    pub counter: u8,
 }
 
 impl Place {
     pub const UNWANTED: Self =
-        Self { node: NodeId::NONE, keeps_all: false, explodes: false, withdraws: false, only_input: None };
+        Self { node: NodeId::NONE, keeps_all: false, explodes: false, withdraws: false, only_input: None, counter: 0 };
     pub const ALL: Self = Self { keeps_all: true, ..Self::UNWANTED };
 
     #[inline(always)]
@@ -120,6 +123,7 @@ pub struct Selection {
     letters: RefCell<BTreeSet<Letter>>,
     /// What the record that is being read has shown. It may yet be rejected.
     pub letters_of_record: RefCell<BTreeSet<Letter>>,
+    pub(crate) unread: UnreadFields,
 }
 
 /// How an object had the other case of a name of one letter.
@@ -144,6 +148,7 @@ impl Selection {
             exact_names: BTreeSet::new(),
             letters: RefCell::default(),
             letters_of_record: RefCell::default(),
+            unread: UnreadFields::default(),
         }
     }
 
@@ -231,6 +236,7 @@ impl Selection {
             explodes,
             withdraws,
             only_input: node.only_input.filter(|_| !explodes),
+            counter: 0,
         }
     }
 
@@ -252,8 +258,16 @@ impl Selection {
         match self.node(parent).members.find(name, buffer) {
             Some(Found::Exactly(id)) => Some(self.place(id)),
             Some(Found::Folded(_)) => None,
-            None => Some(Place::UNWANTED),
+            None => Some(self.unwanted(parent, name)),
         }
+    }
+
+    /// The place of a field that no path names.
+    #[inline]
+    fn unwanted(&self, parent: NodeId, name: &[u8]) -> Place {
+        let node = self.node(parent);
+        let is_kept = parent == NodeId::NONE || node.is_whole;
+        Place { counter: if is_kept { 0 } else { self.unread.counter_of(&node.path, name) }, ..Place::UNWANTED }
     }
 
     /// The places of all of an object's fields.
@@ -308,7 +322,10 @@ impl Selection {
                 }
             }
         }
-        ids.into_iter().map(|id| id.map_or(Place::UNWANTED, |id| self.place(id))).collect()
+        ids.into_iter()
+            .zip(names)
+            .map(|(id, name)| id.map_or_else(|| self.unwanted(parent, name), |id| self.place(id)))
+            .collect()
     }
 
     #[inline]

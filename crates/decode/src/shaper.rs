@@ -198,6 +198,11 @@ impl Shaper {
         }
     }
 
+    /// The paths of the fields that the records so far have had and no column takes, each with how often it came.
+    pub fn unread_fields(&self) -> Vec<(String, u64)> {
+        self.table.selection.unread.counted()
+    }
+
     /// Goes on after records whose [`KeyEvidence::last`] was this.
     pub fn go_on_from(&mut self, shown: KeysShown) {
         if let Some(deletions) = &mut self.deletions {

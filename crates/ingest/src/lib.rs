@@ -47,6 +47,7 @@ mod slice;
 mod source;
 mod stop;
 mod tick;
+mod unread_fields;
 mod write;
 
 pub use config::Config;

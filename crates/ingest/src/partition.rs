@@ -80,6 +80,7 @@ pub struct PartitionStatus {
     pub unclear_key: Option<String>,
     /// When a checkpoint last had to read spilled ids.
     pub spilled_at: Option<Instant>,
+    pub unread_fields: crate::unread_fields::UnreadFields,
 }
 
 impl PartitionStatus {
@@ -198,6 +199,7 @@ impl PartitionState {
             }
         };
         let lost = status.lost(&held.tail).map(|(file, _)| *file).take(MAX_LOST_REPORTED).collect();
+        let unread_fields = status.unread_fields.report(&held.spec);
         let held = held.reach(held.tail.cut);
         PartitionReport {
             table: self.table,
@@ -207,6 +209,7 @@ impl PartitionState {
             state,
             lost,
             problem: status.problem_of_table(),
+            unread_fields,
         }
     }
 

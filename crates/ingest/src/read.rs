@@ -561,6 +561,7 @@ impl Checkpointer {
         }
         let evidence = parser.as_ref().map(|parser| parser.shaper.key_evidence()).unwrap_or_default();
         evidence.unclear.map_or(Ok(()), Err)?;
+        parser.iter().for_each(|parser| state.status.lock().unread_fields.add(&spec, &parser.shaper));
         let key_formats = KeyFormatChange {
             before: keys_shown.formats,
             after: evidence.last.formats,

@@ -243,6 +243,9 @@ pub struct PartitionReport {
     /// What the table's status should say of the partition.
     #[serde(with = "Since0_4")]
     pub problem: Option<String>,
+    /// How often the node has met each field that no column takes.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub unread_fields: std::collections::BTreeMap<String, u64>,
 }
 
 /// What an ingester is doing for one partition.

@@ -93,6 +93,10 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
     });
     // The table's lag is unknown if any partition's is, or if the topic's partitions have not been found yet.
     let lag = reports.iter().map(|report| report.lag).sum::<Option<u64>>().filter(|_| !reports.is_empty());
+    let mut unread_fields = std::collections::BTreeMap::<&str, u64>::new();
+    for (name, count) in reports.iter().flat_map(|report| &report.unread_fields) {
+        *unread_fields.entry(name).or_default() += count;
+    }
     json!({
         "name": table.spec.name,
         "segments": table.timeline.len(),
@@ -109,6 +113,7 @@ fn table(catalog: &Catalog, table: &Table, status: Option<&TableStatus>) -> Valu
         "filtered": table.filtered,
         "too_old": table.too_old,
         "duplicates": table.duplicates,
+        "unread_fields": unread_fields,
         "expired_before": horizon(table.expiry.visible_from),
         "deleted_before": horizon(table.expiry.kept_from),
         "closed_before": horizon(table.closing.end()),

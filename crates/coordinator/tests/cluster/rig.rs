@@ -409,6 +409,7 @@ async fn ingest(process: Arc<Process>) {
         after = told.version;
         let held = told.tables.iter().flat_map(|table| &table.partitions).map(|it| PartitionReport {
             problem: None,
+            unread_fields: Default::default(),
             table: TABLE,
             partition: it.partition,
             held: it.tail.saved,

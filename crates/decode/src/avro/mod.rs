@@ -208,6 +208,9 @@ impl Walk<'_, '_> {
         for (position, (name, field)) in fields.iter().enumerate() {
             self.to.name(place, name)?;
             let member = self.places.get(first + position).under(place);
+            if !member.is_wanted() {
+                self.to.selection.unread.count(member.counter);
+            }
             self.value(*field, member, depth).map_err(|rejection| rejection.within(name))?;
         }
         self.to.close_object(open, place);

@@ -4,6 +4,7 @@ use super::cursor::Cursor;
 use crate::{
     cell::{Cell, as_it_is},
     selection::Place,
+    unread::UnreadFields,
     value::{Text, Value},
 };
 use baton_segment::Head;
@@ -45,9 +46,15 @@ impl PaddedRecord {
     ///
     /// It is apart from the parser's other cases, so that all its state stays in registers.
     #[inline(never)]
-    pub fn read_plain(&self, leads: &[Lead], mut at: usize, cells: &mut Vec<(usize, Cell)>) -> (usize, usize) {
+    pub fn read_plain(
+        &self,
+        leads: &[Lead],
+        mut at: usize,
+        cells: &mut Vec<(usize, Cell)>,
+        unread: &UnreadFields,
+    ) -> (usize, usize) {
         for (count, lead) in leads.iter().enumerate() {
-            let Some(end) = plain_member(&self.0, lead, at, cells) else { return (count, at) };
+            let Some(end) = plain_member(&self.0, lead, at, cells, unread) else { return (count, at) };
             at = end;
         }
         (leads.len(), at)
@@ -55,7 +62,13 @@ impl PaddedRecord {
 }
 
 #[inline(always)]
-fn plain_member(record: &[u8], lead: &Lead, at: usize, cells: &mut Vec<(usize, Cell)>) -> Option<usize> {
+fn plain_member(
+    record: &[u8],
+    lead: &Lead,
+    at: usize,
+    cells: &mut Vec<(usize, Cell)>,
+    unread: &UnreadFields,
+) -> Option<usize> {
     let head = record.get(at..)?.first_chunk::<{ Head::BYTES }>()?;
     if !lead.starts(head) || lead.place.keeps_all || lead.place.withdraws {
         return None;
@@ -68,7 +81,10 @@ fn plain_member(record: &[u8], lead: &Lead, at: usize, cells: &mut Vec<(usize, C
         (b'-' | b'0'..=b'9', Some((input, kind @ (ColumnType::Long | ColumnType::Timestamp)))) => {
             cells.push((input.into(), as_it_is(kind, Value::Long(cursor.number().ok()??))?));
         }
-        (b'"', None) if !lead.place.is_wanted() => _ = cursor.plain_string()?,
+        (b'"', None) if !lead.place.is_wanted() => {
+            cursor.plain_string()?;
+            unread.count(lead.place.counter);
+        }
         _ => return None,
     }
     Some(cursor.at)

@@ -141,7 +141,10 @@ impl JsonDecoder {
     fn value(&mut self, cursor: &mut Cursor, to: &mut Writer, place: Place, depth: usize) -> Result<()> {
         // Each arm hands its own value on, so that the compiler knows its type there.
         let read = match cursor.peek() {
-            _ if !place.is_wanted() => cursor.on_copy(|it| it.skip(MAX_NESTING + 1 - depth)),
+            _ if !place.is_wanted() => {
+                to.selection.unread.count(place.counter);
+                cursor.on_copy(|it| it.skip(MAX_NESTING + 1 - depth))
+            }
             b'"' => cursor
                 .string(&mut to.stage.scratch, to.selection.decoding)
                 .map(|text| to.scalar(place, Value::String(text))),
@@ -195,7 +198,7 @@ impl JsonDecoder {
             if let Some(ahead @ [next, ..]) = leads.get(position..)
                 && (next.place.only_input.is_some() || !next.place.is_wanted())
             {
-                let (count, end) = self.padded.read_plain(ahead, cursor.at, &mut to.stage.cells);
+                let (count, end) = self.padded.read_plain(ahead, cursor.at, &mut to.stage.cells, &to.selection.unread);
                 (position, cursor.at) = (position + count, end);
             }
             let (start, rest) = (cursor.at, &cursor.record[cursor.at..]);

@@ -321,6 +321,9 @@ impl Walk<'_, '_> {
         for (position, field) in fields.iter().enumerate() {
             let (member, entries) = (self.places.get(first + position).under(place), self.entries_of(position, next));
             next = entries.end;
+            if !member.is_wanted() && !entries.is_empty() {
+                self.to.selection.unread.count(member.counter);
+            }
             self.member(&field.name, field, entries, [place, member], depth)?;
         }
         for (at, (name, meaning)) in (first + fields.len()..).zip(other_names) {
