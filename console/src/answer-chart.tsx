@@ -83,9 +83,10 @@ function pivot({ columns, rows, bounds }: Answer, time: number, isAmount: boolea
 
 function Chart({ answer, isAmount }: { answer: Answer; isAmount: boolean[] }) {
   const { columns, rows } = answer;
-  const [time, amount] = [columns.findIndex((it) => it.type === "timestamp"), isAmount.lastIndexOf(true)];
+  const types = columns.map((it) => it.type);
+  const time = types.indexOf(types.includes("timestamp") ? "timestamp" : "date");
   const lines = useMemo(() => (time < 0 ? undefined : pivot(answer, time, isAmount)), [answer, isAmount]);
-  if (amount < 0 || !rows.length) return <Empty>A chart needs rows with a column of numbers.</Empty>;
+  if (!isAmount.includes(true) || !rows.length) return <Empty>A chart needs rows with a column of numbers.</Empty>;
   if (lines?.repeats) return <Empty>Several rows have the same time and keys. Group by time to draw them.</Empty>;
   if (lines) {
     return (
@@ -100,7 +101,7 @@ function Chart({ answer, isAmount }: { answer: Answer; isAmount: boolean[] }) {
     );
   }
   const name = (row: Value[]) => row.flatMap((value, i) => (isAmount[i] ? [] : String(value))).join(" · ");
-  return (
+  const bars = (amount: number) => (
     <>
       <Ranking
         rows={rows.slice(0, BARS).map((row, i) => ({
@@ -115,4 +116,5 @@ function Chart({ answer, isAmount }: { answer: Answer; isAmount: boolean[] }) {
       </p>
     </>
   );
+  return <>{isAmount.map((is, i) => is && bars(i))}</>;
 }

@@ -100,6 +100,7 @@ export type Mask = { version: number; at: string; interval: string; cause: strin
 
 export type TableStatus = Record<"segments" | "rows" | "bytes" | "rejected" | "filtered" | "too_old", number> & {
   duplicates: number;
+  unread_fields: Record<string, number>;
   name: string;
   lag: number | null;
   rejecting: boolean;
@@ -114,6 +115,7 @@ export type Node = Record<"name" | "role" | "state" | "address" | "zone", string
   segments: number;
   bytes: number;
   problem: string | null;
+  restarted: string | null;
 };
 
 export type Job = Record<"table" | "kind" | "interval" | "node" | "started", string> & {
@@ -248,7 +250,7 @@ export async function change<T>(
 
 export const get = <T>(path: string, signal?: AbortSignal) => call<T>("GET", path, undefined, signal);
 
-type Options = Partial<Record<"allow_partial" | "cache" | "summaries" | "estimate", boolean>> & {
+export type Options = Partial<Record<"allow_partial" | "cache" | "summaries" | "estimate", boolean>> & {
   parameters?: Value[];
   label?: string;
 };
@@ -259,18 +261,26 @@ export const sql = (query: string, options: Options, signal?: AbortSignal) =>
 type QueryStatus = { state: "running" | "done" | "failed"; progress?: number };
 const POLL_INTERVAL_MS = 500;
 
-/** Runs an asynchronous query. Aborting cancels it, and a result is removed once it has been fetched. */
-export async function longSql(
-  query: string,
-  options: Options,
-  onProgress: (share: number) => void,
-  signal: AbortSignal,
-) {
-  const { id } = await change<{ id: string }>("POST", "queries", { query, label: "console", ...options });
+/** Starts an asynchronous query, and gives its id. */
+export const startLongSql = async (query: string, options: Options) =>
+  (await change<{ id: string }>("POST", "queries", { query, label: "console", ...options })).id;
+
+type OnProgress = (share: number) => void;
+
+export const longSql = async (query: string, options: Options, onProgress: OnProgress, signal: AbortSignal) =>
+  followLongSql(await startLongSql(query, options), onProgress, signal);
+
+/** Waits for an asynchronous query. Aborting cancels it, and a result is removed once it has been fetched. */
+export async function followLongSql(id: string, onProgress: OnProgress, signal: AbortSignal) {
   const path = `queries/${id}`;
+  // The query goes on while its broker cannot be reached.
+  const unlessAway = (error: ApiError): QueryStatus => {
+    if (error.code !== "unreachable") throw error;
+    return { state: "running" };
+  };
   try {
     for (;;) {
-      const { state, progress } = await get<QueryStatus>(path, signal);
+      const { state, progress } = await get<QueryStatus>(path, signal).catch(unlessAway);
       // The result of a query that has failed is its error.
       if (state !== "running") return await get<Answer>(`${path}/result`, signal);
       onProgress(progress ?? 0);

@@ -38,6 +38,24 @@ export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, key: unkno
   return state;
 }
 
+/** State that outlives the page which shows it. One component at a time may `use` it. */
+export function createStore<T>(first: T) {
+  let onChange = () => {};
+  const store = {
+    state: first,
+    set: (next: T) => ((store.state = next), onChange()),
+    use() {
+      const [, setSeen] = useState(store.state);
+      useEffect(() => {
+        (onChange = () => setSeen(store.state))();
+        return () => void (onChange = () => {});
+      }, []);
+      return store.state;
+    },
+  };
+  return store;
+}
+
 type Exact<T> = { value?: T; error?: ApiError; progress?: number };
 
 /** Seeks the exact answer to an estimate once `start` is called. Another `key` cancels that, and forgets its outcome. */

@@ -27,6 +27,23 @@ const PAGES = [
 const root = document.documentElement.dataset;
 root.theme = localStorage.getItem("theme") ?? (matchMedia("(prefers-color-scheme: dark)").matches ? "dark" : "light");
 
+// A button's first click often puts another in its place, such as its confirmation or the next row's, so a second one is ignored.
+function ignoreSecondClick(event: MouseEvent) {
+  if (event.detail < 2 || !(event.target as Element).closest("button:not(.pager *)")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+addEventListener("click", ignoreSecondClick, true);
+
+// A key that is held down presses a button, or runs the editor's text, only once.
+function ignoreHeldEnter(event: KeyboardEvent) {
+  const acts = event.ctrlKey || event.metaKey || (event.target as Element).closest("button");
+  if (!event.repeat || event.key !== "Enter" || !acts) return;
+  event.preventDefault();
+  event.stopPropagation();
+}
+addEventListener("keydown", ignoreHeldEnter, true);
+
 function ThemeButton() {
   const [theme, setTheme] = useState(root.theme);
   const other = theme === "dark" ? "light" : "dark";

@@ -1,12 +1,12 @@
 // The SQL statement that this tab is running, or ran last. It outlives the Query page, and its key outlives a reload.
 
-import { useEffect, useState } from "preact/hooks";
-import { ApiError, call, change, newKey, type Answer } from "./api";
+import { call, change, newKey, type Answer, type ApiError } from "./api";
+import { createStore } from "./hooks";
 
 export type Result = { text: string; answer: Answer; ms: number };
 export type Outcome = { result?: Result; error?: ApiError };
 
-/** The same text is not run again this soon after its start, since that is a double click or a held key. */
+/** The same text is not run again this soon after its start, since that is a double press. */
 const REPEAT_GUARD_MS = 1_000;
 const CANCEL_INTERVAL_MS = 250;
 
@@ -22,59 +22,65 @@ export function isStatement(text: string) {
   return false;
 }
 
-/** A statement whose outcome is not known. To run its text again is to repeat it with its key. */
+/** A statement whose outcome its user has not seen. No other one runs until it has been repeated with its key, or forgotten. */
 type Unsettled = { text: string; key: string; label: string };
 const unsettled = (): Unsettled | null => JSON.parse(sessionStorage.getItem("statement") ?? "null");
+const settle = () => sessionStorage.removeItem("statement");
 
-const inDoubt = (why: string) =>
-  new ApiError(
-    "outcome_unknown",
-    `${why}, so it may or may not have taken effect. Run the same text again, and it takes effect exactly once.`,
-  );
+/** `why` the outcome of the statement `text` is not known, and whether another one was `refused` for that. */
+export type Doubt = { text: string; why: string; refused?: boolean };
 
-let state: Outcome & { isRunning?: boolean } = unsettled()
-  ? { error: inDoubt("The page was reloaded before the last statement was answered") }
-  : {};
+const store = createStore<Outcome & { isRunning?: boolean; doubt?: Doubt }>(
+  unsettled() ? { doubt: { text: unsettled()!.text, why: "The page was reloaded while this statement ran" } } : {},
+);
 let last = { text: "", started: -Infinity };
-let onChange = () => {};
-const show = (next: typeof state) => ((state = next), onChange());
 
-addEventListener("beforeunload", (event) => state.isRunning && event.preventDefault());
+// The reply may come while the browser asks whether to leave, and then nobody sees it. Only a further input shows that they stayed.
+let mayBeLeaving = false;
+addEventListener("beforeunload", (event) => store.state.isRunning && ((mayBeLeaving = true), event.preventDefault()));
+function noteStay() {
+  if (mayBeLeaving && !store.state.isRunning && !store.state.doubt) settle();
+  mayBeLeaving = false;
+}
+addEventListener("pointerdown", noteStay, true);
+addEventListener("keydown", noteStay, true);
 
-async function run(text: string) {
-  const started = performance.now();
-  if (state.isRunning || (text === last.text && started - last.started < REPEAT_GUARD_MS)) return;
-  last = { text, started };
-  const isRepeat = unsettled()?.text === text;
-  const { key, label } = isRepeat ? unsettled()! : { key: newKey(), label: `console-${newKey()}` };
+async function run(typed: string) {
+  const [started, { isRunning, doubt }] = [performance.now(), store.state];
+  if (isRunning || (typed === last.text && started - last.started < REPEAT_GUARD_MS && !doubt)) return;
+  if (doubt && doubt.text.trim() !== typed.trim()) return store.set({ doubt: { ...doubt, refused: true } });
+  last = { text: typed, started };
+  const { text, key, label } = doubt ? unsettled()! : { text: typed, key: newKey(), label: `console-${newKey()}` };
   sessionStorage.setItem("statement", JSON.stringify({ text, key, label }));
-  show({ isRunning: true });
-  const outcome: Outcome = await change<Answer>("POST", "sql", { query: text, label }, {}, { key, isRepeat }).then(
+  store.set({ isRunning: true });
+  const sent = change<Answer>("POST", "sql", { query: text, label }, {}, { key, isRepeat: !!doubt });
+  const outcome: Outcome = await sent.then(
     (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
     (error) => ({ error }),
   );
-  if (outcome.error?.code === "outcome_unknown") return show({ error: inDoubt("The statement got no clear reply") });
-  sessionStorage.removeItem("statement");
-  show(outcome);
+  if (outcome.error?.code === "outcome_unknown") {
+    return store.set({ doubt: { text, why: "This statement got no clear reply" } });
+  }
+  if (!mayBeLeaving) settle();
+  store.set(outcome);
 }
 
 /** Only the statement's own reply tells whether this came in time. It is sent until then, since it may also come too early. */
 async function cancel() {
-  const [running, { label }] = [state, unsettled()!];
-  while (state === running) {
+  const [running, { label }] = [store.state, unsettled()!];
+  while (store.state === running) {
     await call("DELETE", `queries/${label}`).catch(() => {});
     await new Promise((resume) => setTimeout(resume, CANCEL_INTERVAL_MS));
   }
 }
 
-/** Makes way for a query's outcome. */
-const dismiss = () => ((last = { text: "", started: -Infinity }), show({}));
-
-export function useStatement() {
-  const [, setSeen] = useState(state);
-  useEffect(() => {
-    (onChange = () => setSeen(state))();
-    return () => void (onChange = () => {});
-  }, []);
-  return { ...state, run, cancel, dismiss };
+/** Makes way for a query's outcome. A doubt stays. */
+function dismiss() {
+  const { doubt } = store.state;
+  last = { text: "", started: -Infinity };
+  store.set({ doubt: doubt && { ...doubt, refused: false } });
 }
+
+const forget = () => (settle(), store.set({}));
+
+export const useStatement = () => ({ ...store.use(), run, cancel, dismiss, forget });

@@ -78,7 +78,9 @@ export async function startCluster() {
   const flags = ["--port", "0", "--threads", "2", "--no-restart", "--admin-token-file", file("token", token)];
   const up = spawn(baton, ["up", "--dir", join(dir, "data"), ...flags], { stdio: ["ignore", "ignore", "inherit"] });
   const ended = once(up, "exit");
-  process.on("exit", () => up.kill());
+  const restarted = [];
+  const end = () => (up.kill(), restarted.forEach((it) => it.kill("SIGKILL")));
+  process.on("exit", end);
   await until("the cluster", () => existsSync(described) || up.exitCode !== null);
   const node = (name) => JSON.parse(readFileSync(described)).nodes.find((it) => it.name === name);
   const url = node("broker-0").url;
@@ -93,7 +95,8 @@ export async function startCluster() {
       return (await fetch(`${url}/v1/${path}`, { ...request, headers: { Authorization: `Bearer ${token}` } })).json();
     },
     kill: (name) => process.kill(node(name).pid, "SIGKILL"),
+    restart: (name) => restarted.push(spawn(baton, node(name).argv.slice(1), { stdio: "ignore" })),
     signal: (name, signal) => process.kill(node(name).pid, signal),
-    stop: async () => (up.kill(), await ended, rmSync(dir, { recursive: true, force: true, maxRetries: 5 })),
+    stop: async () => (end(), await ended, rmSync(dir, { recursive: true, force: true, maxRetries: 5 })),
   };
 }

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync, execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { gzipSync } from "node:zlib";
 import { chromium } from "playwright-core";
@@ -393,7 +394,9 @@ test("Table renames, widens and drops columns, and replays the events that were 
       ["Ulm", 2.5],
     ],
   );
-  await button("Discard them").click();
+  await button("Discard them").dblclick({ delay: 100, position: { x: 5, y: 5 } });
+  await button("Keep them").waitFor();
+  assert.equal((await cluster.call("status")).tables.find((it) => it.name === "mended").replayable, 1);
   await button("Discard 1 event for good").click();
   await rejected.waitFor({ state: "detached" });
 });
@@ -860,6 +863,129 @@ test("a statement goes on behind another page, and after a reload it is in doubt
     assert.equal(await count(), 2);
   }));
 
+test("a statement whose reply comes while the browser asks about a reload is in doubt after it", () =>
+  withNotes(async (count) => {
+    let answer;
+    await onInsert(async (route) => {
+      const response = await route.fetch();
+      answer = () => route.fulfill({ response });
+    });
+    await run(INSERT);
+    await until("the commit", () => answer);
+    // The old page lives on until the new one has come, and handles the reply meanwhile.
+    await page.route(`${cluster.url}/`, async (route) => (await answer(), await sleep(1_000), route.continue()));
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.reload();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await see("may or may not have taken effect");
+    await run(`${INSERT}\n`);
+    await inserted();
+    assert.equal(await count(), 1);
+  }));
+
+test("no other statement runs while one is in doubt, and a held key runs one once", () =>
+  withNotes(async (count) => {
+    await onInsert((route) => route.fetch().catch(() => {}));
+    await run(INSERT);
+    await until("the row", async () => (await count()) === 1);
+    page.once("dialog", (dialog) => dialog.accept());
+    await page.reload();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await run("SELECT 1 AS meanwhile");
+    await see("meanwhile", card("Answer"));
+    await run(`${INSERT} -- edited`);
+    await see("The new statement was not run");
+    await button("Send it again").click();
+    await inserted();
+    assert.equal(await count(), 1);
+
+    await type(`${INSERT} -- held`);
+    await page.keyboard.down("ControlOrMeta");
+    await page.keyboard.down("Enter");
+    await until("the row", async () => (await count()) === 2);
+    for (let repeats = 0; repeats < 20; repeats++) await page.keyboard.down("Enter").then(() => sleep(100));
+    for (const key of ["Enter", "ControlOrMeta"]) await page.keyboard.up(key);
+    await inserted();
+    assert.equal(await count(), 2);
+  }));
+
+test("a double click on Cancel stops only one query", async () => {
+  await open("cluster");
+  const query = (n) => `SELECT COUNT(*) FROM t a, t b, t c, t d WHERE a.n + b.n + c.n + d.n < -${n}`;
+  const endless = [1, 2].map((n) => cluster.call("sql", { query: query(n), timeout_ms: PATIENCE }));
+  const cancels = button("Cancel", card("Running queries").getByRole("row", { name: "t a, t b" }));
+  await until("both queries", async () => (await cancels.count()) === 2);
+  await cancels.first().hover();
+  await page.mouse.down();
+  await page.mouse.up();
+  await until("one query", async () => (await cancels.count()) === 1);
+  let sent = 0;
+  const note = (request) => (sent += request.method() === "DELETE");
+  page.on("request", note);
+  await cancels.hover();
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await cancels.click();
+  for (const reply of await Promise.all(endless)) assert.equal(reply.code, "cancelled");
+  page.off("request", note);
+  assert.equal(sent, 1);
+});
+
+test("a query goes on behind another page, and one that may take hours comes back after a reload", async () => {
+  await open("query");
+  await whilePaused(["server-0", "server-1"], async () => {
+    await run("SELECT SUM(n + 41) AS behind FROM t");
+    await page.getByRole("link", { name: "New table" }).click();
+    await page.getByRole("main", { name: "New table" }).waitFor();
+  });
+  await page.getByRole("link", { name: "Query" }).click();
+  await see("behind", card("Answer"));
+
+  await run("SELECT nothing FROM t");
+  await page.getByRole("alert").waitFor();
+  await page.getByLabel("Let it take hours").check();
+  await whileHalfDone(async () => {
+    await run("SELECT SUM(n) AS resumed FROM t");
+    await page.locator("progress[value='0.5']").waitFor();
+    assert.equal(await page.getByRole("alert").count(), 0);
+    await page.reload();
+    await page.locator("progress[value='0.5']").waitFor();
+  });
+  await see("resumed", card("Answer"));
+});
+
+test("a new answer opens on its first page, and its chart has every amount, with dates in order", async () => {
+  await run("SELECT n FROM t ORDER BY n LIMIT 900");
+  await button("Next", card("Answer")).click();
+  await see("101–200 of 900");
+  await run("SELECT n FROM t ORDER BY n LIMIT 500");
+  await see("1–100 of 500");
+  await run("SELECT shape, COUNT(*) AS events, SUM(n) AS total FROM t GROUP BY 1");
+  await see("total", card("Answer"));
+  await button("Chart").click();
+  await until("two charts", async () => (await page.locator(".ranking").count()) === 2);
+  await run("SELECT CAST(__time + n * INTERVAL '1' MINUTE AS DATE), COUNT(*) AS daily FROM t GROUP BY 1");
+  await page.getByRole("img", { name: "daily over time" }).waitFor();
+  await button("Table").click();
+});
+
+test("Tuning lists first the scans that could not be measured, and does not call them free", async () => {
+  await whilePaused(["server-0", "server-1"], async () => {
+    const query = "SELECT shape, MAX(n * 7) FROM large GROUP BY 1";
+    assert.equal((await cluster.call("sql", { query, timeout_ms: 100 })).code, "deadline");
+  });
+  await open("tuning?table=large");
+  const first = card("What is asked").getByRole("row").nth(1);
+  await see("too large or too slow to be measured", first);
+  await see(/7.*not measured/, card("What is asked"));
+});
+
+test("Cluster names the fields that no column takes", async () => {
+  cluster.run(["produce", "t"], '{"__time": 0, "n": 0, "weight": 2}');
+  await open("cluster");
+  await see("No column takes weight (1)", card("Tables"));
+});
+
 test("an export to NDJSON keeps two columns of one name apart", async () => {
   await open("query");
   await run("SELECT 1 AS twin, 2 AS twin, 3 AS twin_2");
@@ -1014,4 +1140,7 @@ test("without servers, every page says what is missing and why", async () => {
   await see("The rows of these intervals are left out");
   await open("cluster");
   await see("5 of 7");
+  await see("The repair needs another server");
+  cluster.restart("server-0");
+  await see(/^\d{4}-\d\d-\d\d/, card("Nodes").getByRole("row", { name: "server-0" }));
 });

@@ -750,6 +750,7 @@ components:
               address: *string
               zone: *string
               release: *optional
+              restarted: *optional
               segments: *integer
               bytes: *integer
               problem: *optional

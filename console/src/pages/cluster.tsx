@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import { call, get, sql, type ApiError, type Job, type Node, type Status, type TableStatus } from "../api";
 import * as format from "../format";
-import { link, useLoad } from "../hooks";
+import { link, useLoad, useTables } from "../hooks";
 import { Badge, Card, Grid, Problem, State, Tile, type Tone } from "../ui";
 
 const EVERY = 2_000;
@@ -22,6 +22,7 @@ export function Cluster() {
               <span class="message">{problem}</span>
             </div>
           ))}
+          <LackOfServers {...value} />
           <Totals {...value} />
           <Tables tables={value.tables} />
           <div class="halves">
@@ -31,6 +32,20 @@ export function Cluster() {
         </div>
       )}
       {(value || error) && [<Running />, <Rejected />]}
+    </div>
+  );
+}
+
+/** Says so if a repair cannot end, since a server holds at most one copy of a segment. */
+function LackOfServers({ nodes, tables }: Status) {
+  const up = nodes.filter((it) => it.role === "server" && ["up", "catching_up"].includes(it.state)).length;
+  const isShort = (name: string) => tables.some((it) => it.name === name && it.under_replicated > 0);
+  const waiting = useTables().value?.find((it) => it.replicas > up && isShort(it.name));
+  if (!waiting) return null;
+  return (
+    <div class="notice warn" role="alert">
+      The repair needs another server: {waiting.name} keeps {waiting.replicas} of each segment, and has{" "}
+      {format.count(up, "server")} for them.
     </div>
   );
 }
@@ -66,7 +81,8 @@ function Totals({ nodes, tables, jobs }: Status) {
 const Reason = ({ text }: { text: string | null }) => (text ? <p class="reason">{text}</p> : null);
 
 function Tables({ tables }: { tables: TableStatus[] }) {
-  const ingestion = ({ partitions, problem, rejecting }: TableStatus) => {
+  const ingestion = ({ partitions, problem, rejecting, unread_fields }: TableStatus) => {
+    const unread = Object.entries(unread_fields).map(([name, count]) => `${name} (${format.number(count)})`);
     const worst = ["stopped", "slowed", "starting"].flatMap((state) =>
       partitions.filter((it) => it.state === state),
     )[0];
@@ -74,6 +90,7 @@ function Tables({ tables }: { tables: TableStatus[] }) {
       <State of={worst?.state ?? (partitions.length ? "reading" : "starting")} />,
       rejecting && <State of="rejecting" />,
       <Reason text={problem ?? worst?.reason} />,
+      unread.length > 0 && <p class="hint">No column takes {unread.join(", ")}</p>,
     ];
   };
   return (
@@ -115,6 +132,7 @@ function Nodes({ nodes, leader }: Status) {
           ["Node", (it) => <span title={`${it.address}, zone ${it.zone}`}>{it.name}</span>],
           ["Role", role],
           ["State", (it) => [<State of={it.state} />, <Reason text={it.problem} />]],
+          ["Restarted", (it) => it.restarted && format.time(it.restarted)],
           ["Segments", (it) => it.role === "server" && format.number(it.segments), "number"],
           ["Size", (it) => it.role === "server" && format.bytes(it.bytes), "number"],
         ]}

@@ -9,7 +9,8 @@ import { createEditor, identifier, markError, type Relation } from "../editor";
 import { download } from "../export";
 import * as format from "../format";
 import { useExact, useLoad } from "../hooks";
-import { isStatement, useStatement, type Outcome, type Result } from "../statement";
+import { useRunningQuery } from "../running-query";
+import { isStatement, useStatement, type Doubt, type Outcome, type Result } from "../statement";
 import { Check, Empty, Estimated, Grid, Partial, Problem, Quality, Staleness, Switch, type GridColumn } from "../ui";
 
 const VIEWS = ["Table", "Chart", "Plan", "Offsets"] as const;
@@ -52,46 +53,28 @@ export function Query() {
   const [definitions, setDefinitions] = useState(0);
   useEffect(() => void (statement.result && setDefinitions((count) => count + 1)), [statement.result]);
   const schema = useLoad(loadRelations, [definitions]);
-  const [queried, setOutcome] = useState<Outcome>({});
+  const queried = useRunningQuery();
+  const { running, progress } = queried;
   const outcome: Outcome = statement.result || statement.error ? statement : queried;
-  const [running, setRunning] = useState<AbortController>();
   const [partial, setPartial] = useState(false);
   const [estimate, setEstimate] = useState(true);
   const [cache, setCache] = useState(true);
   const [long, setLong] = useState(false);
-  const [progress, setProgress] = useState<number>();
   const host = useRef<HTMLDivElement>(null);
   const editor = useRef<EditorView>(null!);
 
-  async function run() {
+  function run() {
     if (statement.isRunning) return;
-    running?.abort();
-    const [text, stop, started] = [editor.current.state.doc.toString(), new AbortController(), performance.now()];
+    const text = editor.current.state.doc.toString();
     markError(editor.current);
-    if (isStatement(text)) {
-      setRunning((latest.current.running = undefined));
-      setOutcome({});
-      return statement.run(text);
-    }
+    if (isStatement(text)) return (queried.dismiss(), statement.run(text));
     statement.dismiss();
-    setRunning((latest.current.running = stop));
-    setProgress(long ? 0 : undefined);
-    const asked = long
-      ? longSql(text, {}, setProgress, stop.signal)
-      : sql(text, { allow_partial: partial, cache, estimate }, stop.signal);
-    const next: Outcome = await asked.then(
-      (answer) => ({ result: { text, answer, ms: performance.now() - started } }),
-      (error) => ({ error }),
-    );
-    if (latest.current.running !== stop) return;
-    setRunning(undefined);
-    setOutcome(next);
-    if (text === editor.current.state.doc.toString()) markError(editor.current, next.error?.message);
+    queried.run(text, long ? "long" : { allow_partial: partial, cache, estimate });
   }
 
   // The editor outlives a render, so it reaches the present state through this.
-  const latest = useRef({ run, running, relations: [] as Relation[] });
-  latest.current = { run, running, relations: schema.value ?? [] };
+  const latest = useRef({ run, relations: [] as Relation[] });
+  latest.current = { run, relations: schema.value ?? [] };
   useEffect(() => {
     editor.current = createEditor(host.current!, {
       text: sessionStorage.getItem("query") ?? "",
@@ -100,8 +83,11 @@ export function Query() {
       onChange: (text) => sessionStorage.setItem("query", text),
     });
     editor.current.focus();
-    return () => (latest.current.running?.abort(), editor.current.destroy());
+    return () => editor.current.destroy();
   }, []);
+  useEffect(() => {
+    if (queried.text === editor.current.state.doc.toString()) markError(editor.current, queried.error?.message);
+  }, [queried.error]);
   useEffect(() => statement.error && void markError(editor.current, statement.error.message), [statement.error]);
   const insert = (text: string) => editor.current.dispatch(editor.current.state.replaceSelection(text));
   useEffect(() => {
@@ -129,6 +115,7 @@ export function Query() {
             )}
           </footer>
         </section>
+        {statement.doubt && <InDoubt {...statement.doubt} onRepeat={statement.run} onForget={statement.forget} />}
         <Problem error={outcome.error ?? schema.error} />
         {outcome.result ? (
           <Answered first={outcome.result} stale={!!running} />
@@ -143,6 +130,22 @@ export function Query() {
         )}
       </div>
       <Schema relations={schema.value ?? []} onPick={(name) => (insert(name), editor.current.focus())} />
+    </div>
+  );
+}
+
+function InDoubt(props: Doubt & { onRepeat: (text: string) => void; onForget: () => void }) {
+  const { text, why, refused, onRepeat, onForget } = props;
+  return (
+    <div class="notice bad" role="alert">
+      {refused && <b>The new statement was not run. </b>}
+      {why}, so it may or may not have taken effect. Send it again, and it takes effect exactly once. Until then no
+      other statement runs.
+      <pre tabIndex={0}>{text}</pre>
+      <span class="toolbar">
+        <button onClick={() => onRepeat(text)}>Send it again</button>
+        <button onClick={onForget}>Forget it</button>
+      </span>
     </div>
   );
 }
@@ -255,7 +258,7 @@ function Answered({ first, stale }: { first: Result; stale: boolean }) {
         </Estimated>
       )}
       <Problem error={exact.error} />
-      {view === "Table" && <Grid rows={[...rows.keys()]} columns={cells} size={100} empty="No rows." />}
+      {view === "Table" && <Grid key={answer} rows={[...rows.keys()]} columns={cells} size={100} empty="No rows." />}
       {view === "Chart" && <AnswerChart key={text} answer={answer} text={text} />}
       {view === "Plan" && <Plan text={text} estimate={!answer.exact} />}
       {view === "Offsets" && <Offsets answer={answer} />}

@@ -13,13 +13,17 @@ type Choice = Record<"kind" | "definition" | "origin", string> &
   Record<"reason" | "since", string | null> &
   Record<"bytes" | "coverage" | "cpu_us_per_use", number | null> & { uses: number };
 
-/** The logged scans that have the same keys and outputs. */
+/** The logged scans that have the same keys and outputs. The costs are of those that were `measured`. */
 type Shape = Record<"group_keys" | "outputs" | "conditions", string | null> &
-  Record<"scans" | "cpu_us" | "raw_rows" | "summary_rows", number | null>;
+  Record<"scans" | "measured" | "cpu_us" | "raw_rows" | "summary_rows", number | null>;
 
 const SHAPES = `SELECT group_keys, outputs, MAX(conditions) AS conditions, SUM(scans) AS scans,
+    SUM(scans) FILTER (WHERE finished) AS measured,
     SUM(scans * cpu_us) AS cpu_us, SUM(scans * raw_rows) AS raw_rows, SUM(scans * summary_rows) AS summary_rows
-  FROM sys.query_log WHERE table_name = ? GROUP BY 1, 2 ORDER BY 5 DESC`;
+  FROM sys.query_log WHERE table_name = ? GROUP BY 1, 2 ORDER BY BOOL_AND(finished), 6 DESC NULLS FIRST`;
+
+/** A scan has no cost if it was cancelled, ran out of time, or outgrew one node and was run again in parts. */
+const lacksCosts = ({ scans, measured }: Shape) => Number(measured) < Number(scans);
 
 const ORIGIN_TONES: Record<string, Tone> = { chosen: "good", dropped: "warn" };
 
@@ -94,7 +98,8 @@ function Totals({ choices, shapes }: { choices: Choice[]; shapes: Shape[] }) {
         of summaries, copies and samples
       </Tile>
       <Tile title="Scans" value={format.number(scans)}>
-        in the query log, which took {format.duration(sum(shapes.map((it) => it.cpu_us)) / 1_000)} of CPU
+        in the query log, which took {shapes.some(lacksCosts) && "over "}
+        {format.duration(sum(shapes.map((it) => it.cpu_us)) / 1_000)} of CPU
       </Tile>
       <Tile title="Rows read" value={format.compact(raw + summarised)}>
         {format.compact(summarised)} of them in summaries
@@ -126,7 +131,17 @@ function Choices({ choices }: { choices: Choice[] }) {
 }
 
 function Shapes({ shapes }: { shapes: Shape[] }) {
-  const each = (total: number | null, { scans }: Shape) => Number(total) / Number(scans);
+  const each = (total: number | null, { measured }: Shape, show: (mean: number) => string) =>
+    measured ? show(Number(total) / measured) : "not measured";
+  const rows = (mean: number) => format.compact(Math.round(mean));
+  const scans = (it: Shape) => [
+    format.number(Math.round(Number(it.scans))),
+    lacksCosts(it) && (
+      <p class="reason">
+        {format.number(Math.ceil(Number(it.scans) - Number(it.measured)))} too large or too slow to be measured
+      </p>
+    ),
+  ];
   return (
     <Card title="What is asked" aside={["the costliest first, from ", <code>sys.query_log</code>]}>
       <Grid
@@ -137,10 +152,10 @@ function Shapes({ shapes }: { shapes: Shape[] }) {
           ["Groups by", (it) => <code>{it.group_keys}</code>, "prose"],
           ["Computes", (it) => <code>{it.outputs}</code>, "prose"],
           ["One of its filters", (it) => <code>{format.shortened(it.conditions ?? "")}</code>, "prose"],
-          ["Scans", (it) => format.number(Math.round(Number(it.scans))), "number"],
-          ["CPU a scan", (it) => format.cpu(each(it.cpu_us, it)), "number"],
-          ["Raw rows a scan", (it) => format.compact(Math.round(each(it.raw_rows, it))), "number"],
-          ["Summary rows a scan", (it) => format.compact(Math.round(each(it.summary_rows, it))), "number"],
+          ["Scans", scans, "number"],
+          ["CPU a scan", (it) => each(it.cpu_us, it, format.cpu), "number"],
+          ["Raw rows a scan", (it) => each(it.raw_rows, it, rows), "number"],
+          ["Summary rows a scan", (it) => each(it.summary_rows, it, rows), "number"],
         ]}
       />
     </Card>

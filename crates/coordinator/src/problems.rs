@@ -19,18 +19,20 @@ struct Process {
     last_heard: Instant,
 }
 
-/// Nodes that share a name, and nodes that refused to start.
+/// Nodes that share a name, nodes that refused to start, and nodes that were restarted.
 pub(crate) struct NodeProblems {
     /// The processes that send heartbeats, by name and incarnation.
     processes: BTreeMap<(String, u64), Process>,
     /// Each node's reason for refusing to start, and when it was last given, by the node's name.
     refusals: BTreeMap<String, (String, Instant)>,
+    /// By the node's name: its latest incarnation, and when that took the place of another.
+    restarts: BTreeMap<String, (u64, Option<Instant>)>,
     pruned: Instant,
 }
 
 impl NodeProblems {
     pub fn new(now: Instant) -> Self {
-        Self { processes: BTreeMap::new(), refusals: BTreeMap::new(), pruned: now }
+        Self { processes: BTreeMap::new(), refusals: BTreeMap::new(), restarts: BTreeMap::new(), pruned: now }
     }
 
     pub fn note_heartbeat(&mut self, node: &Node, incarnation: u64, now: Instant) {
@@ -38,8 +40,17 @@ impl NodeProblems {
             self.prune(now);
         }
         self.refusals.remove(&node.name);
+        let latest = self.restarts.entry(node.name.clone()).or_insert((incarnation, None));
+        if latest.0 != incarnation {
+            *latest = (incarnation, Some(now));
+        }
         let new = || Process { address: node.address.clone(), first_heard: now, last_heard: now };
         self.processes.entry((node.name.clone(), incarnation)).or_insert_with(new).last_heard = now;
+    }
+
+    /// When this coordinator last saw the node come back as a new process.
+    pub fn restarted(&self, name: &str) -> Option<Instant> {
+        self.restarts.get(name)?.1
     }
 
     pub fn note_refusal(&mut self, node: &Node, reason: &str, now: Instant) {

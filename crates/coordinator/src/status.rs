@@ -65,7 +65,10 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         let problem = problem.or_else(|| may_have_files.then(|| DRAINED_UNSEEN.into()));
         let Holding { segments, bytes, .. } = holding;
         let build = members.beat(&member.node.name).map(|beat| beat.build.clone());
-        NodeStatus { id: member.id, node: (*member.node).clone(), state, segments, bytes, problem, build }
+        let restarted = term.node_problems.lock().restarted(&member.node.name);
+        let restarted = restarted.filter(|_| catalog.format >= baton_types::Format::V0_5);
+        let restarted = restarted.map(|it| term.env.now() - it.elapsed().as_millis() as baton_types::Millis);
+        NodeStatus { id: member.id, node: (*member.node).clone(), state, segments, bytes, problem, build, restarted }
     };
     let nodes = catalog.nodes.keys().filter_map(|id| members.member(&catalog, *id)).map(node).collect();
 

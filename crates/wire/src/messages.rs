@@ -429,6 +429,9 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// The node's binary. `None` while the node is silent.
     pub build: Option<Build>,
+    /// When the leader last saw it come back as a new process.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub restarted: Option<Millis>,
 }
 
 /// A node's health, as the leading coordinator judges it from heartbeats.

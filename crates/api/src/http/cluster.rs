@@ -60,10 +60,11 @@ async fn describe(service: &Service) -> Reply {
     .into())
 }
 
-fn node(NodeStatus { node, state, segments, bytes, problem, build, .. }: &NodeStatus) -> Value {
+fn node(NodeStatus { node, state, segments, bytes, problem, build, restarted, .. }: &NodeStatus) -> Value {
     json!({
         "name": node.name, "role": node.role, "state": state, "address": node.address, "zone": node.zone,
         "segments": segments, "bytes": bytes, "problem": problem, "release": build.as_ref().map(|build| &build.release),
+        "restarted": restarted.map(time::format),
     })
 }
 
