@@ -106,7 +106,12 @@ impl World {
                 let (mut tick, rows) = self.tick(&hours);
                 match slicing {
                     0 => tick.slices = None,
-                    1 => tick.slices.as_mut().unwrap().sharding = ShardingId(0),
+                    1 => {
+                        // A holder has no such slices.
+                        let slices = tick.slices.as_mut().unwrap();
+                        slices.sharding = ShardingId(0);
+                        self.by_tick.insert(slices.tick, Vec::new());
+                    }
                     _ => {}
                 }
                 self.commit(TableOp::SaveTick(tick)).unwrap();

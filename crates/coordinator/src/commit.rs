@@ -108,6 +108,11 @@ fn fill(draft: &mut Draft, waiting: &mut VecDeque<Change>) -> Verdicts {
             Err(Refusal::NextCommit) if !draft.ops().is_empty() => deferred.push(change),
             verdict => {
                 bytes += change.bytes;
+                metrics::counter!("baton_commit_bytes_total").increment(if verdict.is_ok() {
+                    change.bytes as u64
+                } else {
+                    0
+                });
                 verdicts.push((change.outcome, verdict));
             }
         }

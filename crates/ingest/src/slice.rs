@@ -33,8 +33,9 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const KEPT_FOR: Duration = Duration::from_secs(10);
 /// Those slices take at most the memory for tails divided by this. The newest tick's are kept in any case.
 const MEMORY_PER_KEPT_BYTE: usize = 32;
-/// The most rows that are sliced at once, unless one checkpoint has more. They take about a third of a second.
-const MAX_ROWS: u64 = 1_000_000;
+/// The most rows that are sliced at once, unless one checkpoint has more. A tick's events are visible only after that,
+/// so more rows make several ticks, which are sliced side by side.
+const MAX_ROWS: u64 = 150_000;
 /// The budget for checkpoints is this many times the largest tick, so that slicing one takes about half of it at most.
 const BUDGET_PER_TICK_BYTE: u64 = 16;
 
