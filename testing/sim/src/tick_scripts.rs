@@ -26,7 +26,9 @@ fn wide(drawn: Scenario) -> Scenario {
 async fn start_streaming(cluster: &Arc<Cluster>) {
     cluster.start();
     admin::create_table(cluster).await;
-    let spec = TableSpec { tenant: Some("key".into()), retention: None, ..TableSpec::clone(&cluster.table().spec) };
+    let mut spec = TableSpec { retention: None, ..TableSpec::clone(&cluster.table().spec) };
+    // The tenant is part of an id, and so cannot be added to a table with `dedupe`.
+    spec.tenant = spec.tenant.or_else(|| spec.dedupe.is_none().then(|| "key".into()));
     cluster.propose(Op::Table(cluster.table().id, TableOp::Update(spec.into()))).await.expect("nothing fails");
     let this = cluster.clone();
     cluster.world.start(async move {
