@@ -10,6 +10,7 @@
 mod block_filters;
 mod bloom;
 mod dictionary;
+mod disk;
 mod double;
 mod format;
 mod keys;
@@ -22,6 +23,7 @@ mod write;
 
 pub use block_filters::{BlockFilters, Fingerprint};
 pub use dictionary::{Dictionary, LOOKALIKES, Needle, split_at_ends};
+pub use disk::{Generation, Missing, Urgency, bytes_read_by_this_thread};
 pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use keys::{KeyBatch, KeyHash, KeyPart, SortedKeys};
 pub use mask::Mask;

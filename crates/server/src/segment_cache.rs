@@ -1,7 +1,7 @@
 //! The copies of segments on this server's own disk. An *original* is the same file in deep storage.
 //!
-//! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and column by
-//! column as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
+//! A copy is checked in full when it is fetched, against the catalog's checksum when it is opened, and page by
+//! page as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 //! Rot leaves no such trace, so each scan also checks the bytes that it has read.
 
 use crate::{Config, extra_copies::ExtraCopies};
@@ -100,7 +100,7 @@ struct ByMetadata {
 impl Weighter<FileId, Arc<MappedSegment>> for ByMetadata {
     fn weight(&self, _: &FileId, mapped: &Arc<MappedSegment>) -> u64 {
         let is_mapped = DirStore::maps(mapped.segment.bytes().len() as u64);
-        mapped.memory_bytes().max(if is_mapped { self.bytes_per_file } else { 0 })
+        (mapped.memory_bytes() + mapped.segment.checksum_bytes()).max(if is_mapped { self.bytes_per_file } else { 0 })
     }
 }
 
@@ -281,7 +281,8 @@ impl SegmentCache {
         let path = file.id.path();
         let fingerprint = self.disk.fingerprint(&path);
         let segment = match self.on_disk(self.disk.get(&path)).await {
-            Ok(bytes) => Segment::open_mapped(bytes, &file).map_err(CopyError::Damaged),
+            // Reading the footer may wait for the disk.
+            Ok(bytes) => self.env.compute(move || Segment::open_mapped(bytes, &file)).await.map_err(CopyError::Damaged),
             Err(error) => Err(CopyError::Store(error)),
         };
         let segment = segment.inspect_err(|_| self.suspect(file))?;

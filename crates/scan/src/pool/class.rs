@@ -14,7 +14,8 @@ pub(super) enum Tier {
     Cheap,
     Expensive,
     /// For scans with a function that may overrun, such as a regular expression. One step of those can keep its thread
-    /// for hundreds of milliseconds however few the rows are, so no other scan may depend on that thread.
+    /// for hundreds of milliseconds however few the rows are, so no other scan may depend on that thread. The same goes for
+    /// a scan whose pages cannot be fetched ahead, and which so waits for the disk.
     Overrunning,
 }
 
@@ -27,11 +28,6 @@ impl Tier {
         (Self::Expensive, "scan-expensive", 12),
         (Self::Overrunning, "scan-overrun", 12),
     ];
-
-    /// Whether some of the tier's threads pause while the disk is slow.
-    pub fn yields_to_disk(self) -> bool {
-        matches!(self, Self::Expensive | Self::Overrunning)
-    }
 }
 
 /// What decides the class of some work, besides its cost.

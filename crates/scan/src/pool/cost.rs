@@ -1,14 +1,14 @@
 //! The cost model: estimates what a scan will cost, from its inputs' bounds and a small sample of their rows. Estimates
 //! steer admission, scheduling and the choice of strategy, so a wrong one never makes an answer wrong.
 
-use super::{Limits, class::WorkKind};
+use super::{Limits, class::WorkKind, read_ahead::seems_in_memory};
 use crate::{
     Input, LookupTable, Stats,
     error::Result,
     fold::BoundScan,
     select::{STEP_ROWS, Selector, batch::Batch, cost::StepBudget},
 };
-use baton_segment::{BLOCK, Column, Section, ZONE};
+use baton_segment::{BLOCK, Column, Generation, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
     scan::{Expr, Filter, Function, Grouping, Output, Priority, Scan, SetForm},
@@ -194,6 +194,19 @@ impl<'a> CostModel<'a> {
         blocks <= most || selector.candidates(0..blocks).nth(most).is_none()
     }
 
+    /// The estimate for the inputs from `first` on, of which only those before `ready` may be looked at.
+    pub fn estimate_rest(&self, inputs: &[Input], first: usize, ready: usize) -> Result<Estimate> {
+        if ready == inputs.len() {
+            return self.estimate(&inputs[first..]);
+        }
+        let blocks =
+            |inputs: &[Input]| inputs.iter().map(|it| it.section().map_or(0, Section::blocks)).sum::<usize>() as f64;
+        let (known, times) =
+            (self.estimate(&inputs[..ready])?, blocks(&inputs[first..]) / blocks(&inputs[..ready]).max(1.0));
+        let cost = known.cost.saturating_sub(known.per_lane).mul_f64(times) + known.per_lane;
+        Ok(Estimate { cost, selected: (known.selected as f64 * times) as usize, ..known })
+    }
+
     /// Looks closely at a few inputs, and takes the others to be like them.
     pub fn estimate(&self, inputs: &[Input]) -> Result<Estimate> {
         let blocks_of = |input: &Input| input.section().map_or(0, Section::blocks) as f64;
@@ -209,7 +222,13 @@ impl<'a> CostModel<'a> {
                 continue;
             }
             let look = || -> Result<_> {
-                Ok(sample(&mut Selector::new(input, input.scan(self.scan)?.filter.prunable(), StepBudget::of(0))?))
+                // Under a row filter only those blocks have been fetched that the user's own conditions leave too.
+                let may_read =
+                    self.scan.filter.as_restricted().is_none() || seems_in_memory(self.scan, input, Generation::now());
+                Ok(sample(
+                    &mut Selector::new(input, input.scan(self.scan)?.filter.prunable(), StepBudget::of(0))?,
+                    may_read,
+                ))
             };
             let sampled = self.can_select(input).then(|| work_budget::within(STEPS_PER_SAMPLE, look).ok()).flatten();
             let (left, rows) = sampled.transpose()?.unwrap_or((1.0, BLIND_SHARE * BLOCK as f64));
@@ -297,8 +316,9 @@ fn are_open(input: &Input, list: impl FnOnce(&mut dyn FnMut(&Expr))) -> bool {
     open
 }
 
-/// Estimates the share of the blocks that pruning leaves, and how many rows are selected in each such block.
-fn sample(selector: &mut Selector) -> (f64, f64) {
+/// Estimates the share of the blocks that pruning leaves, and how many rows are selected in each such block. Unless
+/// it `may_read` some blocks, it takes all their rows to be.
+fn sample(selector: &mut Selector, may_read: bool) -> (f64, f64) {
     let blocks = selector.section.blocks();
     // Of a large section, only some zones are looked at.
     let zones = (0..blocks).step_by(ZONE * blocks.div_ceil(ZONE * SAMPLED_ZONES)).map(|it| it..blocks.min(it + ZONE));
@@ -306,6 +326,9 @@ fn sample(selector: &mut Selector) -> (f64, f64) {
     let share = left.len() as f64 / zones.map(|zone| zone.len()).sum::<usize>() as f64;
     if let Some(listed) = selector.indexed_share().map(|share| share * BLOCK as f64) {
         return (share * listed.min(1.0), listed.max(1.0));
+    }
+    if !may_read {
+        return (share, BLOCK as f64);
     }
     if selector.step() < STEP_ROWS / 8 {
         // The filter is too costly to be tried out here, where the scan cannot be stopped.

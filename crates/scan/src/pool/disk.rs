@@ -1,110 +1,156 @@
-//! Notices when scans wait for a disk that is at its limit, and then lets fewer expensive ones read at once.
-//!
-//! Files are mapped, so a read is a page fault, and the disk serves those in order of arrival, whatever a thread's
-//! priority. Only a short queue lets a dashboard's few pages pass. See journal/scheduling.md.
+//! A node's disk, as its scans share it: the threads that wait for it, and the admission of scans by the bytes that they
+//! must read from it. See journal/paged-reads.md.
 
+use super::activity::Activity;
 use crate::ScanError;
-use baton_types::ThreadUsage;
-use parking_lot::Mutex;
+use baton_segment::Urgency;
+use baton_types::{cpu_usage, lower_priority};
+use parking_lot::{Condvar, Mutex};
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-/// The disk's speed is judged this often.
-const PERIOD: Duration = Duration::from_millis(100);
-/// A period with fewer major page faults says too little about the disk.
-const FEWEST_FAULTS: u64 = 20;
-/// An SSD takes longer for a fault only if it has a queue.
-const SLOW_FAULT: Duration = Duration::from_micros(700);
-/// A limit on the threads expires this long after it was last set.
-const VERDICT_LIFETIME: Duration = Duration::from_secs(5);
-/// A scan counts as long if it is estimated to take more than this. Estimates do not know which pages are in memory, so
-/// it also counts as long once it has run for more than this.
-pub(super) const LONG_SCAN_TIME: Duration = Duration::from_millis(250);
-/// How many long scans may run for each thread that may read the disk. With more they would all miss their deadlines,
-/// and short scans would wait behind them.
-const LONG_SCANS: usize = 2;
+/// The most reader threads for dashboards, and for other queries. They mostly sleep, and start only when they are needed.
+const READERS: usize = 32;
+/// The readers of other queries than dashboards run at the priority of cheap scans.
+const QUERY_NICENESS: i32 = 5;
+/// A scan is refused if other scans' reads would hold it up for longer than this.
+const MOST_WAIT: Duration = Duration::from_secs(8);
+/// The disk's speed is judged by between half of this time of reading and all of it.
+const SPEED_WINDOW: Duration = Duration::from_secs(10);
+/// Less reading than this says too little about the disk.
+const LEAST_READING: Duration = Duration::from_millis(200);
 
-/// A permit that each long scan holds. The reference count says how many there are.
-pub(super) type LongScanPermit = Arc<()>;
+type Task = Box<dyn FnOnce() + Send>;
 
-/// Limits the expensive threads and the long scans while the disk is slow.
-pub(super) struct DiskThrottle {
-    permits: LongScanPermit,
+/// Threads that run tasks in order of arrival.
+#[derive(Default)]
+struct Readers {
+    waiting: Mutex<Waiting>,
+    filled: Condvar,
+}
+
+#[derive(Default)]
+struct Waiting {
+    tasks: VecDeque<Task>,
     threads: usize,
-    /// Whether there is a verdict. Reading this avoids the lock while all data is in memory.
-    judged: AtomicBool,
-    state: Mutex<State>,
+    idle: usize,
+    closed: bool,
 }
 
-struct State {
-    since: Instant,
-    /// The usage of the time slices since then that had major page faults.
-    used: ThreadUsage,
-    took: Duration,
-    /// When the disk was last judged, and how many expensive threads may read it.
-    verdict: Option<(Instant, usize)>,
+impl Readers {
+    fn serve(&self) {
+        let mut waiting = self.waiting.lock();
+        while !waiting.closed {
+            if let Some(task) = waiting.tasks.pop_front() {
+                parking_lot::MutexGuard::unlocked(&mut waiting, task);
+            } else {
+                waiting.idle += 1;
+                self.filled.wait(&mut waiting);
+                waiting.idle -= 1;
+            }
+        }
+    }
 }
 
-impl DiskThrottle {
-    pub fn new(threads: usize) -> Self {
-        let state = State { since: Instant::now(), used: ThreadUsage::default(), took: Duration::ZERO, verdict: None };
-        Self { permits: LongScanPermit::default(), threads, judged: AtomicBool::new(false), state: Mutex::new(state) }
-    }
+/// What scans have read and have yet to read.
+#[derive(Default)]
+struct Load {
+    /// The bytes that each scan is expected to read still, by its number.
+    unread: BTreeMap<u64, u64>,
+    scans: u64,
+    /// The disk has lately given so many bytes, in so much time in which it had work.
+    bytes: u64,
+    busy: Duration,
+    last_read: Option<Instant>,
+}
 
-    /// Records one time slice. The limit on threads is halved after a period of slow faults, and grows by one after a
-    /// period of quick ones.
-    pub fn note(&self, used: ThreadUsage, took: Duration, now: Instant) {
-        if used.major_faults == 0 {
-            return;
-        }
-        let before = self.thread_limit(now);
-        let mut state = self.state.lock();
-        state.used =
-            ThreadUsage { cpu: state.used.cpu + used.cpu, major_faults: state.used.major_faults + used.major_faults };
-        state.took += took;
-        if now < state.since + PERIOD {
-            return;
-        }
-        let ThreadUsage { cpu, major_faults } = std::mem::take(&mut state.used);
-        let took = std::mem::take(&mut state.took);
-        state.since = now;
-        let is_slow = took.saturating_sub(cpu) > SLOW_FAULT * major_faults as u32;
-        if major_faults >= FEWEST_FAULTS && (is_slow || before.is_some()) {
-            let threads = before.unwrap_or(self.threads);
-            let threads = if is_slow { threads.div_ceil(2) } else { self.threads.min(threads + 1) };
-            state.verdict = Some((now, threads));
-            self.judged.store(true, Relaxed);
+impl Load {
+    fn note_read(&mut self, bytes: u64, began: Instant, now: Instant) {
+        self.busy += now - self.last_read.replace(now).map_or(began, |last| last.max(began));
+        self.bytes += bytes;
+        if self.busy > SPEED_WINDOW {
+            (self.bytes, self.busy) = (self.bytes / 2, self.busy / 2);
         }
     }
 
-    /// Whether a limit is in force. This reads no clock while all data is in memory.
-    pub fn is_slow(&self) -> bool {
-        self.judged.load(Relaxed) && self.thread_limit(Instant::now()).is_some()
+    /// How long the others would hold up a scan of `bytes`. Scans share the disk evenly, so none takes more from it than that.
+    fn wait_of(&self, bytes: u64) -> Duration {
+        let ahead: u64 = self.unread.values().map(|unread| bytes.min(*unread)).sum();
+        if self.busy < LEAST_READING {
+            Duration::ZERO
+        } else {
+            self.busy.mul_f64(ahead as f64 / self.bytes.max(1) as f64)
+        }
+    }
+}
+
+/// The reader threads, which end when this is dropped, and the load on the disk.
+pub(super) struct Disk {
+    for_dashboards: Arc<Readers>,
+    for_queries: Arc<Readers>,
+    activity: Arc<Activity>,
+    load: Mutex<Load>,
+}
+
+impl Disk {
+    pub fn new(activity: &Arc<Activity>) -> Self {
+        let (for_dashboards, for_queries, load) = Default::default();
+        Self { for_dashboards, for_queries, activity: activity.clone(), load }
     }
 
-    /// Gives a permit to a long scan, unless the disk is slow and has enough of them.
-    pub fn permit(&self) -> Result<LongScanPermit, ScanError> {
-        if self
-            .thread_limit(Instant::now())
-            .is_some_and(|threads| Arc::strong_count(&self.permits) > threads * LONG_SCANS)
-        {
+    /// Runs a task that may wait for the disk. It must not panic.
+    pub fn submit(&self, urgency: Urgency, task: impl FnOnce() + Send + 'static) {
+        let (readers, niceness) =
+            if urgency == Urgency::Dashboard { (&self.for_dashboards, 0) } else { (&self.for_queries, QUERY_NICENESS) };
+        let mut waiting = readers.waiting.lock();
+        waiting.tasks.push_back(Box::new(cpu_usage::inherited_call(task)));
+        if waiting.tasks.len() > waiting.idle && waiting.threads < READERS {
+            waiting.threads += 1;
+            let (readers, activity) = (readers.clone(), self.activity.clone());
+            baton_types::threads::start("scan-reader", move || {
+                lower_priority(niceness);
+                activity.add_this_thread();
+                readers.serve();
+            });
+        }
+        readers.filled.notify_one();
+    }
+
+    /// Records that a reader has got so many bytes since it `began`.
+    pub fn note_read(&self, bytes: u64, began: Instant) {
+        self.load.lock().note_read(bytes, began, Instant::now());
+    }
+
+    /// Admits a scan that is expected to read `bytes`, and returns its number for [`Self::expect`].
+    pub fn admit(&self, bytes: u64, may_be_refused: bool) -> Result<u64, ScanError> {
+        let mut load = self.load.lock();
+        if may_be_refused && load.wait_of(bytes) > MOST_WAIT {
             return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
         }
-        Ok(self.permits.clone())
+        load.scans += 1;
+        Ok(load.scans)
     }
 
-    /// How many expensive threads may run. Returns `None`, for no limit, unless the disk has been slow and scans have
-    /// gone on reading it since.
-    pub fn thread_limit(&self, now: Instant) -> Option<usize> {
-        let mut state = self.judged.load(Relaxed).then(|| self.state.lock())?;
-        state.verdict.take_if(|(at, _)| now > *at + VERDICT_LIFETIME);
-        self.judged.store(state.verdict.is_some(), Relaxed);
-        state.verdict.map(|(_, threads)| threads)
+    /// Records how much an admitted scan has yet to read. That must be nothing in the end.
+    pub fn expect(&self, scan: u64, bytes: u64) {
+        let unread = &mut self.load.lock().unread;
+        if bytes == 0 {
+            unread.remove(&scan);
+        } else {
+            unread.insert(scan, bytes);
+        }
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        for readers in [&self.for_dashboards, &self.for_queries] {
+            readers.waiting.lock().closed = true;
+            readers.filled.notify_all();
+        }
     }
 }
 
@@ -112,18 +158,21 @@ impl DiskThrottle {
 mod tests {
     use super::*;
 
+    const MB: u64 = 1_000_000;
+
     #[test]
-    fn slow_faults_take_threads_away_and_quick_ones_or_none_bring_them_back() {
-        let (disk, mut now) = (DiskThrottle::new(8), Instant::now());
-        let mut after = |major_faults| {
-            now += 2 * PERIOD;
-            disk.note(ThreadUsage { cpu: PERIOD / 10, major_faults }, PERIOD, now);
-            disk.thread_limit(now)
-        };
-        assert_eq!([5, 1_000].map(&mut after), [None, None]);
-        assert_eq!([30, 30, 30, 30, 1_000].map(&mut after), [4, 2, 1, 1, 2].map(Some));
-        let permits: Vec<_> = std::iter::from_fn(|| disk.permit().ok()).collect();
-        assert_eq!(permits.len(), 2 * LONG_SCANS);
-        assert_eq!(disk.thread_limit(now + 2 * VERDICT_LIFETIME), None);
+    fn only_scans_that_others_would_hold_up_for_long_are_refused() {
+        let disk = Disk::new(&Arc::default());
+        let admit = |bytes| disk.admit(bytes, true).inspect(|scan| disk.expect(*scan, bytes));
+        // Two readers have got 250 MB in the same second.
+        let (began, now) = (Instant::now(), Instant::now() + Duration::from_secs(1));
+        (0..2).for_each(|_| disk.load.lock().note_read(125 * MB, began, now));
+
+        let huge = admit(100_000 * MB).unwrap();
+        let large: Vec<_> = std::iter::from_fn(|| admit(450 * MB).ok()).collect();
+        assert_eq!(large.len(), 4);
+        assert!(admit(10 * MB).is_ok() && disk.admit(100_000 * MB, false).is_ok());
+        disk.expect(huge, 0);
+        assert!(admit(450 * MB).is_ok());
     }
 }

@@ -4,11 +4,7 @@
 //! slice. Each lane claims ranges of rows and aggregates them into a partial of its own. As lanes run out of work they
 //! merge their partials in pairs, so that merging is parallel too.
 
-use super::{
-    Account, Limits, conclude, contained_lane,
-    disk::{DiskThrottle, LONG_SCAN_TIME, LongScanPermit},
-    queue::TimeSlice,
-};
+use super::{Account, Limits, conclude, contained_lane, queue::TimeSlice, read_ahead::ReadAhead};
 use crate::{
     Input, Partial, ScanError, Stats,
     error::Result,
@@ -105,6 +101,8 @@ pub(super) struct JobPlan {
     pub table_bytes: usize,
     pub storage: Arc<Storage>,
     pub lanes: usize,
+    /// Set unless all inputs are in memory.
+    pub read_ahead: Option<Arc<ReadAhead>>,
 }
 
 /// One scan under way, shared by its lanes.
@@ -112,7 +110,6 @@ pub(super) struct Job {
     plan: JobPlan,
     /// An input is not cut into pieces of fewer rows than this.
     least_claim_rows: usize,
-    disk: Arc<DiskThrottle>,
     shared: Mutex<Shared>,
     /// It is the last field, so that it is dropped after the memory that it counts.
     account: Account,
@@ -141,9 +138,6 @@ struct Shared {
     bytes: usize,
     /// Once memory is short, lanes leave but none joins.
     memory_is_short: bool,
-    /// The time that all lanes together have run.
-    served: Duration,
-    permit: Option<LongScanPermit>,
     /// Taken when the scan ends.
     reply: Option<oneshot::Sender<JobResult>>,
 }
@@ -165,13 +159,7 @@ struct ActiveLane<'a> {
 }
 
 impl Job {
-    pub fn new(
-        mut plan: JobPlan,
-        stats: Stats,
-        account: Account,
-        disk: Arc<DiskThrottle>,
-        permit: Option<LongScanPermit>,
-    ) -> (Arc<Self>, oneshot::Receiver<JobResult>) {
+    pub fn new(mut plan: JobPlan, stats: Stats, account: Account) -> (Arc<Self>, oneshot::Receiver<JobResult>) {
         let claims = Claim::all(&plan.inputs, plan.first, goes_backwards(&plan.scan));
         let (reply, outcome) = oneshot::channel();
         let (bytes, _) = account.own_and_used();
@@ -187,14 +175,12 @@ impl Job {
             threshold: i64::MAX,
             bytes,
             memory_is_short: false,
-            served: Duration::ZERO,
-            permit,
             reply: Some(reply),
         };
         // Each piece of a partitioned scan has a table of its own, whose groups are all written out.
         let pieces = if plan.limits.is_partitioned() { PIECES_PER_LANE * plan.lanes } else { usize::MAX };
         let least_claim_rows = (shared.unclaimed_rows / pieces).max(1);
-        (Arc::new(Self { plan, least_claim_rows, disk, shared: Mutex::new(shared), account }), outcome)
+        (Arc::new(Self { plan, least_claim_rows, shared: Mutex::new(shared), account }), outcome)
     }
 
     /// Runs one lane. An error in any lane ends the whole job.
@@ -249,16 +235,6 @@ impl Job {
         Some(claim)
     }
 
-    /// Adds a time slice to the job's total. A job that thereby becomes long needs a permit from the disk throttle.
-    fn charge(&self, slice: Duration) -> Result<()> {
-        let mut shared = self.shared.lock();
-        shared.served += slice;
-        if shared.served > LONG_SCAN_TIME && shared.permit.is_none() {
-            shared.permit = Some(self.disk.permit()?);
-        }
-        Ok(())
-    }
-
     fn end(&self, outcome: JobResult) {
         if let Some(reply) = self.shared.lock().reply.take() {
             let _ = reply.send(outcome);
@@ -283,15 +259,13 @@ impl<'a> ActiveLane<'a> {
                 Some((same, bound_scan)) if same == input => bound_scan,
                 other => {
                     close(aggregator, other)?;
+                    self.await_pages(input, aggregator, &mut slice).await?;
                     aggregator.open(&inputs[input]).map_err(|error| error.at(input))?
                 }
             };
             loop {
                 let lasted = slice.over();
                 let bytes = aggregator.heap_bytes() + aggregator.bytes_to_read(&bound_scan);
-                if let Some(lasted) = lasted {
-                    self.job.charge(lasted)?;
-                }
                 let must_report = lasted.is_some() || bytes > self.bytes + UNREPORTED_BYTES;
                 if must_report && !self.report(aggregator, bytes, &claim)? {
                     return close(aggregator, Some((input, bound_scan)));
@@ -310,6 +284,22 @@ impl<'a> ActiveLane<'a> {
             current = Some((input, bound_scan));
         }
         close(aggregator, current)
+    }
+
+    /// Waits, without a thread, until the pages that it needs of an input are in memory.
+    async fn await_pages(
+        &mut self,
+        input: usize,
+        aggregator: &mut Aggregator<'a>,
+        slice: &mut TimeSlice,
+    ) -> Result<()> {
+        let Some(read_ahead) = &self.job.plan.read_ahead else { return Ok(()) };
+        aggregator.stats.cpu += self.take_cpu();
+        if read_ahead.input(input).await {
+            *slice = TimeSlice::start();
+        }
+        self.cpu_mark = ThreadUsage::cpu_time();
+        if self.job.shared.lock().is_wanted() { Ok(()) } else { Err(nobody_waits()) }
     }
 
     fn take_cpu(&mut self) -> Duration {
@@ -334,7 +324,7 @@ impl<'a> ActiveLane<'a> {
         shared.threshold = shared.threshold.min(aggregator.threshold);
         aggregator.threshold = shared.threshold;
         if !shared.is_wanted() {
-            return Err(ScanError::Internal("nobody is waiting".into()));
+            return Err(nobody_waits());
         }
         limits.check(aggregator.partial_bytes())?;
         let used = memory.used();
@@ -405,6 +395,10 @@ impl<'a> ActiveLane<'a> {
         job.end(conclude(&job.plan.scan, (partial, stats), job.plan.limits));
         Ok(())
     }
+}
+
+fn nobody_waits() -> ScanError {
+    ScanError::Internal("nobody is waiting".into())
 }
 
 impl Drop for ActiveLane<'_> {

@@ -2,17 +2,20 @@
 //!
 //! A tiny scan for a dashboard runs on its caller's thread. Any other scan is priced (`cost`), sorted into a class
 //! (`class`), and admitted or refused (`admission`). It then runs as a `job` of parallel *lanes*, which take turns on
-//! the pool's threads in short time slices (`queue` and `order`).
+//! the pool's threads in short time slices (`queue` and `order`). Pages that are not in memory are read by other threads
+//! (`read_ahead`, `fetch` and `disk`).
 
 mod activity;
 mod admission;
 mod class;
 mod cost;
 mod disk;
+mod fetch;
 mod job;
 mod memory;
 mod order;
 mod queue;
+mod read_ahead;
 mod reduce;
 
 pub use activity::Scanning;
@@ -37,16 +40,19 @@ use crate::{
 };
 use activity::Activity;
 use admission::Backlog;
+use baton_segment::Generation;
 use baton_types::{
     QueryId, ThreadUsage,
     scan::{Expr, Function, Grouping, Output, Priority, Progress, Scan, Sieve, Trial},
     work_budget,
 };
+use class::WorkKind;
 use cost::CostModel;
-use disk::DiskThrottle;
+use disk::Disk;
 use job::{Claim, Job, JobPlan, goes_backwards};
 use memory::{Account, Memory};
 use queue::Queue;
+use read_ahead::{ReadAhead, Reading, seems_in_memory};
 use reduce::ReduceJob;
 use std::{
     future::poll_fn,
@@ -79,6 +85,8 @@ const VOCABULARIES_IN_POOL: usize = 2;
 const REDUCED_BYTES_PER_NANO: f64 = 0.7;
 /// A reduction gets one more lane for every so many bytes of runs.
 const LANE_RUN_BYTES: u64 = 256 << 10;
+/// A scan that may end early reads missing pages by faults, in so many lanes.
+const LANES_ON_DISK: usize = 4;
 /// A vocabulary saves too little if the scan selects fewer rows than this.
 const NUMBERED_ROWS: usize = 4_096;
 /// A vocabulary also saves too little if the key's dictionary has fewer strings than this.
@@ -175,7 +183,7 @@ struct Threads {
     queue: Queue,
     activity: Arc<Activity>,
     backlog: Backlog,
-    disk: Arc<DiskThrottle>,
+    disk: Arc<Disk>,
     memory: Arc<Memory>,
     vocabularies: Vocabularies,
     storage: Arc<Storage>,
@@ -202,9 +210,9 @@ impl Pool {
         let storage = Storage::new((memory_bytes / RUNS_IN_POOL) as u64, spill);
         let count = threads.max(1);
         let memory = Memory::new(memory_bytes);
-        let disk = Arc::new(DiskThrottle::new(count));
         let (activity, backlog) = Default::default();
-        let queue = Queue::new(count, &disk, &activity);
+        let disk = Arc::new(Disk::new(&activity));
+        let queue = Queue::new(count, &activity);
         let vocabularies = Vocabularies::new(memory_bytes / VOCABULARIES_IN_POOL);
         Self(Some(Arc::new(Threads { count, queue, activity, backlog, disk, memory, vocabularies, storage })))
     }
@@ -268,14 +276,16 @@ impl Pool {
         };
         let limits = Limits { trial: None, priority: limits.priority.continued(), ..limits };
         let closed = Arc::new(Scan { sieve: Some(sieve::closed(trial)), ..Scan::clone(&scan) });
-        // Drawing the sample reads every input's time column, which may have to be checked first. So it runs on the
-        // pool.
+        // Drawing the sample opens every input's time column, which may have to be read first. So it runs on the pool.
+        let now = Generation::now();
+        let may_overrun = !inputs.iter().all(|input| seems_in_memory(&scan, input, now));
         let draw = move || {
             let selected = CostModel::new(&scan).estimate(&inputs).unwrap_or_default().selected;
             let share = (trial.sample_rows as f64 / selected as f64).min(1.0);
             Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
         };
-        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) = self.on_a_thread(limits.priority, draw).await?;
+        let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) =
+            self.on_a_thread(WorkKind { priority: limits.priority, may_overrun }, draw).await?;
         let sampled = self.fold(closed, sample.into(), limits).await;
         let (mut partial, stats) = sampled.map_err(|error| match error {
             ScanError::Corrupt { input, .. } => error.at(positions[input]),
@@ -328,7 +338,7 @@ impl Pool {
     }
 
     /// Runs a little work, on the caller's thread if that is safe. That thread answers other requests too, so the work
-    /// goes to the pool while the disk is slow, and for unexpected queries, of which there can be a flood.
+    /// goes to the pool for unexpected queries, of which there can be a flood.
     async fn run_short_work<T: Send + 'static>(
         &self,
         priority: Priority,
@@ -336,21 +346,21 @@ impl Pool {
     ) -> Result<T> {
         let is_expected = priority.is_protected() || priority == Priority::Foreseen;
         match &self.0 {
-            Some(threads) if !is_expected || threads.disk.is_slow() => self.on_a_thread(priority, work).await,
+            Some(_) if !is_expected => self.on_a_thread(priority.into(), work).await,
             _ => contained(work),
         }
     }
 
     async fn on_a_thread<T: Send + 'static>(
         &self,
-        priority: Priority,
+        kind: WorkKind,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let Some(threads) = &self.0 else { return work() };
-        let admitted = threads.backlog.admit(priority, ON_CALLER, threads.count)?;
+        let admitted = threads.backlog.admit(kind, ON_CALLER, threads.count)?;
         let (done, outcome) = oneshot::channel();
         let work = Box::pin(async move { _ = done.send(contained(work)) });
-        threads.queue.submit(priority.into(), ON_CALLER, std::iter::once(work as _));
+        threads.queue.submit(kind, ON_CALLER, std::iter::once(work as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
 
@@ -375,8 +385,12 @@ impl Pool {
         check_grouping(&scan, limits)?;
         limits = threads.fitted(limits);
         let hashes = threads.vocabularies.hashes();
-        let disk = threads.disk.clone();
         let step = threads.step(limits);
+        let reading = threads.read_ahead(&scan, &inputs, limits);
+        let ready = match &reading {
+            Some(reading) => reading.first_inputs().await?,
+            None => inputs.len(),
+        };
         let begin = {
             let (scan, inputs, hashes) = (scan.clone(), inputs.clone(), hashes.clone());
             move || {
@@ -384,18 +398,18 @@ impl Pool {
                 let cpu_before = ThreadUsage::cpu_time();
                 let start_on = |inputs| start(&scan, inputs, &hashes, cost_model, step, limits);
                 // Nothing can stop this thread, so work that turns out to be long is dropped and left to the lanes.
-                let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs));
+                let started = work_budget::within(STEPS_ON_CALLER, || start_on(&inputs[..ready]));
                 let (first, mut done) = started.unwrap_or_else(|_| start_on(&[]))?;
                 done.1.cpu += ThreadUsage::cpu_time() - cpu_before;
                 Ok((
                     first,
                     done,
-                    cost_model.estimate(&inputs[first..]).unwrap_or_default(),
+                    cost_model.estimate_rest(&inputs, first, ready).unwrap_or_default(),
                     cost_model.kind(limits.priority),
                 ))
             }
         };
-        let (first, done, estimate, kind) = self.run_short_work(limits.priority, begin).await?;
+        let (first, done, estimate, mut kind) = self.run_short_work(limits.priority, begin).await?;
         if first == inputs.len() {
             return conclude(&scan, done, limits);
         }
@@ -404,9 +418,10 @@ impl Pool {
         let cost = if ends_early(&scan) { estimate.cost.min(ON_CALLER) } else { estimate.cost };
         // With so few rows, two more passes would cost more than the groups.
         limits.trial = limits.trial.filter(|trial| estimate.selected as u64 >= trial.sample_rows / 4);
+        let waits_for_disk = ends_early(&scan) && ready < inputs.len();
+        kind.may_overrun |= waits_for_disk;
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
-        let permit = (cost > disk::LONG_SCAN_TIME).then(|| disk.permit()).transpose()?;
-        let lanes = estimate.lanes().min(threads.count);
+        let lanes = if waits_for_disk { LANES_ON_DISK } else { estimate.lanes() }.min(threads.count);
         let (done, stats) = done;
         let account = Account::new(&threads.memory, done.heap_bytes());
         let _awaited = account.awaited();
@@ -420,6 +435,7 @@ impl Pool {
         if !is_restricted && !limits.priority.is_protected() && !estimate.may_have_bitmaps {
             group_limit = group_limit.with_forecast(limits.grouping, estimate.selected, lanes);
         }
+        let count = inputs.len();
         let plan = JobPlan {
             scan,
             inputs,
@@ -433,8 +449,9 @@ impl Pool {
             table_bytes: threads.table_bytes(),
             storage: threads.storage.for_caller(),
             lanes,
+            read_ahead: reading.as_deref().filter(|_| ready < count && !waits_for_disk).cloned(),
         };
-        let (job, outcome) = Job::new(plan, stats, account, disk, permit);
+        let (job, outcome) = Job::new(plan, stats, account);
         threads.queue.submit(kind, cost, (0..lanes).map(move |_| Box::pin(job.clone().lane()) as _));
         admitted.until(outcome).await.unwrap_or_else(|_| Err(lost()))
     }
@@ -472,6 +489,24 @@ impl Threads {
 
     fn step(&self, limits: Limits) -> StepBudget {
         StepBudget::of((self.memory.budget / STEPS_IN_POOL / self.count).min(limits.memory_bytes / STEPS_IN_SCAN))
+    }
+
+    /// Starts to fetch the pages that a scan needs, unless all are known to be in memory.
+    fn read_ahead(&self, scan: &Arc<Scan>, inputs: &Arc<[Input]>, limits: Limits) -> Option<Reading> {
+        let now = Generation::now();
+        if inputs.iter().all(|input| seems_in_memory(scan, input, now)) {
+            return None;
+        }
+        let request = read_ahead::Request {
+            scan: scan.clone(),
+            inputs: inputs.clone(),
+            priority: limits.priority,
+            step: self.step(limits),
+            memory_bytes: limits.memory_bytes,
+            may_overrun: CostModel::new(scan).kind(limits.priority).may_overrun,
+            only_looks: ends_early(scan),
+        };
+        Some(ReadAhead::start(request, &self.disk, now))
     }
 
     fn table_bytes(&self) -> usize {

@@ -6,8 +6,7 @@
 
 use super::{
     activity::Activity,
-    class::{CHEAP, Class, Tier, WorkKind},
-    disk::{DiskThrottle, LONG_SCAN_TIME},
+    class::{Class, Tier, WorkKind},
     order::FairQueue,
 };
 use baton_types::{ThreadUsage, cpu_usage, lower_priority};
@@ -16,8 +15,8 @@ use std::{
     future::poll_fn,
     panic::{AssertUnwindSafe, catch_unwind},
     pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, Waker},
+    sync::{Arc, Weak},
+    task::{Context, Poll, Wake, Waker},
     time::{Duration, Instant},
 };
 
@@ -25,11 +24,8 @@ use std::{
 const SLICE: Duration = Duration::from_millis(1);
 /// Work is due this many times its cost after it arrives.
 const DUE_COST_FACTOR: u32 = 4;
-/// How long a thread that is paused for a slow disk sleeps before it checks again.
-const PAUSED_THREAD_SLEEP: Duration = Duration::from_millis(20);
 
-/// A future that never waits for anything: it is pending only because it has used up a [`TimeSlice`]. It is dropped if
-/// it panics.
+/// A future that is pending because it has used up a [`TimeSlice`], or waits for pages. It is dropped if it panics.
 pub(super) type Work = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 /// The time for which work may keep its thread. It holds the time at which it started.
@@ -48,7 +44,14 @@ impl TimeSlice {
     /// Yields the thread, and starts a new time slice when the work is polled again.
     pub async fn renew(&mut self) {
         let mut waited = false;
-        poll_fn(|_| if std::mem::replace(&mut waited, true) { Poll::Ready(()) } else { Poll::Pending }).await;
+        let once = |context: &mut Context| {
+            if std::mem::replace(&mut waited, true) {
+                return Poll::Ready(());
+            }
+            context.waker().wake_by_ref();
+            Poll::Pending
+        };
+        poll_fn(once).await;
         *self = Self::start();
     }
 }
@@ -80,8 +83,31 @@ struct TierQueue {
     filled: Condvar,
 }
 
-/// The queue of each tier, and the disk throttle that their threads obey.
-struct Tiers([TierQueue; Tier::ALL.len()], Arc<DiskThrottle>);
+/// Where a task waits without a thread, from one time slice until it is woken.
+struct Parking {
+    tiers: Weak<Tiers>,
+    state: Mutex<Parked>,
+}
+
+enum Parked {
+    Running,
+    Woken,
+    Waiting(Task),
+}
+
+impl Wake for Parking {
+    fn wake(self: Arc<Self>) {
+        let parked = std::mem::replace(&mut *self.state.lock(), Parked::Woken);
+        if let (Parked::Waiting(task), Some(tiers)) = (parked, self.tiers.upgrade()) {
+            let tier = tiers.push(task, DUE_COST_FACTOR);
+            tiers.tier_queue(tier).filled.notify_one();
+        }
+    }
+}
+
+/// The queue of each tier.
+#[derive(Default)]
+struct Tiers([TierQueue; Tier::ALL.len()]);
 
 impl Tiers {
     fn tier_queue(&self, tier: Tier) -> &TierQueue {
@@ -90,10 +116,7 @@ impl Tiers {
 
     /// Queues a task in the class that fits its cost so far, and returns that class's tier.
     fn push(&self, task: Task, cost_factor: u32) -> Tier {
-        // While the disk is slow, few expensive threads run, and even a dashboard's few pages take longer than `CHEAP`.
-        // Such work still counts as cheap.
-        let is_excused = (CHEAP..=LONG_SCAN_TIME).contains(&task.cost()) && self.1.is_slow();
-        let class = Class::of(task.kind, if is_excused { CHEAP } else { task.cost() });
+        let class = Class::of(task.kind, task.cost());
         let (tier, due) = (class.policy().tier, task.arrived + task.cost() * cost_factor);
         self.tier_queue(tier).waiting.lock().tasks.push(class, due, task);
         tier
@@ -115,32 +138,30 @@ impl Tiers {
         None
     }
 
-    /// The main loop of a tier's `nth` thread.
-    fn serve(&self, tier: Tier, nth: usize) {
-        let disk = &self.1;
-        let mut total = ThreadUsage::now();
+    /// The main loop of one of a tier's threads.
+    fn serve(self: &Arc<Self>, tier: Tier) {
+        let mut total = ThreadUsage::cpu_time();
         let mut last = None;
         while let Some((class, mut task)) = self.pop(tier, last) {
-            let start = Instant::now();
-            let slice = AssertUnwindSafe(|| task.work.as_mut().poll(&mut Context::from_waker(Waker::noop())));
+            let parking = Arc::new(Parking { tiers: Arc::downgrade(self), state: Mutex::new(Parked::Running) });
+            let waker = Waker::from(parking.clone());
+            let slice = AssertUnwindSafe(|| task.work.as_mut().poll(&mut Context::from_waker(&waker)));
             let is_pending = catch_unwind(slice).is_ok_and(|poll| poll.is_pending());
-            let end = Instant::now();
-            let before = std::mem::replace(&mut total, ThreadUsage::now());
-            let used = total.since(before);
-            disk.note(used, end - start, end);
-            // Waiting for the disk is the scan's own cost, but waiting for a core is not.
-            let cost = if used.major_faults > 0 { end - start } else { used.cpu };
+            let before = std::mem::replace(&mut total, ThreadUsage::cpu_time());
+            let cost = total.saturating_sub(before);
             last = Some((class, cost));
-            if is_pending {
-                task.served += cost;
-                let next = self.push(task, DUE_COST_FACTOR);
-                if next != tier {
-                    self.tier_queue(next).filled.notify_one();
-                }
+            if !is_pending {
+                continue;
             }
-            while tier.yields_to_disk() && disk.thread_limit(Instant::now()).is_some_and(|threads| nth >= threads) {
-                self.tier_queue(tier).filled.notify_one();
-                std::thread::sleep(PAUSED_THREAD_SLEEP);
+            task.served += cost;
+            let mut state = parking.state.lock();
+            if matches!(*state, Parked::Running) {
+                *state = Parked::Waiting(task);
+                continue;
+            }
+            let next = self.push(task, DUE_COST_FACTOR);
+            if next != tier {
+                self.tier_queue(next).filled.notify_one();
             }
         }
     }
@@ -150,15 +171,15 @@ impl Tiers {
 pub(super) struct Queue(Arc<Tiers>);
 
 impl Queue {
-    pub fn new(threads: usize, disk: &Arc<DiskThrottle>, activity: &Arc<Activity>) -> Self {
-        let tiers = Arc::new(Tiers(Default::default(), disk.clone()));
+    pub fn new(threads: usize, activity: &Arc<Activity>) -> Self {
+        let tiers = Arc::<Tiers>::default();
         for (tier, name, niceness) in Tier::ALL {
-            for nth in 0..threads {
+            for _ in 0..threads {
                 let (tiers, activity) = (tiers.clone(), activity.clone());
                 let serve = move || {
                     lower_priority(niceness);
                     activity.add_this_thread();
-                    tiers.serve(tier, nth);
+                    tiers.serve(tier);
                 };
                 baton_types::threads::start(name, serve);
             }

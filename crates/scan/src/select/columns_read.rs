@@ -1,10 +1,10 @@
 //! Which of a section's columns a part of a scan reads.
 
-use crate::summary;
+use crate::{Input, summary};
 use baton_segment::{Column, Section};
 use baton_types::{
-    Grain, TIME,
-    scan::{Expr, Filter, Output},
+    Grain, OFFSET, TIME,
+    scan::{Expr, Filter, Output, Scan},
     time::Period,
 };
 use smallvec::SmallVec;
@@ -37,6 +37,37 @@ impl<'a> ColumnsRead<'a> {
     pub fn of_output(output: &'a Output) -> Self {
         let mut columns = Self { has_states: true, ..Self::default() };
         output.for_each_input(&mut |input| columns.add_input(input));
+        columns
+    }
+
+    /// Those that may be read to find the rows of an input that pass a filter.
+    pub fn to_select(input: &'a Input, filter: &'a Filter) -> Self {
+        let mut columns = Self::of_filter(filter);
+        columns.add(TIME);
+        input.hidden.iter().for_each(|hidden| columns.add_filter(&hidden.filter));
+        if input.offsets.is_some() || input.hidden.iter().any(|hidden| hidden.below.is_some()) {
+            columns.add(OFFSET);
+        }
+        columns
+    }
+
+    /// All that a scan may read of an input.
+    pub fn of_scan(input: &'a Input, scan: &'a Scan) -> Self {
+        let scan = input.rewritten.as_deref().unwrap_or(scan);
+        let mut columns = Self::to_select(input, &scan.filter);
+        columns.extend(&Self::of_output(&scan.output));
+        columns
+    }
+
+    /// Those whose values a filter reads. Comparing a column with constants takes only a search of its dictionary.
+    pub fn by_value(filter: &'a Filter) -> Self {
+        let mut columns = Self::default();
+        match filter {
+            Filter::All(parts) | Filter::Any(parts) => parts.iter().for_each(|it| columns.extend(&Self::by_value(it))),
+            Filter::Not(inner) => return Self::by_value(inner),
+            Filter::In(Expr::Column(_), _) | Filter::Range(Expr::Column(_), ..) | Filter::IsNull(Expr::Column(_)) => {}
+            _ => columns.add_filter(filter),
+        }
         columns
     }
 
@@ -79,13 +110,15 @@ impl<'a> ColumnsRead<'a> {
         self.has_states |= other.has_states;
     }
 
+    /// Their names in this section, which may lack some of them.
+    pub fn names_in<'s>(&'s self, section: &'s Section) -> impl Iterator<Item = &'s str> {
+        let of_summary = section.summary().map(|_| section.stored_names().filter(|name| self.has(name)));
+        self.names.iter().copied().filter(|_| section.summary().is_none()).chain(of_summary.into_iter().flatten())
+    }
+
     /// Those of the columns that have been opened in this section.
-    pub fn open_in<'s>(&self, section: &'s Section) -> impl Iterator<Item = &'s Column> {
-        let of_summary =
-            section.summary().map(|_| section.columns().map(|(name, _)| name).filter(|name| self.has(name)));
-        let named =
-            self.names.iter().filter(|_| section.summary().is_none()).filter_map(|name| section.open_column(name));
-        named.chain(of_summary.into_iter().flatten().filter_map(|name| section.open_column(name)))
+    pub fn open_in<'r, 's: 'r>(&'r self, section: &'s Section) -> impl Iterator<Item = &'s Column> {
+        self.names_in(section).filter_map(|name| section.open_column(name))
     }
 
     pub fn has(&self, name: &str) -> bool {

@@ -15,6 +15,7 @@ mod key_set;
 mod like;
 mod like_codes;
 pub(crate) mod memo;
+mod needs;
 pub(crate) mod numbers;
 mod own_blocks;
 pub(crate) mod predicate;
@@ -193,6 +194,12 @@ fn is_hidden<'a>(hidden: &'a HiddenRows, section: &'a Section) -> Result<Predica
     let time = once_with(|| Ok(time_within(time_column(section)?, hidden.interval)));
     let below = hidden.below.iter().map(|&below| offset_within(section, Offset(0)..below));
     Predicate::all(time.chain(below).chain(once_with(|| Predicate::bind(&hidden.filter, Columns::Section(section)))))
+}
+
+/// The zones of some blocks whose least and greatest keys allow a row to pass.
+fn zones_left(predicate: &Predicate, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
+    let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
+    zones.filter(|&zone| predicate.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0)
 }
 
 /// How many blocks and rows a selector has examined, after pruning.
@@ -443,17 +450,14 @@ impl<'a> Selector<'a> {
 
     /// Prunes `blocks`: returns those whose least and greatest keys allow a row to pass.
     pub fn candidates(&self, blocks: Range<usize>) -> impl DoubleEndedIterator<Item = usize> {
-        let zones = blocks.start / ZONE..blocks.end.div_ceil(ZONE);
-        zones.filter(|&zone| self.predicate.may_hold(1, &|column, _| column.zone_bounds(zone)) != 0).flat_map(
-            move |zone| {
-                let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
-                let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
-                let all = self.only.map_or(all, |only| passing_bits(all, |i| !only.block(first + i).is_empty()));
-                let left = self.predicate.may_hold(all, &|column, i| column.block_bounds(first + i));
-                let left = self.own_blocks.as_ref().map_or(left, |own| own.may_hold(first, left));
-                near.filter(move |block| left >> (block - first) & 1 == 1)
-            },
-        )
+        zones_left(&self.predicate, blocks.clone()).flat_map(move |zone| {
+            let near = blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE);
+            let (first, all) = (near.start, u32::MAX.unbounded_shr((ZONE - near.len()) as u32));
+            let all = self.only.map_or(all, |only| passing_bits(all, |i| !only.block(first + i).is_empty()));
+            let left = self.predicate.may_hold(all, &|column, i| column.block_bounds(first + i));
+            let left = self.own_blocks.as_ref().map_or(left, |own| own.may_hold(first, left));
+            near.filter(move |block| left >> (block - first) & 1 == 1)
+        })
     }
 
     /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
@@ -461,7 +465,7 @@ impl<'a> Selector<'a> {
         let blocks = self.begin_step(&rows)?;
         let effort = match self.listings.is_empty() {
             true => self.test(rows, blocks).inspect(|_| batch.select(&self.picked)),
-            false => self.look_up(rows, blocks, batch),
+            false => self.look_up(rows, batch),
         }?;
         self.reads.iter_mut().for_each(|reads| reads.selected.note_selected(batch));
         Ok(effort)
@@ -474,7 +478,7 @@ impl<'a> Selector<'a> {
         let effort = match self.listings.is_empty() {
             true => self.test(rows, blocks)?,
             false => {
-                let effort = self.look_up(rows, blocks, batch)?;
+                let effort = self.look_up(rows, batch)?;
                 self.listed.clear();
                 batch.list(&mut self.listed);
                 self.picked = Picked::of_rows(&self.listed);
@@ -496,7 +500,10 @@ impl<'a> Selector<'a> {
         if let Some(reads) = &mut self.reads {
             reads.tested.check_if_many(self.section)?;
             reads.selected.check_if_many(self.section)?;
-            reads.tested.note_entries(blocks.clone());
+            // The bounds of zones are not mapped, so no entry is read in one that they rule out.
+            for zone in zones_left(&self.predicate, blocks.clone()) {
+                reads.tested.note_entries(blocks.start.max(zone * ZONE)..blocks.end.min((zone + 1) * ZONE));
+            }
         }
         Ok(blocks)
     }
@@ -520,13 +527,12 @@ impl<'a> Selector<'a> {
         Ok(effort)
     }
 
-    /// Selects through the index. The listed rows are tested a batch at a time, because most blocks have too few of
-    /// them to be worth comparing whole.
-    fn look_up(&mut self, rows: Range<usize>, blocks: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
-        let mut candidates = self.candidates(blocks);
+    /// Puts into `listed` the rows that the index lists, from the first block that pruning leaves of `rows` to the last.
+    fn list_rows(&mut self, rows: Range<usize>) {
+        let mut candidates = self.candidates(rows.start / BLOCK..rows.end.div_ceil(BLOCK));
         let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
         drop(candidates);
-        let Self { listings, listed, only, predicate, reads, .. } = self;
+        let Self { listings, listed, only, .. } = self;
         listed.clear();
         if let Some(near) = near {
             let near = near.start.max(rows.start)..near.end.min(rows.end);
@@ -540,6 +546,13 @@ impl<'a> Selector<'a> {
         if let Some(only) = only {
             listed.retain(|row| only.contains(*row));
         }
+    }
+
+    /// Selects through the index. The listed rows are tested a batch at a time, because most blocks have too few of
+    /// them to be worth comparing whole.
+    fn look_up(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
+        self.list_rows(rows);
+        let Self { listed, predicate, reads, .. } = self;
         batch.select_listed(listed);
         let effort = SelectionStats {
             blocks: batch.selected_blocks() as u64,

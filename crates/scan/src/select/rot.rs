@@ -1,7 +1,7 @@
 //! Checks the bytes that a scan has read from a mapped file, since those can rot at any time. See journal/rot.md.
 //!
-//! Blocks are checked soon after they were read, while they are still in the processor's cache. Directories, dictionaries
-//! and indexes are checked when the scan leaves the input.
+//! Blocks and their entries are checked soon after they were read, while they are still in the processor's cache.
+//! Dictionaries and indexes are checked when the scan leaves the input.
 
 use super::{
     batch::{Batch, is_cached},
@@ -10,6 +10,7 @@ use super::{
 use crate::error::Result;
 use baton_segment::{Column, Section};
 use baton_types::{Interval, TIME};
+use smallvec::SmallVec;
 use std::{
     ops::Range,
     sync::{Arc, atomic::AtomicU32},
@@ -23,6 +24,9 @@ const THIN_ROWS: usize = 24;
 const LEAST_THIN_BLOCKS: usize = 4;
 /// Clearing those checksums for so many blocks costs as much as checking one whole.
 const BLOCKS_PER_THIN_BLOCK: usize = 16;
+
+/// The entries of so many blocks between two that were read are checked too, which costs less than another pass.
+const BRIDGED_ENTRIES: usize = 16;
 
 /// Keeps the tables for [`Column::check_rows`] from scan to scan.
 pub(crate) trait LineChecksums: Sync {
@@ -43,14 +47,18 @@ pub(crate) struct Unchecked<'a> {
     rows: Vec<u16>,
     /// The thin blocks so far, checked or not.
     thin_blocks: usize,
-    /// Covers the blocks whose entries in the directories may have been read.
-    entries: Option<Range<usize>>,
+    /// They cover the blocks whose entries in the directories may have been read.
+    entries: SmallVec<[Range<usize>; 2]>,
 }
 
 impl Unchecked<'_> {
     pub fn note_entries(&mut self, blocks: Range<usize>) {
-        let known = self.entries.get_or_insert(blocks.clone());
-        *known = known.start.min(blocks.start)..known.end.max(blocks.end);
+        match self.entries.last_mut() {
+            Some(last) if blocks.start <= last.end + BRIDGED_ENTRIES && last.start <= blocks.end + BRIDGED_ENTRIES => {
+                *last = last.start.min(blocks.start)..last.end.max(blocks.end);
+            }
+            _ => self.entries.push(blocks),
+        }
     }
 
     pub fn note_blocks(&mut self, blocks: impl Iterator<Item = usize>) {
@@ -79,35 +87,49 @@ impl Unchecked<'_> {
     }
 
     pub fn check_all(&mut self, section: &Section) -> Result<()> {
-        let entries = self.entries.take().unwrap_or_default();
-        self.check_with(section, |column| column.check_entries(entries.clone()).and_then(|()| column.check_lookups()))
+        self.check_with(section, Column::check_lookups)
+    }
+
+    /// Tells of each block whether a column is read in it.
+    fn is_read(&self, section: &Section, column: &Column) -> impl Fn(usize) -> bool {
+        let window = self.window.filter(|_| section.open_column(TIME).is_some_and(|it| it.serial() == column.serial()));
+        move |block| {
+            window.is_none_or(|window| {
+                let (min, max) = column.block_bounds(block);
+                self.columns.reads_times((min, max)) || !window.iter().any(|it| it.contains(min) && it.contains(max))
+            })
+        }
+    }
+
+    /// The mapped bytes that would be read and checked if these blocks were noted.
+    pub fn bytes_to_read<'s>(&self, section: &'s Section, blocks: &[usize]) -> Vec<&'s [u8]> {
+        let mut bytes = Vec::new();
+        for column in self.columns.open_in(section) {
+            let is_read = self.is_read(section, column);
+            bytes.extend(blocks.iter().filter(|block| is_read(**block)).map(|&block| column.bytes_to_read(block)));
+        }
+        bytes
     }
 
     fn check_with(&mut self, section: &Section, more: impl Fn(&Column) -> baton_segment::Result<()>) -> Result<()> {
-        let time = section.open_column(TIME).map(Column::serial);
         let thin_blocks = self.blocks.iter().filter(|(_, rows)| !rows.is_empty()).count();
         self.thin_blocks += thin_blocks;
         let tables = self.line_checksums.filter(|_| thin_blocks >= LEAST_THIN_BLOCKS);
         let is_worthwhile = self.thin_blocks * BLOCKS_PER_THIN_BLOCK >= section.blocks();
         for column in self.columns.open_in(section) {
-            let window = self.window.filter(|_| Some(column.serial()) == time);
-            let is_read = |block: usize| {
-                window.is_none_or(|window| {
-                    let (min, max) = column.block_bounds(block);
-                    self.columns.reads_times((min, max))
-                        || !window.iter().any(|it| it.contains(min) && it.contains(max))
-                })
-            };
+            let is_read = self.is_read(section, column);
             let read =
                 self.blocks.iter().filter(|it| is_read(it.0)).map(|(block, rows)| (*block, &self.rows[rows.clone()]));
             match tables.filter(|_| !is_cached(column)).and_then(|tables| tables.of(column, is_worthwhile)) {
                 Some(checksums) => column.check_rows(read, &checksums)?,
                 None => column.check_blocks(read.map(|(block, _)| block))?,
             }
+            self.entries.iter().try_for_each(|entries| column.check_entries(entries.clone()))?;
             more(column)?;
         }
         self.blocks.clear();
         self.rows.clear();
+        self.entries.clear();
         Ok(())
     }
 }

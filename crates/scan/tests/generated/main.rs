@@ -5,6 +5,7 @@ mod draw;
 mod families;
 mod ordered;
 mod packed;
+mod paged;
 mod partitioned;
 mod periods;
 mod reference;

@@ -75,12 +75,6 @@ impl<'a> Block<'a> {
             && self.values.is_sound()
     }
 
-    /// Whether most of its rows have the key 0, and take no room.
-    pub(super) fn is_mostly_zero(&self) -> bool {
-        let is_sparse = matches!(self.stored, Stored::Sparse(_)) && 2 * self.values.len() < self.rows;
-        self.min == 0 && (self.max == 0 || is_sparse)
-    }
-
     #[inline]
     pub fn rows(&self) -> usize {
         self.rows

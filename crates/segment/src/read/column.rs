@@ -1,13 +1,14 @@
 //! A checked column: its blocks, how to skip them, and what its keys mean.
 
-use super::{Block, Body, Index};
+use super::{Access, Block, Body, Index};
 use crate::{
     BlockFilters, Dictionary, Result,
     bloom::BloomFilter,
     check, double,
     format::{BLOCK, BlockEntry, Coding, ColumnEntry, Extent, Kind, MASK_BYTES, word},
+    pack::SLACK,
     prefetch,
-    rot::{BlockRead, Chunks, Lookups},
+    rot::{BlockRead, Blocks, Lookups},
 };
 use baton_types::Value;
 use bytes::Bytes;
@@ -23,7 +24,8 @@ use std::{
 /// The blocks in a zone. Pruning looks at the bounds of whole zones before those of single blocks.
 pub const ZONE: usize = 32;
 
-/// One column of a section, whose checksum and structure have been checked.
+/// One column of a section, whose checksum and structure have been checked. If it is mapped, that holds only for its head and
+/// its dictionary, and its blocks are checked when they have been read.
 ///
 /// Invariant, even in a hostile file: every key lies within its block's bounds, and every code within the dictionary.
 pub struct Column {
@@ -34,7 +36,7 @@ pub struct Column {
     constant: Option<i64>,
     bytes: Bytes,
     /// Set if those bytes are mapped.
-    chunks: Option<Chunks>,
+    mapped: Option<Box<Blocks>>,
     /// The least and greatest key of each [`ZONE`]. A constant column needs none.
     zones: Vec<(i64, i64)>,
     min: i64,
@@ -68,6 +70,10 @@ impl<T> Lazy<T> {
     }
 }
 
+fn malformed(block: usize) -> crate::Error {
+    crate::Error::Corrupt(format!("block {block} is malformed"))
+}
+
 impl Column {
     pub(super) fn open(body: &Body, entry: &ColumnEntry, rows: usize) -> Result<Self> {
         let ColumnEntry { kind, decimals, constant, .. } = *entry;
@@ -86,8 +92,8 @@ impl Column {
             decimals,
             rows,
             constant,
-            bytes: body.fetch(entry.blocks)?,
-            chunks: None,
+            bytes: body.fetch_blocks(entry, rows.div_ceil(BLOCK))?,
+            mapped: None,
             zones: Vec::new(),
             min: i64::MAX,
             max: i64::MIN,
@@ -102,7 +108,10 @@ impl Column {
             Some(key) => (column.min, column.max, column.has_nulls) = (key, key, kind.is_coded() && key == 0),
             None => {
                 column.read_directory()?;
-                column.chunks = body.chunks(&column.bytes, entry.blocks)?;
+                match body.access {
+                    Access::Mapped => column.mapped = Some(Blocks::new(&column.bytes, entry, column.blocks())?.into()),
+                    Access::InPlace | Access::Copied => column.check_structure()?,
+                }
             }
         }
         let (least, most) = column.possible_keys().into_inner();
@@ -111,26 +120,33 @@ impl Column {
         Ok(column)
     }
 
+    /// Sums up the directory. It reads no block.
     fn read_directory(&mut self) -> Result<()> {
-        check!(self.blocks() * BlockEntry::BYTES <= self.bytes.len(), "its directory is cut off");
+        check!(self.blocks() * BlockEntry::BYTES + SLACK <= self.bytes.len(), "its directory is cut off");
         self.zones = vec![(i64::MAX, i64::MIN); self.blocks().div_ceil(ZONE)];
+        let mut last_start = 0;
         for i in 0..self.blocks() {
-            let block = self.try_block(i).filter(|block| self.entry(i).has_sound_flags() && block.is_sound());
-            let block = block.ok_or_else(|| crate::Error::Corrupt(format!("block {i} is malformed")))?;
-            let (min, max, has_nulls) = (block.min(), block.max(), block.has_nulls());
-            self.mostly_zero_blocks += usize::from(block.is_mostly_zero());
+            let entry @ BlockEntry { min, max, at, packed, flags, .. } = self.entry(i);
+            let is_in_order = std::mem::replace(&mut last_start, at) <= at;
+            let block = self.try_block(i).filter(|_| entry.has_sound_flags() && is_in_order);
+            self.has_nulls |= block.ok_or_else(|| malformed(i))?.has_nulls();
+            let is_sparse = flags & BlockEntry::SPARSE != 0 && 2 * usize::from(packed) < self.rows_of(i);
+            self.mostly_zero_blocks += usize::from(min == 0 && (max == 0 || is_sparse));
             let zone = &mut self.zones[i / ZONE];
             *zone = (zone.0.min(min), zone.1.max(max));
             (self.min, self.max) = (self.min.min(min), self.max.max(max));
-            self.has_nulls |= has_nulls;
         }
         Ok(())
     }
 
+    /// A mapped file has passed this on its way to the disk, and its checksums say that it has not changed since.
+    fn check_structure(&self) -> Result<()> {
+        (0..self.blocks()).find(|&i| !self.block(i).is_sound()).map_or(Ok(()), |i| Err(malformed(i)))
+    }
+
     /// Fails if the keys of these blocks have changed in a mapped file. Their entries need a check of their own.
     pub fn check_blocks(&self, blocks: impl Iterator<Item = usize>) -> Result<()> {
-        let Some(chunks) = &self.chunks else { return Ok(()) };
-        chunks.check(blocks.map(|block| self.entry(block).at as usize..self.end_of(block, chunks)))
+        self.mapped.as_ref().map_or(Ok(()), |mapped| mapped.check(blocks))
     }
 
     /// As [`Self::check_blocks`], for the keys of some rows of each block, or of all if none is listed. The rows must ascend.
@@ -140,19 +156,21 @@ impl Column {
         blocks: impl Iterator<Item = (usize, &'a [u16])>,
         checksums: &[AtomicU32],
     ) -> Result<()> {
-        let Some(chunks) = &self.chunks else { return Ok(()) };
-        let read = |(block, rows)| BlockRead { entry: self.entry(block), end: self.end_of(block, chunks), rows };
-        chunks.check_rows(blocks.map(read), checksums)
+        let Some(mapped) = &self.mapped else { return Ok(()) };
+        mapped.check_rows(blocks.map(|(block, rows)| BlockRead { block, entry: self.entry(block), rows }), checksums)
     }
 
-    /// How many lines of the processor's cache its blocks take, if they are mapped.
+    /// About how many lines of the processor's cache its blocks take, if they are mapped.
     pub fn lines(&self) -> usize {
-        self.chunks.as_ref().map_or(0, |chunks| chunks.lines_holding(0..chunks.len()).end)
+        self.mapped.as_ref().map_or(0, |mapped| mapped.slots_for_lines())
     }
 
-    #[inline(always)]
-    fn end_of(&self, block: usize, chunks: &Chunks) -> usize {
-        if block + 1 < self.blocks() { self.entry(block + 1).at as usize } else { chunks.len() }
+    /// The mapped bytes that reading a block and then checking it may touch. The first check in a page takes the whole page.
+    pub fn bytes_to_read(&self, block: usize) -> &[u8] {
+        let Some(mapped) = &self.mapped else { return &[] };
+        let blocks = mapped.read_to_check(block);
+        let (start, end) = (mapped.start_of(blocks.start), mapped.start_of(blocks.end));
+        self.bytes.get(start..end + SLACK).unwrap_or_default()
     }
 
     /// Fails if the directory's entries for these blocks have changed in a mapped file.
@@ -160,7 +178,7 @@ impl Column {
         // The next entry says where the last block ends.
         let place =
             (!blocks.is_empty()).then(|| blocks.start * BlockEntry::BYTES..(blocks.end + 1) * BlockEntry::BYTES);
-        self.chunks.as_ref().map_or(Ok(()), |chunks| chunks.check(place.into_iter()))
+        self.mapped.as_ref().map_or(Ok(()), |mapped| mapped.directory.check(place.into_iter()))
     }
 
     /// Fails if anything that has been looked up in its dictionary, index or filters has changed in a mapped file.

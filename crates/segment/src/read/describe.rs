@@ -1,10 +1,11 @@
 //! Computes a segment's [`SegmentMeta`], which is what the catalog knows of it. The description of raw rows is computed
 //! from the rows themselves, so an uploaded segment cannot lie about them.
 
-use super::{Column, Section, Segment};
+use super::{Column, Section, Segment, ZONE};
 use crate::{
     BLOCK, Error, Kind, Result,
-    format::{Holds, SectionEntry},
+    format::{ColumnEntry, Holds, SectionEntry},
+    rot::{Blocks, Chunks},
 };
 use baton_types::{
     Content, DRAW, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, SegmentMeta, Summary, SummarySection,
@@ -65,6 +66,19 @@ impl Segment {
     /// that is most of its memory.
     pub fn metadata_bytes(&self) -> u64 {
         self.sections().iter().map(|section| section.entry.metadata_bytes()).sum()
+    }
+
+    /// The further memory that a mapped file takes once all its columns are open, for their checksums and their zones' bounds.
+    pub fn checksum_bytes(&self) -> u64 {
+        let of_column = |column: &ColumnEntry, blocks: usize| {
+            let lookups = column.extents().map(|extent| extent.bytes).sum::<u64>() - column.blocks.bytes;
+            let blocks = if column.constant.is_some() { 0 } else { blocks };
+            let zones = blocks.div_ceil(ZONE) * size_of::<(i64, i64)>();
+            (Blocks::memory_bytes(blocks) + zones + <Chunks>::memory_bytes(lookups as usize)) as u64
+        };
+        let of_section =
+            |it: &Section| it.entry.columns.iter().map(|column| of_column(column, it.blocks())).sum::<u64>();
+        self.sections().iter().map(of_section).sum()
     }
 }
 

@@ -1,8 +1,7 @@
 //! Reads a segment in place. Opening checks the footer, and each column is checked in full when it is first asked for.
 //!
-//! The bytes of a memory-mapped file can still be damaged on disk after that check. So code that writes new segments
-//! reads a [`Segment::private_view`], and code that answers queries checks what it has read: see
-//! [`Segment::open_mapped`].
+//! A mapped file is too large for that, and its bytes can be damaged on disk at any time. So code that writes new segments
+//! reads a [`Segment::private_view`], and code that answers queries checks what it has read: see [`Segment::open_mapped`].
 
 mod block;
 mod column;
@@ -12,6 +11,7 @@ mod declared;
 mod describe;
 mod excerpt;
 mod index;
+mod paging;
 mod values;
 
 pub use block::{Block, is_long_run};
@@ -20,17 +20,24 @@ pub use excerpt::{Contents, Excerpt, Fetched, Outline};
 pub use index::{Index, Listing};
 
 use crate::{
-    Error, Result, check,
+    Error, Missing, Result, Urgency, check,
     format::{self, BLOCK, ColumnEntry, Extent, Footer, Holds, Kind, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
     rot::{Chunks, Lookups},
 };
 use baton_types::{FileId, FileRef, Format, Level, Summary, SummaryId, json::path_column};
 use bytes::Bytes;
+use paging::Residence;
 use std::{
     fmt,
     sync::{Arc, OnceLock},
 };
+
+/// The kernel is not asked whether a shorter extent is in memory, since one page fault reads about as much.
+const LEAST_FETCHED_BYTES: usize = 64 << 10;
+
+/// The end of a mapped file that is read ahead when it is opened, so that no fault reads the blocks around its footer.
+const USUAL_FOOTER_BYTES: usize = 8 << 10;
 
 /// An open segment. Clones are cheap, and share the columns that have been checked.
 #[derive(Clone)]
@@ -55,6 +62,8 @@ impl Segment {
     /// columns counts only if [`Column::check_blocks`], [`Column::check_entries`] and [`Column::check_lookups`] pass
     /// afterwards.
     pub fn open_mapped(bytes: Bytes, file: &FileRef) -> Result<Self> {
+        let end = &bytes[bytes.len().saturating_sub(USUAL_FOOTER_BYTES)..];
+        Missing::among(&bytes, [end]).read(Urgency::Dashboard, &|| true);
         Self::open_as(bytes, file, Access::Mapped)
     }
 
@@ -122,6 +131,12 @@ impl Segment {
         Self(Arc::new(Opened { bytes: bytes.clone(), holds: holds.clone(), sections, ..*self.0 }))
     }
 
+    /// The same file, in a form whose columns are checked in full when they are opened.
+    fn unmapped(&self) -> Result<Self> {
+        let is_mapped = self.sections().iter().any(Section::is_mapped);
+        if is_mapped { Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default())) } else { Ok(self.clone()) }
+    }
+
     /// Checks the whole file, trusting no earlier check.
     pub fn verify_afresh(&self) -> Result<()> {
         Self::open(self.0.bytes.clone(), &self.file_ref(FileId::default()))?.verify()
@@ -138,11 +153,13 @@ impl Segment {
     /// Checks that every byte is as it was written. That suffices for a file of the catalog, which has had [`Self::verify`]
     /// where it was written or came in.
     pub fn verify_checksums(&self) -> Result<()> {
-        for section in self.sections() {
+        for section in self.unmapped()?.sections() {
             for entry in &section.entry.columns {
+                let missing = fetch_ahead(&section.body.bytes, entry.extents(), Urgency::Job);
                 section.column(&entry.name)?;
                 let is_unread = |extent: &Extent| *extent != entry.blocks && Some(*extent) != entry.dictionary;
                 entry.extents().filter(is_unread).try_for_each(|extent| section.body.fetch(extent).map(drop))?;
+                missing.release();
             }
         }
         Ok(())
@@ -151,7 +168,7 @@ impl Segment {
     /// Checks every column, dictionary, index and Bloom filter. Checksums that have passed before may not be computed
     /// again.
     pub fn verify(&self) -> Result<()> {
-        for section in self.sections() {
+        for section in self.unmapped()?.sections() {
             for entry in &section.entry.columns {
                 let column = section.column(&entry.name)?.expect("it is listed");
                 entry.verify_pages(column.blocks_extent(), section.blocks())?;
@@ -223,12 +240,15 @@ pub struct Section {
     name_prefixes: Box<[u128]>,
     /// Each column, once it has been asked for.
     opened: Box<[OnceLock<Result<Box<Column>>>]>,
+    /// Set if it is mapped.
+    residence: Option<Residence>,
 }
 
 impl Section {
     fn unchecked(entry: Arc<SectionEntry>, body: Body) -> Self {
         let name_prefixes = entry.columns.iter().map(|it| name_prefix(&it.name)).collect();
-        Self { body, name_prefixes, opened: entry.columns.iter().map(|_| OnceLock::new()).collect(), entry }
+        let residence = (body.access == Access::Mapped).then(|| Residence::new(entry.columns.len()));
+        Self { body, name_prefixes, opened: entry.columns.iter().map(|_| OnceLock::new()).collect(), residence, entry }
     }
 
     pub(crate) fn entry(&self) -> &SectionEntry {
@@ -364,11 +384,6 @@ impl Body {
         Self { bytes: self.bytes.clone(), access: Access::Copied }
     }
 
-    /// What checks a mapped extent again. Call this once all that is kept in memory has been taken from its `bytes`.
-    fn chunks(&self, bytes: &Bytes, extent: Extent) -> Result<Option<Chunks>> {
-        (self.access == Access::Mapped).then(|| Chunks::new(bytes, extent)).transpose()
-    }
-
     /// Fetches and opens an extent in which values are looked up.
     fn open_for_lookups<T>(
         &self,
@@ -376,20 +391,54 @@ impl Body {
         open: impl FnOnce(Bytes) -> Result<T>,
     ) -> Result<(T, Option<Lookups>)> {
         let bytes = self.fetch(extent)?;
-        Ok((open(bytes.clone())?, self.chunks(&bytes, extent)?.map(Lookups::new)))
+        let opened = open(bytes.clone())?;
+        if self.access != Access::Mapped {
+            return Ok((opened, None));
+        }
+        let bytes = bytes.slice(..extent.bytes as usize);
+        let lookups = Lookups::new(Chunks::new(bytes.clone()));
+        // This vouches for the checksums of the chunks, and for whatever has been taken from the bytes so far.
+        extent.verify(&bytes).map(|()| (opened, Some(lookups)))
+    }
+
+    /// As [`Self::fetch`] for a column of so many `blocks`. If it is mapped, only its head is verified.
+    fn fetch_blocks(&self, column: &ColumnEntry, blocks: usize) -> Result<Bytes> {
+        if self.access != Access::Mapped {
+            return self.fetch(column.blocks);
+        }
+        let head = column.head(blocks);
+        check!(head.bytes <= column.blocks.bytes, "its head is cut off");
+        self.fetch(head).and_then(|_| self.unchecked(column.blocks))
     }
 
     /// Verifies an extent's checksum, and returns its bytes followed by [`SLACK`] more.
     fn fetch(&self, extent: Extent) -> Result<Bytes> {
-        let end = extent.at.saturating_add(extent.bytes);
-        check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");
-        let range = extent.at as usize..end as usize + SLACK;
-        let bytes = if self.access == Access::Copied {
-            Bytes::copy_from_slice(&self.bytes[range])
-        } else {
-            self.bytes.slice(range)
-        };
+        let mut bytes = self.unchecked(extent)?;
+        match self.access {
+            Access::InPlace => {}
+            Access::Mapped => drop(fetch_ahead(&self.bytes, [extent], Urgency::Query)),
+            Access::Copied => {
+                let missing = fetch_ahead(&self.bytes, [extent], Urgency::Job);
+                bytes = Bytes::copy_from_slice(&bytes);
+                missing.release();
+            }
+        }
         extent.verify(&bytes[..extent.bytes as usize])?;
         Ok(bytes)
     }
+
+    /// An extent's bytes, followed by [`SLACK`] more.
+    fn unchecked(&self, extent: Extent) -> Result<Bytes> {
+        let end = extent.at.saturating_add(extent.bytes);
+        check!(end <= (self.bytes.len() - SLACK) as u64, "it lies outside the file");
+        Ok(self.bytes.slice(extent.at as usize..end as usize + SLACK))
+    }
+}
+
+/// Reads from the disk what is missing of some extents that are about to be read whole, if `file` is a mapping.
+fn fetch_ahead(file: &Bytes, extents: impl IntoIterator<Item = Extent>, urgency: Urgency) -> Missing {
+    let parts = extents.into_iter().filter_map(|it| file.get(it.at as usize..)?.get(..it.bytes as usize));
+    let missing = Missing::among(file, parts.filter(|part| part.len() >= LEAST_FETCHED_BYTES));
+    missing.read(urgency, &|| true);
+    missing
 }

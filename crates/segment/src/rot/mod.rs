@@ -1,15 +1,17 @@
 //! Finds bits that have rotted in a mapped file since its checksums were verified. See journal/rot.md.
 //!
-//! When an extent of such a file is opened, each small chunk of it gets a checksum in memory. After a scan has read some
-//! bytes, and before its result counts, only the chunks that hold those are checked. Each checksum is the CRC of all bytes
-//! up to its chunk's end, so a run of chunks is checked in one pass, which is twice as fast as a pass for each.
+//! Small parts of such a file get a checksum in memory, when the file's own checksum of a larger part is verified. After a scan
+//! has read some bytes, and before its result counts, only the parts that hold those are checked. Each checksum is a CRC that
+//! goes on from the one before, so a run of parts is checked in one pass, which is twice as fast as a pass for each.
 
+mod blocks;
 mod lines;
 mod rows;
 
+pub(crate) use blocks::Blocks;
 pub(crate) use rows::BlockRead;
 
-use crate::{Extent, Result, check};
+use crate::{Error, Result};
 use bytes::Bytes;
 use std::{
     ops::Range,
@@ -19,7 +21,7 @@ use std::{
     },
 };
 
-/// About the size of a block. The checksums take 0.4% of an extent's size in memory.
+/// The checksums of an extent in which values are looked up take 0.4% of its size in memory.
 const CHUNK_BYTES: usize = 1 << 10;
 /// Once a value has been read for every so many chunks, checking all costs less than noting where further values lie.
 const CHUNKS_PER_NOTED_VALUE: usize = 2;
@@ -31,48 +33,45 @@ fn continued(before: u32, bytes: &[u8]) -> u32 {
     crc.finalize()
 }
 
-/// An extent of a mapped file, with a checksum for each of its chunks.
-pub(crate) struct Chunks {
+#[cold]
+fn changed() -> Error {
+    Error::Corrupt("its bytes have changed since they were checked".into())
+}
+
+/// Some bytes of a mapped file, with a checksum for each chunk of `BYTES`.
+pub(crate) struct Chunks<const BYTES: usize = CHUNK_BYTES> {
     bytes: Bytes,
     checksums: Box<[u32]>,
 }
 
-impl Chunks {
-    /// `bytes` start with the extent. Its own checksum is verified last, and so vouches for those of the chunks, and for
-    /// whatever has been taken from its bytes so far.
-    pub fn new(bytes: &Bytes, extent: Extent) -> Result<Self> {
-        let bytes = bytes.slice(..extent.bytes as usize);
+impl<const BYTES: usize> Chunks<BYTES> {
+    /// The caller must verify the file's own checksum of these bytes afterwards, which then vouches for those of the chunks.
+    pub fn new(bytes: Bytes) -> Self {
         let mut so_far = 0;
         let checksum = |chunk| {
             so_far = continued(so_far, chunk);
             so_far
         };
-        let checksums = bytes.chunks(CHUNK_BYTES).map(checksum).collect();
-        extent.verify(&bytes).map(|()| Self { bytes, checksums })
+        Self { checksums: bytes.chunks(BYTES).map(checksum).collect(), bytes }
     }
 
-    pub fn len(&self) -> usize {
-        self.bytes.len()
+    /// The memory that the checksums of so many bytes take.
+    pub fn memory_bytes(bytes: usize) -> usize {
+        bytes.div_ceil(BYTES) * size_of::<u32>()
     }
 
     /// The chunks that hold these bytes. A place that was read from rotten bytes may be anywhere.
     fn holding(&self, place: Range<usize>) -> Range<usize> {
-        place.start / CHUNK_BYTES..place.end.div_ceil(CHUNK_BYTES).min(self.checksums.len())
-    }
-
-    fn bytes_of(&self, chunks: &Range<usize>) -> Range<usize> {
-        chunks.start * CHUNK_BYTES..self.bytes.len().min(chunks.end * CHUNK_BYTES)
+        place.start / BYTES..place.end.div_ceil(BYTES).min(self.checksums.len())
     }
 
     fn check_run(&self, chunks: Range<usize>) -> Result<()> {
-        if chunks.is_empty() { Ok(()) } else { self.check_bytes(chunks.clone(), &self.bytes[self.bytes_of(&chunks)]) }
-    }
-
-    /// Checks that `bytes` are those of one or more chunks.
-    fn check_bytes(&self, chunks: Range<usize>, bytes: &[u8]) -> Result<()> {
-        let (before, last) = (chunks.start.checked_sub(1).map_or(0, |chunk| self.checksums[chunk]), chunks.end - 1);
-        check!(continued(before, bytes) == self.checksums[last], "its bytes have changed since they were checked");
-        Ok(())
+        if chunks.is_empty() {
+            return Ok(());
+        }
+        let before = chunks.start.checked_sub(1).map_or(0, |chunk| self.checksums[chunk]);
+        let bytes = &self.bytes[chunks.start * BYTES..self.bytes.len().min(chunks.end * BYTES)];
+        if continued(before, bytes) == self.checksums[chunks.end - 1] { Ok(()) } else { Err(changed()) }
     }
 
     /// Checks some ranges of chunks. Neighbours that touch or overlap are checked as one.
@@ -165,12 +164,11 @@ mod tests {
     #[test]
     fn a_flipped_bit_fails_exactly_the_checks_that_cover_its_chunk() {
         let sound: Bytes = (0..5 * CHUNK_BYTES + 7).map(|at| (at * at / 3) as u8).collect();
-        let extent = Extent { at: 0, bytes: sound.len() as _, checksum: crate::format::checksum(&sound) };
         for rotten in 0..6 {
             let mut bytes = sound.to_vec();
             bytes[rotten * CHUNK_BYTES + 6] ^= 1;
             for read in 0..1 << 6 {
-                let chunks = Chunks { bytes: bytes.clone().into(), ..Chunks::new(&sound, extent).unwrap() };
+                let chunks: Chunks = Chunks { bytes: bytes.clone().into(), ..Chunks::new(sound.clone()) };
                 let places =
                     (0..6).filter(|chunk| read >> chunk & 1 == 1).map(|it| it * CHUNK_BYTES..it * CHUNK_BYTES + 1);
                 let is_covered = read >> rotten & 1 == 1;

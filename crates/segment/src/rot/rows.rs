@@ -1,6 +1,6 @@
 //! Checks some rows of a column. Where a block has few of them, only the lines on which their keys depend are checked.
 
-use super::Chunks;
+use super::Blocks;
 use crate::{
     Mask, Result,
     format::{BlockEntry, MASK_BYTES},
@@ -11,14 +11,13 @@ use std::{ops::Range, sync::atomic::AtomicU32};
 
 /// Checking a line by itself takes as long as checking so many bytes of a run of chunks, most of which must be loaded for it.
 const BYTES_PER_LONE_LINE: usize = 2 * LINE_BYTES;
-/// A block whose neighbour is not checked costs about so many bytes more, since chunks reach beyond its ends.
-const OVERHANG_BYTES: usize = super::CHUNK_BYTES;
+/// A block whose neighbour is not checked takes a pass of its own, which costs as much as so many more bytes.
+const LONE_BLOCK_BYTES: usize = 4 * LINE_BYTES;
 
 /// A block of which some rows have been read.
 pub(crate) struct BlockRead<'a> {
+    pub block: usize,
     pub entry: BlockEntry,
-    /// Where the next block starts.
-    pub end: usize,
     /// They ascend. If there are none, any may have been read.
     pub rows: &'a [u16],
 }
@@ -32,8 +31,8 @@ impl BlockRead<'_> {
     /// Gives `note` the places of all bytes that decide the rows' keys, in order: the masks, each row's own packed number, and
     /// all that follows those numbers. Kernels may load other rows' numbers too, but drop what they make of them.
     #[inline(always)]
-    fn places(&self, bytes: &[u8], mut note: impl FnMut(Range<usize>)) {
-        let Self { entry, end, rows } = *self;
+    fn places(&self, bytes: &[u8], end: usize, mut note: impl FnMut(Range<usize>)) {
+        let Self { entry, rows, .. } = *self;
         let (width, numbers) = (usize::from(entry.width), entry.at as usize + entry.masks() * MASK_BYTES);
         note(entry.at as usize..numbers);
         let mut note_number = |nth: usize| note(numbers + nth * width / 8..numbers + ((nth + 1) * width).div_ceil(8));
@@ -51,7 +50,7 @@ impl BlockRead<'_> {
     }
 }
 
-impl Chunks {
+impl Blocks {
     /// The blocks' entries need a check of their own.
     #[inline(always)]
     pub fn check_rows<'a>(&self, reads: impl Iterator<Item = BlockRead<'a>>, checksums: &[AtomicU32]) -> Result<()> {
@@ -61,29 +60,31 @@ impl Chunks {
             #[inline(always)]
             || {
                 for read in reads {
-                    let block = read.entry.at as usize..read.end;
+                    // A rotten directory may place a block anywhere.
+                    let block = read.entry.at as usize..self.start_of(read.block + 1).min(self.bytes.len());
                     let is_alone = std::mem::replace(&mut end_before, block.end) != block.start;
-                    let most = (block.len() + usize::from(is_alone) * OVERHANG_BYTES) / BYTES_PER_LONE_LINE;
+                    let most = (block.len() + usize::from(is_alone) * LONE_BLOCK_BYTES) / BYTES_PER_LONE_LINE;
                     let shared_bytes = block.len().saturating_sub(read.bytes_of_numbers());
                     if read.rows.is_empty() || read.rows.len() + shared_bytes / LINE_BYTES > most {
-                        whole.push(block);
+                        whole.push(read.block);
                         continue;
                     }
                     let (before, mut next) = (lines.len(), 0);
                     read.places(
                         &self.bytes,
+                        block.end,
                         #[inline(always)]
                         |place| {
-                            let Range { start, end } = self.lines_holding(place);
+                            let Range { start, end } = self.lines_holding(place.start..place.end.min(block.end));
                             for line in start.max(next)..end {
-                                lines.push(line);
+                                lines.push(self.line(line, read.block, &block));
                                 next = end;
                             }
                         },
                     );
                     if lines.len() - before > most {
                         lines.truncate(before);
-                        whole.push(block);
+                        whole.push(read.block);
                     }
                 }
             },
