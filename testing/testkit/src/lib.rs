@@ -12,6 +12,7 @@ mod proxy;
 mod registry;
 mod s3;
 mod s3_router;
+mod small_machine;
 
 pub use cluster::Cluster;
 pub use etcd::Etcd;
@@ -22,3 +23,4 @@ pub use proxy::{Illness, Proxy};
 pub use registry::SchemaRegistry;
 pub use s3::{ConditionalPuts, S3, S3Fault};
 pub use s3_router::S3Router;
+pub use small_machine::{MachineLimits, SmallMachine};

@@ -1,6 +1,6 @@
 //! Runs one of the test servers in the foreground, for scripts.
 
-use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, Proxy, S3, S3Fault, S3Router};
+use baton_testkit::{ConditionalPuts, Etcd, Illness, Kafka, MachineLimits, Proxy, S3, S3Fault, S3Router, SmallMachine};
 use clap::Parser;
 use serde_json::{Map, Value, json};
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
@@ -31,6 +31,16 @@ enum Server {
         /// Wait this long before each answer.
         #[arg(long)]
         delay_ms: Option<u64>,
+        /// Have a cloud store's waits, stalls, bandwidth and refusals.
+        #[arg(long, conflicts_with = "delay_ms")]
+        like_cloud: bool,
+    },
+    /// Little memory and a slow disk, for the processes that enter its cgroups. It needs root and cgroups v1.
+    SmallMachine {
+        /// Where the disk's image is kept, and where it is mounted.
+        dir: PathBuf,
+        #[command(flatten)]
+        limits: MachineLimits,
     },
     /// Makes several of those S3 servers look like one, for more bytes than one machine has room for.
     S3Router {
@@ -63,11 +73,18 @@ fn main() {
             let pids: Vec<_> = (0..etcd.endpoints().len()).map(|member| etcd.pid(member)).collect();
             announce_and_wait(json!({"etcd": etcd.endpoints().join(","), "pids": pids}), || {});
         }
-        Server::S3 { dir, listen, racy, delay_ms } => {
+        Server::S3 { dir, listen, racy, delay_ms, like_cloud } => {
             let s3 = S3::start_at(&dir, listen, if racy { ConditionalPuts::Racy } else { ConditionalPuts::Atomic });
-            s3.set_fault(delay_ms.map(Duration::from_millis).map(S3Fault::Delays));
+            s3.set_fault(
+                delay_ms.map(Duration::from_millis).map(S3Fault::Delays).or(like_cloud.then_some(S3Fault::IsLikeCloud)),
+            );
             let variables = s3_variables(s3.address());
             announce_and_wait(json!({"bucket": S3::BUCKET, "env": variables}), || println!("{}", json!(s3.requests())));
+        }
+        Server::SmallMachine { dir, limits } => {
+            let machine = SmallMachine::start(&dir, limits);
+            let stat = machine.block_folder().join("stat");
+            announce_and_wait(json!({"mount": machine.mount(), "cgroups": machine.cgroups(), "stat": stat}), || {});
         }
         Server::S3Router { stores, listen } => {
             let router = S3Router::start(listen, stores);

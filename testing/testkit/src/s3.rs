@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use http_body_util::StreamBody;
 use hyper::{
-    Method, Request, Response, StatusCode,
+    HeaderMap, Method, Request, Response, StatusCode,
     body::{Frame, Incoming},
     header::{CONTENT_LENGTH, CONTENT_RANGE},
     service::{Service, service_fn},
@@ -65,6 +65,20 @@ pub enum S3Fault {
     IsFull,
     /// Every request waits this long first, as it would for a store far away.
     Delays(Duration),
+    /// Requests wait as [`cloud_wait`] says, one in 500 gets 503 SlowDown, and each is answered at 90 MB/s.
+    IsLikeCloud,
+    /// Every GET of an object gets 503 SlowDown.
+    SlowsDown,
+}
+
+/// A wait of 30 ms at the median and 200 ms at p99, and of 2 s for one request in 1,000.
+fn cloud_wait() -> Duration {
+    const NORMAL_P99: f64 = 2.326;
+    let normal =
+        (-2.0 * (1.0 - rand::random::<f64>()).ln()).sqrt() * (std::f64::consts::TAU * rand::random::<f64>()).cos();
+    let millis =
+        if rand::random_ratio(1, 1_000) { 2_000.0 } else { 30.0 * (200.0f64 / 30.0).powf(normal / NORMAL_P99) };
+    Duration::from_secs_f64(millis / 1e3)
 }
 
 /// By what a provider would charge for and the folder, such as `PUT p/segments`.
@@ -216,6 +230,21 @@ impl Server {
                 (StatusCode::FORBIDDEN, "AccessDenied")
             }
             (Some(S3Fault::IsFull), Method::PUT) => (StatusCode::INSUFFICIENT_STORAGE, "StorageFull"),
+            (Some(S3Fault::SlowsDown), Method::GET) if query.is_empty() => {
+                (StatusCode::SERVICE_UNAVAILABLE, "SlowDown")
+            }
+            (Some(S3Fault::IsLikeCloud), _) if rand::random_ratio(1, 500) => {
+                (StatusCode::SERVICE_UNAVAILABLE, "SlowDown")
+            }
+            (Some(S3Fault::IsLikeCloud), _) => {
+                const BYTES_PER_MICRO: u64 = 90;
+                let length = |headers: &HeaderMap| headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse::<u64>().ok();
+                tokio::time::sleep(cloud_wait()).await;
+                let (sent, response) = (length(request.headers()), self.answer(request).await?);
+                let bytes = sent.unwrap_or(0) + length(response.headers()).unwrap_or(0);
+                tokio::time::sleep(Duration::from_micros(bytes / BYTES_PER_MICRO)).await;
+                return Ok(response);
+            }
             (Some(S3Fault::Delays(delay)), _) => {
                 tokio::time::sleep(delay).await;
                 return self.answer(request).await;
