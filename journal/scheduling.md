@@ -81,4 +81,5 @@ Now each slice notes its major faults. While they wait over 0.7 ms each, the exp
 Scaling failed because the scans that read most are not those that cost most: a rare value's rows, found by an index, each take a fault of their own.
 Only the time that a scan has really taken tells them apart. In the third form, all that took over 8 ms queued for the one expensive thread.
 
-It is not solved. A dashboard that needs over 250 ms of cold pages is refused like an analyst, and analysts' pages still push dashboards' out of the cache.
+That did not solve it. A dashboard that needed over 250 ms of cold pages was refused like an analyst, and analysts' pages still pushed dashboards' out of the cache.
+[Fetching pages ahead](paged-reads.md) has since replaced the count of faults.

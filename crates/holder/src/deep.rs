@@ -2,6 +2,7 @@
 
 use crate::{
     pack::{Pack, PackReader},
+    query_reads::QueryReads,
     timeout::with_timeout,
 };
 use baton_segment::Segment;
@@ -85,12 +86,19 @@ pub struct DeepStore {
     store: Arc<dyn Store>,
     packs: Arc<PackReader>,
     pack_checks: Arc<Semaphore>,
+    query_reads: Arc<QueryReads>,
 }
 
 impl DeepStore {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>) -> Self {
         let pack_checks = Arc::new(Semaphore::new(PACK_CHECKS_AT_ONCE));
-        Self { packs: PackReader::new(env.clone(), store.clone()), pack_checks, env, store }
+        Self {
+            packs: PackReader::new(env.clone(), store.clone()),
+            pack_checks,
+            query_reads: QueryReads::new().into(),
+            env,
+            store,
+        }
     }
 
     /// Writes a segment. After a failure, the caller must use a new id, since the old write may yet take effect.
@@ -121,6 +129,17 @@ impl DeepStore {
         Ok(segment)
     }
 
+    /// As [`Self::fetch`], for a small file that a query waits for.
+    pub async fn fetch_for_query(&self, file: FileRef) -> Result<Segment, FetchError> {
+        let (wanted, path) = (WantedFile::Exactly(file), file.id.path());
+        if file.packed.is_some() {
+            return self.fetch(wanted).await;
+        }
+        let bytes = self.query_reads.read(&*self.env, file.bytes, || self.store.get(&path)).await?;
+        counter!("baton_deep_read_bytes_total").increment(bytes.len() as u64);
+        wanted.verify(&*self.env, bytes).await
+    }
+
     /// A pack is never written again, so the repaired copy of a file that is damaged there is an object of its own.
     async fn fetch_packed(&self, file: FileRef) -> Result<Segment, FetchError> {
         let wanted = WantedFile::Exactly(file);
@@ -145,10 +164,11 @@ impl DeepStore {
         Ok(self.packs.read(file).await?)
     }
 
-    /// Fetches exactly this range of a file. The caller must compare the bytes with their checksums.
+    /// Fetches exactly this range of a file, for a query. The caller must compare the bytes with their checksums.
     pub async fn fetch_range(&self, id: FileId, range: Range<u64>) -> Result<Bytes, FetchError> {
         let (path, size) = (id.path(), range.end - range.start);
-        let bytes = with_timeout(size, self.store.get_range(&path, range.start as usize..range.end as usize)).await?;
+        let request = || self.store.get_range(&path, range.start as usize..range.end as usize);
+        let bytes = self.query_reads.read(&*self.env, size, request).await?;
         counter!("baton_deep_read_bytes_total").increment(bytes.len() as u64);
         counter!("baton_deep_range_bytes_total").increment(bytes.len() as u64);
         counter!("baton_deep_range_requests_total").increment(1);

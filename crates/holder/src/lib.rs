@@ -6,6 +6,7 @@ mod exchange;
 mod live;
 mod lookups;
 mod pack;
+mod query_reads;
 mod shuffle;
 pub mod tail;
 mod timeout;

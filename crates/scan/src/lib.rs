@@ -41,6 +41,6 @@ pub use lookup::{Classes, LookupTable, classify};
 pub use partial::{Partial, Reserve, cells::Cells, funnels::Funnels};
 pub use periods::Period;
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
-pub use select::{Input, RowMask, fold_case, visible_rows};
+pub use select::{Input, NeededColumns, RowMask, fold_case, needed_blocks, needed_columns, visible_rows};
 pub use sketch::{ExactMoments, ExactSum, Moments, Quantiles, Total};
 pub use vector::values_of;

@@ -28,9 +28,7 @@ pub use format::{BLOCK, Extent, Kind, MAX_SECTION_ROWS};
 pub use keys::{KeyBatch, KeyHash, KeyPart, SortedKeys};
 pub use mask::Mask;
 pub use pack::{Lane, Quad, add_to_quads, count_bytes, gather_entries, prefetch, translate, vectorized};
-pub use read::{
-    Block, Column, Contents, Excerpt, Fetched, Index, Listing, Outline, Section, Segment, ZONE, is_long_run,
-};
+pub use read::{Block, Column, Contents, Excerpt, Fetched, Index, Listing, Section, Segment, ZONE, is_long_run};
 pub use rows::{Field, Head, LABEL, RowBuffer, RowValue, Rows};
 pub use write::{Compression, Split, SummaryWriter, bucket_rows};
 

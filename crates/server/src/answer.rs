@@ -10,8 +10,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use std::collections::VecDeque;
 
-/// How many files one scan opens concurrently.
+/// How many files one scan opens concurrently, on its disk and in deep storage.
 const OPENS_AT_ONCE: usize = 32;
+const FETCHES_AT_ONCE: usize = 256;
 /// Open files take memory for their metadata. A scan's first round may use the budget for that divided by this, without
 /// a reservation. That is enough for nearly all scans.
 const FREE_ROUND_SHARE: u64 = 32;
@@ -157,6 +158,7 @@ impl Server {
         failed: &mut Declined<'a>,
     ) -> Vec<(RequestedPiece<'a>, OpenSegment)> {
         let (mut open, mut bytes) = (Vec::with_capacity(rest.len()), 0);
+        let at_once = if read_through { FETCHES_AT_ONCE } else { OPENS_AT_ONCE };
         while let Some(&asked) = rest.front().filter(|_| bytes <= most_bytes) {
             if let Some(mapped) = self.segment_cache.opened(&asked.1.file) {
                 bytes += mapped.memory_bytes();
@@ -168,10 +170,10 @@ impl Server {
             // The first are taken to be nothing but metadata.
             let fitting =
                 (most_bytes - bytes).saturating_mul(open.len() as u64).checked_div(bytes).unwrap_or_else(|| {
-                    let largest = rest.iter().take(OPENS_AT_ONCE).map(|(_, piece)| piece.file.bytes).fold(1, u64::max);
+                    let largest = rest.iter().take(at_once).map(|(_, piece)| piece.file.bytes).fold(1, u64::max);
                     most_bytes / largest
                 });
-            let next: Vec<_> = rest.drain(..(fitting as usize).clamp(1, OPENS_AT_ONCE).min(rest.len())).collect();
+            let next: Vec<_> = rest.drain(..(fitting as usize).clamp(1, at_once).min(rest.len())).collect();
             let sources = join_all(next.iter().map(|(_, piece)| self.open(piece.file, read_through))).await;
             for (asked, source) in next.into_iter().zip(sources) {
                 match source {

@@ -15,7 +15,7 @@ use futures::future::{join_all, try_join};
 use std::sync::Arc;
 
 /// So many files have their footers and directories fetched together, which hides the latency of deep storage.
-const PLANS_AT_ONCE: usize = 64;
+const PLANS_AT_ONCE: usize = 512;
 
 /// A round of pieces that have been fetched, or have failed to be.
 struct Round<'a> {

@@ -28,6 +28,11 @@ pub enum OpenSegment {
 }
 
 impl OpenSegment {
+    /// For the [outline](baton_segment::Excerpt::outline) of a piece's section, whose blocks keep their numbers.
+    pub fn outline(segment: Segment, piece: &SegmentPiece) -> Self {
+        Self::Excerpt { segment, blocks: piece.block_range() }
+    }
+
     pub fn segment(&self) -> &Segment {
         match self {
             Self::Disk(mapped) => &mapped.segment,
@@ -141,8 +146,13 @@ impl Server {
             return own.map(OpenSegment::Disk);
         }
         // Concurrent scans of the same file share one fetch.
-        let fetched =
-            self.read_through_cache.cache.get_or_insert_async(&file, self.deep.fetch(WantedFile::Exactly(file))).await;
+        let fetch = async {
+            match file.bytes <= SMALL_FILE_BYTES {
+                true => self.deep.fetch_for_query(file).await,
+                false => self.deep.fetch(WantedFile::Exactly(file)).await,
+            }
+        };
+        let fetched = self.read_through_cache.cache.get_or_insert_async(&file, fetch).await;
         fetched.map(OpenSegment::DeepStore).map_err(CopyError::Fetch)
     }
 

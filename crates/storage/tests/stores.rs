@@ -1,7 +1,7 @@
 //! What every store promises, and then what each must do on its own.
 
 use baton_storage::*;
-use baton_testkit::{ConditionalPuts, S3, S3Router};
+use baton_testkit::{ConditionalPuts, S3, S3Fault, S3Router};
 use baton_types::{Env, SystemEnv, time::HOUR};
 use bytes::Bytes;
 use std::{fs, time::SystemTime};
@@ -110,6 +110,16 @@ async fn a_prefix_keeps_its_name_unless_a_cluster_lies_under_its_encoded_form() 
 async fn the_store_that_the_environment_names() {
     let location: Location = std::env::var("BATON_TEST_STORE").unwrap().parse().unwrap();
     common_promises(&*location.open_store().await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_bucket_that_asks_to_slow_down_is_told_from_one_that_fails_and_is_asked_nothing_else() {
+    let s3 = S3::start(ConditionalPuts::Atomic);
+    let store = BucketStore::open(Provider::S3, S3::BUCKET, "", s3.variables()).await.unwrap();
+    store.create("a/1", "bytes".into()).await.unwrap();
+    s3.set_fault(Some(S3Fault::SlowsDown));
+    assert!(matches!(store.get_range("a/1", 0..2).await, Err(StoreError::SlowDown(_))));
+    assert!(!s3.requests().keys().any(|kind| kind.starts_with("HEAD")), "{:?}", s3.requests());
 }
 
 #[tokio::test]

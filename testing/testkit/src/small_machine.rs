@@ -47,7 +47,8 @@ impl SmallMachine {
             File::create(&image).and_then(|file| file.set_len(disk_mb << 20)).unwrap();
             run(Command::new("mkfs.ext4").args(["-q", "-b", "4096", "-O", "^has_journal"]).arg(&image));
         }
-        let device = run(Command::new("losetup").args(["--find", "--show", "--direct-io=on"]).arg(&image));
+        let device =
+            run(Command::new("losetup").args(["--find", "--nooverlap", "--show", "--direct-io=on"]).arg(&image));
         let mut machine = Self { device, mount, cgroups: Vec::new() };
         run(Command::new("mount").args(["-o", "discard", &machine.device]).arg(&machine.mount));
         run(Command::new("blockdev").args(["--setra", READ_AHEAD_SECTORS, &machine.device]));

@@ -26,6 +26,7 @@ mod sample;
 pub(crate) mod slots;
 
 pub use like::fold as fold_case;
+pub use needs::{NeededColumns, needed_blocks, needed_columns};
 pub(crate) use rot::LineChecksums;
 pub use row_mask::RowMask;
 

@@ -2,10 +2,61 @@
 //!
 //! It asks an ordinary [`Selector`], so whatever prunes a scan also spares its reads.
 
-use super::{STEP_ROWS, Selector, batch::Batch, batch::Picked, columns_read::ColumnsRead, predicate::Predicate};
-use crate::error::Result;
+use super::{
+    Input, STEP_ROWS, Selector,
+    batch::{Batch, Picked},
+    columns_read::ColumnsRead,
+    cost::StepBudget,
+    predicate::Predicate,
+};
+use crate::{error::Result, summary};
 use baton_segment::BLOCK;
-use baton_types::work_budget;
+use baton_types::{
+    scan::{Expr, Filter, Scan},
+    work_budget,
+};
+use std::collections::BTreeSet;
+
+/// What pruning one input may take, in the steps of [`work_budget`], since nothing can cancel it.
+const STEPS_TO_PRUNE: u64 = 64 << 20;
+
+/// The columns that a scan needs of one input, by their names in its section.
+pub struct NeededColumns {
+    pub all: BTreeSet<String>,
+    /// Those that [`needed_blocks`] opens.
+    pub to_prune: BTreeSet<String>,
+    /// Those in which every selected row must have one of some values, so that an index would help.
+    pub searched: BTreeSet<String>,
+}
+
+/// Finds them from the section's footer alone.
+pub fn needed_columns(scan: &Scan, mut input: Input) -> Result<NeededColumns> {
+    summary::prepare(scan, std::slice::from_mut(&mut input));
+    let (section, filter) = (input.section()?, input.scan(scan)?.filter.prunable());
+    let names = |columns: ColumnsRead| columns.names_in(section).map(str::to_owned).collect();
+    let searched = filter.conjuncts().into_iter().filter_map(|condition| match condition {
+        Filter::In(Expr::Column(column), _) => Some(column.name.clone()),
+        _ => None,
+    });
+    Ok(NeededColumns {
+        all: names(ColumnsRead::of_scan(&input, scan)),
+        to_prune: names(ColumnsRead::to_select(&input, filter)),
+        searched: searched.collect(),
+    })
+}
+
+/// The blocks that may have a row which the scan selects, ascending. The input may be an [outline](baton_segment::Excerpt::outline).
+/// A filter that is too costly here, or that fails, prunes nothing.
+pub fn needed_blocks(scan: &Scan, mut input: Input) -> Result<Vec<usize>> {
+    summary::prepare(scan, std::slice::from_mut(&mut input));
+    let (filter, budget) = (input.scan(scan)?.filter.prunable(), StepBudget::of(0));
+    match work_budget::within(STEPS_TO_PRUNE, || {
+        Selector::new(&input, filter, budget).map(|mut it| it.blocks_to_test())
+    }) {
+        Ok(Ok(blocks)) => Ok(blocks),
+        _ => Ok(Selector::of_all_rows(&Input { hidden: Vec::new(), ..input.clone() }, budget)?.blocks_to_test()),
+    }
+}
 
 impl<'a> Selector<'a> {
     /// The blocks that it may test, ascending. This reads directories and indexes, but no block.

@@ -70,10 +70,6 @@ impl<T> Lazy<T> {
     }
 }
 
-fn malformed(block: usize) -> crate::Error {
-    crate::Error::Corrupt(format!("block {block} is malformed"))
-}
-
 impl Column {
     pub(super) fn open(body: &Body, entry: &ColumnEntry, rows: usize) -> Result<Self> {
         let ColumnEntry { kind, decimals, constant, .. } = *entry;
@@ -111,6 +107,7 @@ impl Column {
                 match body.access {
                     Access::Mapped => column.mapped = Some(Blocks::new(&column.bytes, entry, column.blocks())?.into()),
                     Access::InPlace | Access::Copied => column.check_structure()?,
+                    Access::Outline => {}
                 }
             }
         }
@@ -128,8 +125,9 @@ impl Column {
         for i in 0..self.blocks() {
             let entry @ BlockEntry { min, max, at, packed, flags, .. } = self.entry(i);
             let is_in_order = std::mem::replace(&mut last_start, at) <= at;
-            let block = self.try_block(i).filter(|_| entry.has_sound_flags() && is_in_order);
-            self.has_nulls |= block.ok_or_else(|| malformed(i))?.has_nulls();
+            check!(entry.has_sound_flags() && is_in_order, "block {i} is malformed");
+            let has_mask = flags & (BlockEntry::NULLS | BlockEntry::ABSENT_ARE_NULL) != 0;
+            self.has_nulls |= has_mask || min > max || self.kind.is_coded() && min == 0;
             let is_sparse = flags & BlockEntry::SPARSE != 0 && 2 * usize::from(packed) < self.rows_of(i);
             self.mostly_zero_blocks += usize::from(min == 0 && (max == 0 || is_sparse));
             let zone = &mut self.zones[i / ZONE];
@@ -141,7 +139,10 @@ impl Column {
 
     /// A mapped file has passed this on its way to the disk, and its checksums say that it has not changed since.
     fn check_structure(&self) -> Result<()> {
-        (0..self.blocks()).find(|&i| !self.block(i).is_sound()).map_or(Ok(()), |i| Err(malformed(i)))
+        for i in 0..self.blocks() {
+            check!(self.try_block(i).is_some_and(|block| block.is_sound()), "block {i} is malformed");
+        }
+        Ok(())
     }
 
     /// Fails if the keys of these blocks have changed in a mapped file. Their entries need a check of their own.

@@ -3,12 +3,12 @@
 //! Each step names the [`Extent`]s that the next one needs, and the caller fetches them:
 //!
 //! ```text
-//! the file's end ──► Contents ──► heads of columns ──► pages that may match ──► Excerpt::assemble
+//! the file's end ──► Contents ──► heads of columns ──► Excerpt::outline ──► pages that may match ──► Excerpt::assemble
 //! ```
 //!
 //! The result is an ordinary, smaller [`Segment`], so no reader ever meets a hole.
 
-use super::{Access, Body, Column, Segment, read_footer};
+use super::{Access, Body, Opened, Section, Segment, read_footer};
 use crate::{
     Error, Result, check,
     format::{self, BLOCK, BlockEntry, ColumnEntry, Extent, Footer, PAGE_BLOCKS, SectionEntry},
@@ -43,6 +43,12 @@ impl Contents {
         let end = extents.map(|extent| extent.at.saturating_add(extent.bytes)).max().unwrap_or(0);
         check!(end <= file.bytes, "a column lies outside the file");
         Ok(Self(footer))
+    }
+
+    /// An extent for the last bytes of a file, under which a cache can keep them.
+    pub fn extent_of(end_of_file: &[u8], file: &FileRef) -> Extent {
+        let bytes = end_of_file.len() as u64;
+        Extent { at: file.bytes - bytes, bytes, checksum: format::checksum(end_of_file) }
     }
 
     /// The memory that the footer takes.
@@ -84,17 +90,8 @@ impl Excerpt {
         (self.entry().rows as usize).div_ceil(BLOCK)
     }
 
-    pub fn is_of_summary(&self) -> bool {
-        self.entry().summary.is_some()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.pages.is_empty()
-    }
-
-    /// Whether the section has the column, whether or not it is among those to be read.
-    pub fn has_column(&self, name: &str) -> bool {
-        self.entry().columns.binary_search_by(|it| it.name.as_str().cmp(name)).is_ok()
     }
 
     pub fn retain_columns(&mut self, is_wanted: impl Fn(&str) -> bool) {
@@ -121,24 +118,54 @@ impl Excerpt {
         self.columns().filter(|column| column.constant.is_none()).map(|column| column.head(self.blocks()))
     }
 
-    pub fn dictionary(&self, name: &str) -> Option<Extent> {
-        self.columns().find(|column| column.name == name)?.dictionary
+    /// The dictionaries of those chosen columns that `is_wanted` names.
+    pub fn dictionaries(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = Extent> {
+        self.columns().filter(move |column| is_wanted(&column.name)).filter_map(|column| column.dictionary)
     }
 
-    /// What is needed to prune a column's blocks. The column's head and dictionary must have been fetched. Returns
-    /// `None` if the column is not among those to be read.
-    pub fn outline<'a>(&'a self, name: &str, fetched: &'a Fetched) -> Result<Option<Outline<'a>>> {
-        let Some(entry) = self.columns().find(|column| column.name == name) else { return Ok(None) };
-        let dictionary = entry.dictionary.map(|extent| bytes_of(extent, fetched)).transpose()?;
-        let body =
-            Body { bytes: [dictionary.unwrap_or_default(), &[0; SLACK]].concat().into(), access: Access::InPlace };
-        let without_rows = ColumnEntry {
-            constant: Some(0),
-            dictionary: entry.dictionary.map(|extent| Extent { at: 0, ..extent }),
-            ..entry.moved_to(Extent { at: 0, bytes: 0, checksum: format::checksum(&[]) })
+    /// Likewise their indexes and Bloom filters.
+    pub fn indexes(&self, is_wanted: impl Fn(&str) -> bool) -> impl Iterator<Item = Extent> {
+        self.columns()
+            .filter(move |column| is_wanted(&column.name))
+            .flat_map(|it| [it.index, it.bloom_filter])
+            .flatten()
+    }
+
+    /// A segment with one section, in which a scan can be bound and pruned, but no block can be read. A column can be opened if
+    /// its head and dictionary have been fetched, and has its index and filters if those have been.
+    pub fn outline(&self, fetched: &Fetched) -> Segment {
+        let (mut bytes, mut moved) =
+            (Vec::with_capacity(fetched.values().map(Bytes::len).sum::<usize>() + SLACK), BTreeMap::new());
+        for (extent, fetched) in fetched {
+            moved.insert(extent, Extent { at: bytes.len() as u64, ..*extent });
+            bytes.extend_from_slice(fetched);
+        }
+        bytes.extend_from_slice(&[0; SLACK]);
+        let find = |extent: Option<Extent>| moved.get(&extent?).copied();
+        let outline = |column: &ColumnEntry| {
+            let head = if column.constant.is_some() {
+                Some(column.blocks).map(|it| Extent { at: 0, ..it })
+            } else {
+                find(Some(column.head(self.blocks())))
+            };
+            ColumnEntry {
+                dictionary: column.dictionary.map(|it| find(Some(it)).unwrap_or(NOT_FETCHED)),
+                index: find(column.index),
+                bloom_filter: find(column.bloom_filter),
+                ..column.moved_to(head.unwrap_or(NOT_FETCHED))
+            }
         };
-        let keys = Column::open(&body, &without_rows, 1)?;
-        Ok(Some(Outline { keys, constant: entry.constant, directory: self.directory(entry, fetched)? }))
+        let SectionEntry { summary, rows, columns, by_tenant } = self.entry();
+        let entry = SectionEntry {
+            summary: summary.clone(),
+            rows: *rows,
+            columns: columns.iter().map(outline).collect(),
+            by_tenant: *by_tenant,
+        };
+        let body = Body { bytes: bytes.into(), access: Access::Outline };
+        let (bytes, holds) = (body.bytes.clone(), self.contents.0.holds.clone());
+        let sections = vec![Section::unchecked(Arc::new(entry), body)];
+        Segment(Arc::new(Opened { decoded_bytes: bytes.len() as u64, bytes, checksum: 0, holds, sections }))
     }
 
     /// `None` for a constant column.
@@ -266,24 +293,6 @@ impl ColumnEntry {
 fn bytes_of(extent: Extent, fetched: &Fetched) -> Result<&[u8]> {
     let bytes = fetched.get(&extent).map(|bytes| &bytes[..]);
     bytes.ok_or_else(|| Error::Corrupt(format!("the bytes at {} were not fetched", extent.at)))
-}
-
-/// Enough of a column to rule blocks out.
-pub struct Outline<'a> {
-    /// Tells which keys stand for which values. It has none of the column's rows.
-    pub keys: Column,
-    constant: Option<i64>,
-    directory: Option<Directory<'a>>,
-}
-
-impl Outline<'_> {
-    /// As [`Column::block_bounds`].
-    pub fn block_bounds(&self, i: usize) -> (i64, i64) {
-        match &self.directory {
-            Some(directory) => (directory.block(i).min, directory.block(i).max),
-            None => self.constant.map(|key| (key, key)).expect("a column without blocks is constant"),
-        }
-    }
 }
 
 /// Where a column's blocks and pages are.

@@ -16,7 +16,7 @@ mod values;
 
 pub use block::{Block, is_long_run};
 pub use column::{Column, ZONE};
-pub use excerpt::{Contents, Excerpt, Fetched, Outline};
+pub use excerpt::{Contents, Excerpt, Fetched};
 pub use index::{Index, Listing};
 
 use crate::{
@@ -377,6 +377,8 @@ enum Access {
     Mapped,
     /// They are copied, and the copies are checked.
     Copied,
+    /// Only a column's head is there, in the place of its blocks. See [`Excerpt::outline`].
+    Outline,
 }
 
 impl Body {
@@ -415,7 +417,7 @@ impl Body {
     fn fetch(&self, extent: Extent) -> Result<Bytes> {
         let mut bytes = self.unchecked(extent)?;
         match self.access {
-            Access::InPlace => {}
+            Access::InPlace | Access::Outline => {}
             Access::Mapped => drop(fetch_ahead(&self.bytes, [extent], Urgency::Query)),
             Access::Copied => {
                 let missing = fetch_ahead(&self.bytes, [extent], Urgency::Job);

@@ -1,7 +1,8 @@
 //! Keeps fetched extents on the server's disk, behind the cache in memory.
 //!
-//! The extents of one fetch are written as one *cache file*, and the oldest cache files make room for new ones. Only an
-//! index in memory says what each holds, so a restart empties the cache. What is read back is checked like any other
+//! The extents of one fetch are written as one *cache file*, and the oldest cache files make room for new ones. Those
+//! with pages go before those with footers, heads and indexes, each of which saves a round trip. Only an index in memory
+//! says what each holds, so a restart empties the cache. What is read back is checked like any other
 //! extent, and whatever goes wrong here only means that deep storage is asked.
 
 use super::fetch::{CoalescedRange, coalesce};
@@ -31,7 +32,16 @@ const MIN_CACHE_FILE_BYTES: u64 = 256 << 10;
 /// A lookup searches only so many of a segment's cache files, the newest.
 const CACHE_FILES_SEARCHED: usize = 64;
 
+/// How long a cache file stays when others need its room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kept {
+    Briefly,
+    /// Such files make room for the others only while they fill half of the cache.
+    Long,
+}
+
 struct CacheFile {
+    kept: Kept,
     path: String,
     written: Instant,
     /// Each extent, and where in the cache file it starts. Both ascend.
@@ -40,11 +50,20 @@ struct CacheFile {
     weight: u64,
 }
 
+impl CacheFile {
+    fn long_weight(&self) -> u64 {
+        if self.kept == Kept::Long { self.weight } else { 0 }
+    }
+}
+
 #[derive(Default)]
 struct Index {
     /// Both this and `by_age` list every cache file, oldest first.
-    by_file: BTreeMap<FileRef, VecDeque<Arc<CacheFile>>>,
-    by_age: VecDeque<(FileRef, Arc<CacheFile>)>,
+    by_file: BTreeMap<(FileRef, Kept), VecDeque<Arc<CacheFile>>>,
+    /// For each kind of [`Kept`].
+    by_age: [VecDeque<(FileRef, Arc<CacheFile>)>; 2],
+    /// The weight of those that are [kept long](Kept::Long).
+    long_weight: u64,
     /// The weight of all cache files that may be on the disk, with those that are being written or deleted.
     weight: u64,
     /// Whether all cache files are to go, and no more are written.
@@ -52,14 +71,18 @@ struct Index {
 }
 
 impl Index {
-    /// Takes out the oldest bundle, if it is too old or the weight is above `most_weight`.
+    /// Takes out a cache file that is too old, or the next to go if the weight is above `most_weight`.
     fn evict(&mut self, most_weight: u64) -> Option<Arc<CacheFile>> {
         let is_heavy = self.weight > most_weight || self.is_off;
-        let (file, cache_file) = self.by_age.pop_front_if(|(_, it)| is_heavy || it.written.elapsed() >= MAX_AGE)?;
-        let of_file = self.by_file.get_mut(&file).expect("both list every cache file");
+        let [brief, long] = &mut self.by_age;
+        let (first, second) = if self.long_weight > most_weight / 2 { (long, brief) } else { (brief, long) };
+        let must_go = |(_, it): &mut (FileRef, Arc<CacheFile>)| is_heavy || it.written.elapsed() >= MAX_AGE;
+        let (file, cache_file) = first.pop_front_if(must_go).or_else(|| second.pop_front_if(must_go))?;
+        self.long_weight -= cache_file.long_weight();
+        let of_file = self.by_file.get_mut(&(file, cache_file.kept)).expect("both list every cache file");
         of_file.pop_front();
         if of_file.is_empty() {
-            self.by_file.remove(&file);
+            self.by_file.remove(&(file, cache_file.kept));
         }
         Some(cache_file)
     }
@@ -131,7 +154,7 @@ impl RangeCache {
     }
 
     /// Writes the extents in the background, if there is room and the disk keeps up.
-    pub fn insert(self: &Arc<Self>, file: FileRef, fetched: Fetched) {
+    pub fn insert(self: &Arc<Self>, file: FileRef, fetched: Fetched, kept: Kept) {
         let (mut extents, mut bytes) = (Vec::with_capacity(fetched.len()), 0);
         for extent in fetched.keys() {
             extents.push((*extent, bytes));
@@ -148,7 +171,8 @@ impl RangeCache {
             _ => return,
         }
         let path = format!("{FOLDER}/{:016x}", self.env.random());
-        let (this, cache_file) = (self.clone(), Arc::new(CacheFile { path, written: Instant::now(), extents, weight }));
+        let (this, cache_file) =
+            (self.clone(), Arc::new(CacheFile { kept, path, written: Instant::now(), extents, weight }));
         self.env.start(async move {
             let joined = this.env.compute(move || fetched.into_values().collect::<Vec<_>>().concat()).await;
             let written = this.disk.create(&cache_file.path, joined.into()).await;
@@ -157,18 +181,29 @@ impl RangeCache {
                 return this.discard(&cache_file).await;
             }
             if let Some(index) = this.index.lock().as_mut() {
-                index.by_file.entry(file).or_default().push_back(cache_file.clone());
-                index.by_age.push_back((file, cache_file));
+                index.long_weight += cache_file.long_weight();
+                index.by_file.entry((file, kept)).or_default().push_back(cache_file.clone());
+                index.by_age[kept as usize].push_back((file, cache_file));
             }
         });
     }
 
+    fn newest_of(&self, file: FileRef, kept: Kept) -> Vec<Arc<CacheFile>> {
+        let index = self.index.lock();
+        let all = index.as_ref().and_then(|index| index.by_file.get(&(file, kept)));
+        all.into_iter().flat_map(|all| all.iter().rev().take(CACHE_FILES_SEARCHED)).cloned().collect()
+    }
+
+    /// The last bytes of a file, with its footer, if the cache has an intact copy.
+    pub async fn end_of(&self, file: FileRef) -> Option<Bytes> {
+        let ends_file = |(extent, _): &(Extent, u64)| (extent.at + extent.bytes == file.bytes).then_some(*extent);
+        let end = self.newest_of(file, Kept::Long).iter().find_map(|it| ends_file(it.extents.last()?))?;
+        self.get(file, &[end]).await.remove(&end)
+    }
+
     /// Reads those of the `wanted` extents that the cache has intact copies of.
     pub async fn get(&self, file: FileRef, wanted: &[Extent]) -> Fetched {
-        let newest = |index: &Index| {
-            Some(index.by_file.get(&file)?.iter().rev().take(CACHE_FILES_SEARCHED).cloned().collect::<Vec<_>>())
-        };
-        let cache_files = self.index.lock().as_ref().and_then(newest).unwrap_or_default();
+        let cache_files = [self.newest_of(file, Kept::Long), self.newest_of(file, Kept::Briefly)].concat();
         let (mut left, mut reads) = (wanted.to_vec(), Vec::new());
         for cache_file in &cache_files {
             // This maps each extent's place in the cache file to its place in the segment.

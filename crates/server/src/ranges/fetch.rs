@@ -1,6 +1,9 @@
 //! Fetches extents from deep storage in few requests, many at a time. It checks each, and caches those that are good.
 
-use super::{damaged, disk_cache::RangeCache};
+use super::{
+    damaged,
+    disk_cache::{Kept, RangeCache},
+};
 use baton_holder::{DeepStore, FetchError};
 use baton_segment::{Contents, Extent, Fetched};
 use baton_storage::Store;
@@ -14,11 +17,8 @@ use quick_cache::{
     sync::{Cache, DefaultLifecycle},
 };
 use std::{hash::Hash, ops::Range, sync::Arc};
-use tokio::sync::Semaphore;
 
-/// The most concurrent requests of the whole server. At 50 ms each, so many requests of [`REQUEST_BYTES`] fill a link
-/// of 20 Gbit/s.
-const REQUESTS_AT_ONCE: usize = 64;
+/// A store gives each request a limited bandwidth, so a longer range is fetched in pieces.
 const REQUEST_BYTES: u64 = 2 << 20;
 /// Extents that are this close share a request: the bytes between them cost less than another request.
 const BRIDGED_GAP_BYTES: u64 = 32 << 10;
@@ -70,7 +70,6 @@ pub struct Fetcher {
     footers: Cache<FileRef, Arc<Contents>, BySize, FixedState>,
     extents: Cache<(FileRef, Extent), Bytes, BySize, FixedState>,
     pub(super) disk: Arc<RangeCache>,
-    requests: Semaphore,
 }
 
 impl Fetcher {
@@ -80,7 +79,6 @@ impl Fetcher {
             footers: cache_of(footer_bytes, BySize),
             extents: cache_of(cache.memory_bytes - footer_bytes - write_bytes, BySize),
             disk: RangeCache::start(env.clone(), disk, cache.disk_bytes, write_bytes),
-            requests: Semaphore::new(REQUESTS_AT_ONCE),
             env,
             deep,
         }
@@ -93,21 +91,35 @@ impl Fetcher {
 
     /// The file's table of contents, from its footer.
     pub async fn contents(&self, file: FileRef) -> Result<Arc<Contents>, FetchError> {
-        let last = |bytes: u64| self.request(file, file.bytes.saturating_sub(bytes)..file.bytes);
         let fetch = async {
-            let mut end = last(FOOTER_GUESS_BYTES).await?;
-            let needed = Contents::bytes_needed(&end).map_err(|error| damaged(file, error))?;
-            if needed > end.len() as u64 {
-                end = last(needed).await?;
+            let cached = self.disk.end_of(file).await;
+            let end = match &cached {
+                Some(end) => end.clone(),
+                None => self.fetch_end(file).await?,
+            };
+            let read = self.env.compute(move || Contents::read(&end, &file).map(|contents| (contents, end)));
+            let (contents, end) = read.await.map_err(|error| damaged(file, error))?;
+            if cached.is_none() {
+                self.disk.insert(file, [(Contents::extent_of(&end, &file), end)].into(), Kept::Long);
             }
-            let contents = self.env.compute(move || Contents::read(&end, &file)).await;
-            contents.map(Arc::new).map_err(|error| damaged(file, error))
+            Ok(Arc::new(contents))
         };
         self.footers.get_or_insert_async(&file, fetch).await
     }
 
+    /// Fetches the last bytes of a file, which hold its footer.
+    async fn fetch_end(&self, file: FileRef) -> Result<Bytes, FetchError> {
+        let last = |bytes: u64| self.deep.fetch_range(file.id, file.bytes.saturating_sub(bytes)..file.bytes);
+        let mut end = last(FOOTER_GUESS_BYTES).await?;
+        let needed = Contents::bytes_needed(&end).map_err(|error| damaged(file, error))?;
+        if needed > end.len() as u64 {
+            end = last(needed).await?;
+        }
+        Ok(end.slice(end.len().saturating_sub(needed as usize)..))
+    }
+
     /// Gets each extent from memory, else from the disk, else from deep storage.
-    pub async fn extents(&self, file: FileRef, wanted: &[Extent]) -> Result<Fetched, FetchError> {
+    pub async fn extents(&self, file: FileRef, wanted: &[Extent], kept: Kept) -> Result<Fetched, FetchError> {
         let (mut fetched, mut missing) = (Fetched::new(), Vec::new());
         for &extent in wanted {
             match self.extents.get(&(file, extent)) {
@@ -123,7 +135,7 @@ impl Fetcher {
         counter!("baton_server_cached_range_bytes_total").increment(cached_bytes);
         let runs = try_join_all(coalesce(missing).into_iter().map(|run| self.fetch_run(file, run))).await?;
         let from_deep: Fetched = runs.into_iter().flatten().collect();
-        self.disk.insert(file, from_deep.clone());
+        self.disk.insert(file, from_deep.clone(), kept);
         for (extent, bytes) in from_disk.into_iter().chain(from_deep) {
             self.extents.insert((file, extent), bytes.clone());
             fetched.insert(extent, bytes);
@@ -134,19 +146,15 @@ impl Fetcher {
     async fn fetch_run(&self, file: FileRef, run: CoalescedRange) -> Result<Vec<(Extent, Bytes)>, FetchError> {
         let (starts, end) = (run.range.clone().step_by(REQUEST_BYTES as usize), run.range.end);
         let replies =
-            try_join_all(starts.map(|start| self.request(file, start..end.min(start + REQUEST_BYTES)))).await?;
+            try_join_all(starts.map(|start| self.deep.fetch_range(file.id, start..end.min(start + REQUEST_BYTES))))
+                .await?;
         let checked = self.env.compute(move || {
             let joined = replies.concat();
             drop(replies);
             let pieces = run.split(joined.into())?;
-            Ok(run.extents.into_iter().zip(pieces).collect())
+            baton_segment::Result::<_>::Ok(run.extents.into_iter().zip(pieces).collect())
         });
         checked.await.map_err(|error| damaged(file, error))
-    }
-
-    async fn request(&self, file: FileRef, range: Range<u64>) -> Result<Bytes, FetchError> {
-        let _turn = self.requests.acquire().await;
-        self.deep.fetch_range(file.id, range).await
     }
 }
 

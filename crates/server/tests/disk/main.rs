@@ -21,6 +21,7 @@ use std::{fs, ops::Bound, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time:
 use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
+mod cold;
 mod slow_lane;
 
 const ROWS: i64 = 5_000;

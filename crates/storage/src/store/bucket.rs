@@ -9,7 +9,7 @@ use baton_types::{FileId, Millis};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use object_store::{
-    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientOptions, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
     aws::AmazonS3Builder,
     azure::MicrosoftAzureBuilder,
     gcp::GoogleCloudStorageBuilder,
@@ -148,6 +148,20 @@ impl BucketStore {
     fn failed(&self, verb: &str, path: &str, error: Error) -> StoreError {
         StoreError::Failed(format!("cannot {verb} {path} in {}: {error}", self.name))
     }
+
+    fn read_failed(&self, path: &str, error: Error) -> StoreError {
+        const TOO_MANY_REQUESTS: u16 = 429;
+        const UNAVAILABLE: u16 = 503;
+        let mut causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
+        let status = causes.find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+        match (error, status.map(|status| status.as_u16())) {
+            (Error::NotFound { .. }, _) => StoreError::NotFound(path.into()),
+            (error, Some(TOO_MANY_REQUESTS | UNAVAILABLE)) => {
+                StoreError::SlowDown(self.failed("read", path, error).to_string())
+            }
+            (error, _) => self.failed("read", path, error),
+        }
+    }
 }
 
 #[async_trait]
@@ -174,21 +188,20 @@ impl Store for BucketStore {
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
         match self.objects.get(&path.into()).await {
             Ok(object) => object.bytes().await.map_err(|error| self.failed("read", path, error)),
-            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
-            Err(error) => Err(self.failed("read", path, error)),
+            Err(error) => Err(self.read_failed(path, error)),
         }
     }
 
     async fn get_range(&self, path: &str, range: Range<usize>) -> Result<Bytes, StoreError> {
         let object = Path::from(path);
-        match self.objects.get_range(&object, range.start as u64..range.end as u64).await {
-            Ok(bytes) => Ok(bytes),
-            Err(Error::NotFound { .. }) => Err(StoreError::NotFound(path.into())),
-            // S3 refuses a range that has none of the object's bytes, and the client has no type for that.
-            Err(error) => match self.objects.head(&object).await {
+        let read = self.objects.get_range(&object, range.start as u64..range.end as u64).await;
+        match read.map_err(|error| self.read_failed(path, error)) {
+            // S3 refuses a range that has none of the object's bytes.
+            Err(error @ StoreError::Failed(_)) => match self.objects.head(&object).await {
                 Ok(found) if range.is_empty() || found.size <= range.start as u64 => Ok(Bytes::new()),
-                _ => Err(self.failed("read", path, error)),
+                _ => Err(error),
             },
+            read => read,
         }
     }
 

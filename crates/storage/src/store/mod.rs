@@ -29,6 +29,9 @@ pub enum StoreError {
     /// Reading this file fails again and again, while the store works for others. That is how a bad sector shows.
     #[error("{0}")]
     Unreadable(String),
+    /// The store has refused a read because it gets too many, and wants fewer.
+    #[error("{0}")]
+    SlowDown(String),
     /// For a write the outcome is unknown: it may have happened, or may yet happen.
     #[error("{0}")]
     Failed(String),
