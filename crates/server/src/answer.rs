@@ -60,11 +60,7 @@ impl Server {
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;
             Box::pin(self.scan_keys(&mut answer, history, keys)).await?;
         }
-        let is_pooled =
-            |(_, piece): &RequestedPiece| piece.file.bytes > 1 << 20 && self.segment_cache.has(piece.file.id);
-        let (pooled, asked): (Vec<_>, Vec<_>) = asked.into_iter().partition(is_pooled);
         let mut left = self.scan_pieces(&mut answer, asked, None).await?;
-        left.extend(Box::pin(self.scan_ranges(&self.pooled, &mut answer, &request.scan, &pooled)).await?);
         if let Some(striping) = request.striping {
             self.segment_cache.extra.lock().note_striping(striping);
             for ((_, piece), _) in &left {

@@ -126,8 +126,6 @@ pub struct Server {
     segment_cache: Arc<SegmentCache>,
     read_through_cache: ReadThroughCache,
     ranges: RangeReader,
-    /// Reads the files on its own disk by explicit reads, into a pool of its own.
-    pooled: RangeReader,
     winners: keyed::WinnerCache,
     live: Arc<LiveShards>,
     /// The memory for the metadata of the files that scans keep open.
@@ -174,13 +172,6 @@ impl Server {
         }
         let job_memory = Budget::new(config.job_bytes);
         let server = Arc::new(Self {
-            pooled: RangeReader::new(
-                env.clone(),
-                DeepStore::new(env.clone(), disk.clone()),
-                Arc::new(baton_storage::MemoryStore::default()),
-                CacheSizes { disk_bytes: 0, ..cache },
-                read_through_cache.room(),
-            ),
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             live: LiveShards::new(env.clone(), transport.clone(), config.live_bytes),

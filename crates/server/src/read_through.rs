@@ -5,7 +5,7 @@
 use crate::{
     Server,
     answer::{Declined, RequestedPiece},
-    ranges::{RangeReader, ReadPlan},
+    ranges::ReadPlan,
     source::OpenSegment,
 };
 use baton_holder::{FetchError, ScanAnswer};
@@ -42,19 +42,18 @@ impl Server {
             declined.extend(self.scan_pieces(answer, round, Some(memory)).await?);
         }
         for batch in large.chunks(PLANS_AT_ONCE) {
-            declined.extend(self.scan_ranges(&self.ranges, answer, scan, batch).await?);
+            declined.extend(self.scan_ranges(answer, scan, batch).await?);
         }
         Ok(declined)
     }
 
-    pub(crate) async fn scan_ranges<'a>(
+    async fn scan_ranges<'a>(
         &self,
-        ranges: &RangeReader,
         answer: &mut ScanAnswer,
         scan: &Arc<Scan>,
         asked: &[RequestedPiece<'a>],
     ) -> Result<Declined<'a>, CallError> {
-        let planning: Vec<_> = asked.iter().map(|(_, piece)| ranges.plan(scan, piece)).collect();
+        let planning: Vec<_> = asked.iter().map(|(_, piece)| self.ranges.plan(scan, piece)).collect();
         let (mut plans, mut declined) = (Vec::new(), Vec::new());
         for (&asked, plan) in asked.iter().zip(join_all(planning).await) {
             match plan {
@@ -66,10 +65,10 @@ impl Server {
         }
         let mut rounds =
             rounds(plans, |(_, plan)| plan.memory_bytes(), self.read_through_cache.round_bytes()).into_iter();
-        let mut fetched = self.fetch_round(ranges, rounds.next()).await;
+        let mut fetched = self.fetch_round(rounds.next()).await;
         // The next round is fetched during the scan. It may wait for this round's memory, which the scan frees by itself.
         while let Some(round) = fetched {
-            let fetching = self.fetch_round(ranges, rounds.next());
+            let fetching = self.fetch_round(rounds.next());
             let (failed, next) = try_join(self.scan_round(answer, round), async { Ok(fetching.await) }).await?;
             declined.extend(failed);
             fetched = next;
@@ -77,16 +76,12 @@ impl Server {
         Ok(declined)
     }
 
-    async fn fetch_round<'a>(
-        &self,
-        ranges: &RangeReader,
-        round: Option<(Vec<(RequestedPiece<'a>, ReadPlan)>, u64)>,
-    ) -> Option<Round<'a>> {
+    async fn fetch_round<'a>(&self, round: Option<(Vec<(RequestedPiece<'a>, ReadPlan)>, u64)>) -> Option<Round<'a>> {
         let (plans, bytes) = round?;
         let mut round =
             Round { open: Vec::new(), failed: Vec::new(), memory: self.read_through_cache.reserve(bytes).await };
         let (asked, reads): (Vec<_>, Vec<_>) =
-            plans.into_iter().map(|(asked, plan)| (asked, ranges.read(plan))).unzip();
+            plans.into_iter().map(|(asked, plan)| (asked, self.ranges.read(plan))).unzip();
         for (asked, read) in asked.into_iter().zip(join_all(reads).await) {
             match read {
                 Ok(excerpt) => round.open.push((asked, excerpt)),

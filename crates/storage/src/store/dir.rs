@@ -323,16 +323,7 @@ impl Dir {
         let mut file = File::open(self.root.join(path))?;
         let mut bytes = Vec::with_capacity(range.len());
         file.seek(SeekFrom::Start(range.start as u64))?;
-        // The caller has a pool of its own, so the kernel should neither read ahead nor keep the pages.
-        let advise = |advice| {
-            let (file, at, length) =
-                (std::os::fd::AsRawFd::as_raw_fd(&file), range.start & !4_095, range.len() + 8_192);
-            // SAFETY: takes plain integers.
-            self.own.then(|| unsafe { libc::posix_fadvise(file, at as _, length as _, advice) })
-        };
-        advise(libc::POSIX_FADV_RANDOM);
-        (&file).take(range.len() as u64).read_to_end(&mut bytes)?;
-        advise(libc::POSIX_FADV_DONTNEED);
+        file.take(range.len() as u64).read_to_end(&mut bytes)?;
         Ok(bytes.into())
     }
 
