@@ -18,6 +18,10 @@ const READERS: usize = 32;
 const QUERY_NICENESS: i32 = 5;
 /// A scan is refused if other scans' reads would hold it up for longer than this.
 const MOST_WAIT: Duration = Duration::from_secs(8);
+/// Once the disk has had a backlog for this long without a break, it is overloaded, and only a short wait is allowed. Longer
+/// queues would get no more done, and would fill the memory and the brokers' places.
+const BURST: Duration = Duration::from_secs(5);
+const MOST_WAIT_IN_OVERLOAD: Duration = Duration::from_secs(1);
 /// The disk's speed is judged by between half of this time of reading and all of it.
 const SPEED_WINDOW: Duration = Duration::from_secs(10);
 /// Less reading than this says too little about the disk.
@@ -61,6 +65,8 @@ struct Load {
     /// The bytes that each scan is expected to read still, by its number.
     unread: BTreeMap<u64, u64>,
     scans: u64,
+    /// Since when there have been several of those.
+    behind_since: Option<Instant>,
     /// The disk has lately given so many bytes, in so much time in which it had work.
     bytes: u64,
     busy: Duration,
@@ -77,8 +83,8 @@ impl Load {
     }
 
     /// How long the others would hold up a scan of `bytes`. Scans share the disk evenly, so none takes more from it than that.
-    fn wait_of(&self, bytes: u64) -> Duration {
-        let ahead: u64 = self.unread.values().map(|unread| bytes.min(*unread)).sum();
+    fn wait_of(&self, scan: u64, bytes: u64) -> Duration {
+        let ahead: u64 = self.unread.iter().filter(|it| *it.0 != scan).map(|(_, unread)| bytes.min(*unread)).sum();
         if self.busy < LEAST_READING {
             Duration::ZERO
         } else {
@@ -124,24 +130,33 @@ impl Disk {
         self.load.lock().note_read(bytes, began, Instant::now());
     }
 
-    /// Admits a scan that is expected to read `bytes`, and returns its number for [`Self::expect`].
-    pub fn admit(&self, bytes: u64, may_be_refused: bool) -> Result<u64, ScanError> {
+    /// A number for a scan that may have to read.
+    pub fn new_scan(&self) -> u64 {
         let mut load = self.load.lock();
-        if may_be_refused && load.wait_of(bytes) > MOST_WAIT {
-            return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
-        }
         load.scans += 1;
-        Ok(load.scans)
+        load.scans
     }
 
-    /// Records how much an admitted scan has yet to read. That must be nothing in the end.
-    pub fn expect(&self, scan: u64, bytes: u64) {
-        let unread = &mut self.load.lock().unread;
-        if bytes == 0 {
-            unread.remove(&scan);
-        } else {
-            unread.insert(scan, bytes);
+    /// Fails if the disk is too busy for a scan that is expected to read `bytes`.
+    pub fn admit(&self, scan: u64, bytes: u64, now: Instant) -> Result<(), ScanError> {
+        let load = self.load.lock();
+        let is_overloaded = load.behind_since.is_some_and(|since| now > since + BURST);
+        if load.wait_of(scan, bytes) > if is_overloaded { MOST_WAIT_IN_OVERLOAD } else { MOST_WAIT } {
+            return Err(ScanError::Overloaded("a node reads its disk as fast as it can; try again".into()));
         }
+        Ok(())
+    }
+
+    /// Records how much a scan has yet to read. That must be nothing in the end.
+    pub fn expect(&self, scan: u64, bytes: u64) {
+        let load = &mut *self.load.lock();
+        if bytes == 0 {
+            load.unread.remove(&scan);
+        } else {
+            load.unread.insert(scan, bytes);
+        }
+        // One scan alone is no queue, however long it reads.
+        load.behind_since = (load.unread.len() > 1).then(|| load.behind_since.unwrap_or_else(Instant::now));
     }
 }
 
@@ -163,16 +178,22 @@ mod tests {
     #[test]
     fn only_scans_that_others_would_hold_up_for_long_are_refused() {
         let disk = Disk::new(&Arc::default());
-        let admit = |bytes| disk.admit(bytes, true).inspect(|scan| disk.expect(*scan, bytes));
+        let admit = |bytes, now| {
+            let scan = disk.new_scan();
+            disk.admit(scan, bytes, now).map(|()| disk.expect(scan, bytes)).map(|()| scan)
+        };
         // Two readers have got 250 MB in the same second.
         let (began, now) = (Instant::now(), Instant::now() + Duration::from_secs(1));
         (0..2).for_each(|_| disk.load.lock().note_read(125 * MB, began, now));
 
-        let huge = admit(100_000 * MB).unwrap();
-        let large: Vec<_> = std::iter::from_fn(|| admit(450 * MB).ok()).collect();
+        let huge = admit(100_000 * MB, now).unwrap();
+        let large: Vec<_> = std::iter::from_fn(|| admit(450 * MB, now).ok()).collect();
         assert_eq!(large.len(), 4);
-        assert!(admit(10 * MB).is_ok() && disk.admit(100_000 * MB, false).is_ok());
+        assert!(admit(10 * MB, now).is_ok());
         disk.expect(huge, 0);
-        assert!(admit(450 * MB).is_ok());
+        assert!(admit(450 * MB, now).is_ok());
+
+        let later = now + 100 * BURST;
+        assert!(admit(100 * MB, later).is_err() && admit(10 * MB, later).is_ok());
     }
 }

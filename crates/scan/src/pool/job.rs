@@ -295,7 +295,7 @@ impl<'a> ActiveLane<'a> {
     ) -> Result<()> {
         let Some(read_ahead) = &self.job.plan.read_ahead else { return Ok(()) };
         aggregator.stats.cpu += self.take_cpu();
-        if read_ahead.input(input).await {
+        if read_ahead.input(input).await? {
             *slice = TimeSlice::start();
         }
         self.cpu_mark = ThreadUsage::cpu_time();

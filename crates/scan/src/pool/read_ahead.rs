@@ -47,6 +47,8 @@ pub(super) struct Request {
 pub(super) struct ReadAhead {
     request: Request,
     disk: Arc<Disk>,
+    /// Its number at the disk.
+    number: u64,
     generation: Generation,
     /// The positions of the inputs that may not be in memory, ascending. The state counts in this list.
     doubtful: Vec<usize>,
@@ -59,8 +61,8 @@ pub(super) struct ReadAhead {
 struct Progress {
     /// The inputs before this position are in memory.
     ready: usize,
-    /// Whether no reader works for the scan.
-    is_paused: bool,
+    /// Whether the lanes should begin: the readers are done, or have had to read, and so will take their time.
+    may_begin: bool,
 }
 
 #[derive(Default)]
@@ -79,8 +81,6 @@ struct State {
     read_rows: u64,
     rows_with_readers: u64,
     unread_rows: u64,
-    /// Its number at the disk, once it has had to read.
-    admitted: Option<u64>,
     refusal: Option<ScanError>,
     /// The pages of raw rows that it has brought into memory, by input.
     brought: VecDeque<(usize, Vec<Missing>)>,
@@ -116,19 +116,32 @@ impl ReadAhead {
         let unread_rows = doubtful.iter().map(|&position| rows_of(&request.inputs[position])).sum();
         let state = State { bytes: vec![None; doubtful.len()], unread_rows, ..State::default() }.into();
         let (is_over, progress) = Default::default();
-        let this = Arc::new(Self { request, disk: disk.clone(), generation, doubtful, state, is_over, progress });
+        let this = Arc::new(Self {
+            request,
+            disk: disk.clone(),
+            number: disk.new_scan(),
+            generation,
+            doubtful,
+            state,
+            is_over,
+            progress,
+        });
         this.go_on(&mut this.state.lock());
         Reading(this)
     }
 
-    /// Waits until the readers are done, or as far ahead as they may be. Returns how many of the first inputs are in memory.
+    /// Waits until lanes should begin. Returns how many of the first inputs are in memory.
     pub async fn first_inputs(&self) -> Result<usize> {
-        let ready = self.progress.subscribe().wait_for(|it| it.is_paused).await.expect("it has the sender").ready;
-        self.state.lock().refusal.take().map_or(Ok(ready), Err)
+        let ready = self.progress.subscribe().wait_for(|it| it.may_begin).await.expect("it has the sender").ready;
+        self.check_admission().map(|()| ready)
+    }
+
+    fn check_admission(&self) -> Result<()> {
+        self.state.lock().refusal.clone().map_or(Ok(()), Err)
     }
 
     /// Waits until an input is in memory, or the scan is over. Lanes must ask in order. Returns whether it had to wait.
-    pub async fn input(self: &Arc<Self>, position: usize) -> bool {
+    pub async fn input(self: &Arc<Self>, position: usize) -> Result<bool> {
         {
             let state = &mut *self.state.lock();
             while self.doubtful.get(state.asked).is_some_and(|doubtful| *doubtful <= position) {
@@ -140,7 +153,7 @@ impl ReadAhead {
         let mut progress = self.progress.subscribe();
         let must_wait = progress.borrow().ready <= position && !self.is_over.load(Relaxed);
         _ = progress.wait_for(|it| it.ready > position || self.is_over.load(Relaxed)).await;
-        must_wait
+        self.check_admission().map(|()| must_wait)
     }
 
     fn urgency(&self) -> Urgency {
@@ -166,7 +179,7 @@ impl ReadAhead {
             self.disk.submit(self.urgency(), move || this.read_from(nth));
         }
         let ready = self.doubtful.get(state.fetched).copied().unwrap_or(self.request.inputs.len());
-        self.progress.send_replace(Progress { ready, is_paused: state.readers == 0 });
+        self.progress.send_replace(Progress { ready, may_begin: state.readers == 0 || state.read_bytes > 0 });
     }
 
     /// Fetches inputs until one has needed the disk. Then other scans get a turn at the thread.
@@ -227,19 +240,18 @@ impl ReadAhead {
             state.brought.push_back((nth, brought));
         }
         let unread = if self.is_over.load(Relaxed) { 0 } else { state.expected_bytes(state.unread_rows) };
-        if state.admitted.is_none() && unread > 0 {
-            // Until the disk is first needed, the readers do not pause, so no lane has begun.
-            let Request { priority, .. } = self.request;
-            match self.disk.admit(unread, !priority.is_protected() && priority != Priority::Continued) {
-                Ok(number) => state.admitted = Some(number),
-                Err(refusal) => {
-                    state.refusal = Some(refusal);
-                    self.is_over.store(true, Relaxed);
-                }
-            }
+        // The first inputs may say little about the others, so it is judged again until it has read much.
+        let may_be_refused = self.urgency() != Urgency::Dashboard && self.request.priority != Priority::Continued;
+        if may_be_refused
+            && bytes > 0
+            && state.read_bytes - bytes < unread.min(AHEAD_BYTES)
+            && let Err(refusal) = self.disk.admit(self.number, unread, Instant::now())
+        {
+            state.refusal = Some(refusal);
+            self.is_over.store(true, Relaxed);
         }
-        if let Some(number) = state.admitted {
-            self.disk.expect(number, unread);
+        if state.read_bytes > 0 {
+            self.disk.expect(self.number, unread);
         }
     }
 }
@@ -262,9 +274,7 @@ impl Drop for Reading {
         self.is_over.store(true, Relaxed);
         // This wakes the lanes that wait.
         self.go_on(&mut state);
-        if let Some(number) = state.admitted {
-            self.disk.expect(number, 0);
-        }
+        self.disk.expect(self.number, 0);
         let used = state.used_pages(usize::MAX);
         if !used.is_empty() {
             self.disk.submit(Urgency::Query, move || used.iter().for_each(Missing::release));

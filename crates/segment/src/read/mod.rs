@@ -392,15 +392,19 @@ impl Body {
         extent: Extent,
         open: impl FnOnce(Bytes) -> Result<T>,
     ) -> Result<(T, Option<Lookups>)> {
+        if self.access != Access::Mapped {
+            return Ok((open(self.fetch(extent)?)?, None));
+        }
+        let missing = fetch_ahead(&self.bytes, [extent], Urgency::Query);
         let bytes = self.fetch(extent)?;
         let opened = open(bytes.clone())?;
-        if self.access != Access::Mapped {
-            return Ok((opened, None));
-        }
         let bytes = bytes.slice(..extent.bytes as usize);
         let lookups = Lookups::new(Chunks::new(bytes.clone()));
         // This vouches for the checksums of the chunks, and for whatever has been taken from the bytes so far.
-        extent.verify(&bytes).map(|()| (opened, Some(lookups)))
+        extent.verify(&bytes)?;
+        // Most of it was read only for its checksum.
+        missing.release();
+        Ok((opened, Some(lookups)))
     }
 
     /// As [`Self::fetch`] for a column of so many `blocks`. If it is mapped, only its head is verified.
@@ -410,6 +414,7 @@ impl Body {
         }
         let head = column.head(blocks);
         check!(head.bytes <= column.blocks.bytes, "its head is cut off");
+        fetch_ahead(&self.bytes, [head], Urgency::Query);
         self.fetch(head).and_then(|_| self.unchecked(column.blocks))
     }
 
@@ -417,8 +422,7 @@ impl Body {
     fn fetch(&self, extent: Extent) -> Result<Bytes> {
         let mut bytes = self.unchecked(extent)?;
         match self.access {
-            Access::InPlace | Access::Outline => {}
-            Access::Mapped => drop(fetch_ahead(&self.bytes, [extent], Urgency::Query)),
+            Access::InPlace | Access::Mapped | Access::Outline => {}
             Access::Copied => {
                 let missing = fetch_ahead(&self.bytes, [extent], Urgency::Job);
                 bytes = Bytes::copy_from_slice(&bytes);
