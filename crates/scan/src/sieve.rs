@@ -22,7 +22,7 @@ use arrow_array::{
     types::{Float64Type, Int64Type},
 };
 use baton_types::{
-    Interval, Intervals, QueryError,
+    Grain, Interval, Intervals, Level, QueryError,
     scan::{Expr, Filter, Function, Output, Scan, Sieve, Trial},
 };
 
@@ -189,19 +189,24 @@ pub(crate) fn sample(inputs: &[Input], share: f64) -> Vec<(usize, Input)> {
         let time = time_column(input.section().ok()?).ok()?;
         let all = Interval::new(time.min(), time.max() + 1);
         let wanted = input.intervals.intersect(&all.into());
-        Some((time.rows() as f64 * wanted.length() as f64 / all.length() as f64, wanted))
+        // A window between two rounded times would have no rows, so it is taken back to the earlier one.
+        let is_rounded_to = |grain: &Grain| [time.min(), time.max()].iter().all(|&it| grain.floor(it) == it);
+        let rounded_to = [Level::Day, Level::Hour, Level::Minute].map(Level::grain).into_iter().find(is_rounded_to);
+        Some((time.rows() as f64 * wanted.length() as f64 / all.length() as f64, (wanted, rounded_to)))
     };
     let measured: Vec<_> = inputs.iter().enumerate().filter_map(|it| Some((it, measure(it.1)?))).collect();
     let period = measured.iter().map(|(_, (rows, _))| rows).sum::<f64>() / SAMPLE_INTERVALS as f64;
     let (mut before, mut sample) = (0.0, Vec::new());
-    for ((position, input), (rows, wanted)) in measured.into_iter().filter(|(_, (rows, _))| *rows > 0.0) {
+    for ((position, input), (rows, (wanted, rounded_to))) in measured.into_iter().filter(|(_, (rows, _))| *rows > 0.0) {
         let hull = wanted.hull();
         let time = |nth: usize, side: f64| {
             let row = period * (nth as f64 + 0.5 + side * share / 2.0);
             hull.length() as f64 * ((row - before) / rows).clamp(0.0, 1.0)
         };
         let windows = (0..SAMPLE_INTERVALS).map(|nth| (time(nth, -1.0), time(nth, 1.0))).filter(|it| it.0 < it.1);
-        let windows = windows.map(|(from, to)| Interval::new(hull.from + from as i64, hull.from + to.ceil() as i64));
+        let start =
+            |from: f64| rounded_to.as_ref().map_or(hull.from + from as i64, |it| it.floor(hull.from + from as i64));
+        let windows = windows.map(|(from, to)| Interval::new(start(from), hull.from + to.ceil() as i64));
         let intervals = wanted.intersect(&Intervals::from_iter(windows));
         if !intervals.is_empty() {
             sample.push((position, Input { intervals, ..input.clone() }));

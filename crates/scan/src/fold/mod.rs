@@ -29,7 +29,7 @@ use crate::{
     error::Result,
     partial::{Body, Groups, dictionary::Dictionary, top, totals::Targets},
     select::{
-        Columns, SelectionStats, Selector,
+        Columns, STEP_ROWS, SelectionStats, Selector,
         batch::Batch,
         bound_expr::BoundExpr,
         columns_read::ColumnsRead,
@@ -40,7 +40,7 @@ use crate::{
     summary,
     vector::Cell,
 };
-use baton_segment::{Column, Kind, Section};
+use baton_segment::{BLOCK, Column, Kind, Section};
 use baton_types::{
     ColumnType, TIME,
     scan::{Expr, Filter, Order, Output, Scan},
@@ -141,6 +141,16 @@ impl<'a> BoundScan<'a> {
 
     pub fn needs_rows(&self) -> bool {
         self.bounds.is_none()
+    }
+
+    /// How many rows to offer to the next step: a power of two. Where pruning leaves few blocks, a step of ordinary length
+    /// would have too few to load any ahead. So it is offered more, and stops once it has as many as an ordinary one.
+    pub fn reach(&self, backwards: bool) -> usize {
+        /// Pruning so many steps' rows takes about as long as testing the blocks of one.
+        const STEPS_PRUNED: usize = 16;
+        let is_ordinary = self.step == STEP_ROWS && self.own_rows.is_none() && self.selector.indexed_share().is_none();
+        // Where steps end decides the last digits of a sum of doubles, which stay the same from release to release.
+        if is_ordinary && !backwards && !self.scan.rounds() { STEPS_PRUNED * STEP_ROWS } else { self.step }
     }
 
     /// Shortens the step if the last time slice ran far too long. Some costs cannot be foreseen, such as that of a
@@ -385,15 +395,16 @@ impl<'a> Aggregator<'a> {
     }
 
     /// Takes one step among `rows`, from their start or their end. Returns how many of them it has dealt with. The caller
-    /// must offer the others again, no more than the bound scan's `step` at a time.
+    /// must offer the others again, no more than [`BoundScan::reach`] at a time.
     pub fn fold(&mut self, bound_scan: &mut BoundScan<'a>, rows: Range<usize>, backwards: bool) -> Result<usize> {
         let done = match bound_scan.own_rows.take() {
             Some(mut own) => {
                 self.fold_own_rows(bound_scan, &mut own, rows, backwards).inspect(|_| bound_scan.own_rows = Some(own))
             }
-            None => self
-                .fold_rows(bound_scan, rows.clone(), Self::prepare_table)
-                .map(|all| if all { rows.len() } else { 0 }),
+            None => {
+                let most_rows = if rows.len() > bound_scan.step { bound_scan.step } else { usize::MAX };
+                self.fold_first_rows(bound_scan, rows, most_rows, Self::prepare_table)
+            }
         };
         // The outputs would cost too much for the file's longest values, but perhaps not for those of the selected rows.
         if let (Err(ScanError::TooCostly), Some(input)) = (&done, bound_scan.input) {
@@ -429,23 +440,36 @@ impl<'a> Aggregator<'a> {
         rows: Range<usize>,
         prepare_table: PrepareTable<'a, 'b>,
     ) -> Result<bool> {
+        self.fold_first_rows(bound_scan, rows.clone(), usize::MAX, prepare_table).map(|done| done == rows.len())
+    }
+
+    /// As [`Self::fold_rows`], but it examines only the first `most_rows` that pruning leaves. Returns how many of `rows` it
+    /// has dealt with.
+    fn fold_first_rows<'b>(
+        &mut self,
+        bound_scan: &mut BoundScan<'b>,
+        rows: Range<usize>,
+        most_rows: usize,
+        prepare_table: PrepareTable<'a, 'b>,
+    ) -> Result<usize> {
         self.apply_threshold(bound_scan)?;
         if bound_scan.selector.selects_nothing() || self.is_satisfied() {
-            return Ok(true);
+            return Ok(rows.len());
         }
         if let Some(bounds) = &bound_scan.bounds {
             self.add_bounds(bounds, rows.len());
-            return Ok(true);
+            return Ok(rows.len());
         }
-        let (section, asked) = (bound_scan.selector.section, rows.len());
-        let examined = bound_scan.selector.select(rows, &mut self.batch)?;
+        let section = bound_scan.selector.section;
+        let examined = bound_scan.selector.select_first(rows.clone(), most_rows / BLOCK, &mut self.batch)?;
+        let done = rows.len() - examined.deferred;
         self.worst_nanos += examined.rows as usize * bound_scan.selector.cost.nanos;
-        if !self.can_afford(bound_scan, asked, prepare_table)? {
-            return Ok(false);
+        if !self.can_afford(bound_scan, (done, done.min(most_rows)), prepare_table)? {
+            return Ok(0);
         }
         self.count(section, examined);
         self.drop_rows_without_partners(bound_scan, Columns::Section(section))?;
-        self.add_selected(bound_scan, Columns::Section(section)).map(|()| true)
+        self.add_selected(bound_scan, Columns::Section(section)).map(|()| done)
     }
 
     /// Adds the selected rows to the partial. The outputs must have been bound to `columns`, unless there are none.
@@ -471,24 +495,24 @@ impl<'a> Aggregator<'a> {
         Ok(())
     }
 
-    fn count(&mut self, section: &Section, SelectionStats { blocks, rows, indexed }: SelectionStats) {
+    fn count(&mut self, section: &Section, SelectionStats { blocks, rows, indexed, .. }: SelectionStats) {
         let (raw, summarised) = if section.summary().is_some() { (0, rows) } else { (rows, 0) };
         self.stats += Stats { raw, summarised, indexed, blocks, ..Stats::default() };
     }
 
-    /// Whether the rows that were selected, out of `asked`, fit a step's budget. Also binds the outputs when the first
-    /// row is selected, and sets the length of the next step.
+    /// Whether the rows that were selected fit a step's budget. They lie among `spanned` rows, and were found by a step of
+    /// `asked`. Also binds the outputs when the first row is selected, and sets the length of the next step.
     fn can_afford<'b>(
         &mut self,
         bound_scan: &mut BoundScan<'b>,
-        asked: usize,
+        (spanned, asked): (usize, usize),
         prepare_table: PrepareTable<'a, 'b>,
     ) -> Result<bool> {
         let (selected, section) = (self.batch.selected(), bound_scan.selector.section);
         let is_new = selected > 0 && bound_scan.outputs.is_none();
         if is_new {
             let outputs = bound_scan.outputs.insert(Outputs::bind(bound_scan.scan, Columns::Section(section))?);
-            prepare_table(self, outputs, section.rows().min(self.claimed_rows) * selected / asked)?;
+            prepare_table(self, outputs, section.rows().min(self.claimed_rows) * selected / spanned)?;
             self.expect_keys(outputs);
             outputs.add_cost(bound_scan.scan, Columns::Section(section), &mut bound_scan.output_cost)?;
             bound_scan.output_cost.check(self.memory_bytes)?;

@@ -175,17 +175,7 @@ impl<'a> Sifter<'a> {
             Grouped { batch, targets, weights, groups, hashes: self.hashes, ignores_negatives: true },
             &mut scratch.feed,
         )?;
-        let Scratch { codes: places, hashes: words, .. } = scratch;
-        places.clear();
-        places.extend(buckets.iter().map(|bucket| bucket / 32));
-        look_up(&self.open_bits, places, words);
-        Ok(vectorized(
-            #[inline(always)]
-            || {
-                words.iter_mut().zip(&*buckets).for_each(|(word, bucket)| *word >>= bucket % 32);
-                Mask::of(words, |word| word & 1 == 1)
-            },
-        ))
+        Ok(Mask::of_bits(&self.open_bits, buckets))
     }
 
     /// The ceiling of every bucket, or `None` if no row was sifted.

@@ -113,6 +113,7 @@ impl<'a> Numbering<'a> {
                 self.vocabulary.tables.get_or_make(column, || (column.min()..=column.max()).map(|_| 0.into()).collect())
             }
         };
+        slots.iter().for_each(|&slot| prefetch(&table, slot as usize));
         ids.clear();
         ids.extend(slots.iter().map(|&slot| table[slot as usize].load(Relaxed).wrapping_sub(1)));
         if ids.iter().fold(0, |max, &number| number.max(max)) == u32::MAX {

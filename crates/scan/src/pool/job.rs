@@ -70,7 +70,8 @@ impl Claim {
         bound_scan: &mut BoundScan<'a>,
         backwards: bool,
     ) -> Result<()> {
-        let Self { input, rows } = self.clone().cut(bound_scan.step, bound_scan.step, backwards);
+        let reach = bound_scan.reach(backwards);
+        let Self { input, rows } = self.clone().cut(reach, reach, backwards);
         aggregator.claimed_rows = self.rows.len();
         let done = aggregator.fold(bound_scan, rows, backwards).map_err(|error| error.at(input))?;
         self.cut(done, 1, backwards);

@@ -3,6 +3,7 @@
 //! A pattern is split into the parts between its `%`s. Taking the first match of each part in turn never needs
 //! backtracking, so a pattern without `_` takes time linear in the length of the text.
 
+use aho_corasick::{AhoCorasick, AhoCorasickKind};
 use baton_segment::LOOKALIKES;
 use memchr::memmem::{self, Finder};
 
@@ -32,6 +33,8 @@ pub(crate) struct Pattern {
     middle: Vec<Part>,
     /// What the text must end with. Without one the pattern has no `%`, and the head must be the whole text.
     tail: Option<Part>,
+    /// If this is set, the text must also contain one of its words.
+    words: Option<AhoCorasick>,
     case: Case,
     folded: String,
 }
@@ -120,7 +123,27 @@ impl Pattern {
         }
         let last = Part::new(current);
         let (head, tail) = if parts.is_empty() { (last, None) } else { (parts.remove(0), Some(last)) };
-        Self { head, middle: parts, tail, case, folded: String::new() }
+        Self { head, middle: parts, tail, words: None, case, folded: String::new() }
+    }
+
+    /// The pattern that a text matches if it matches any of `patterns`, each of which must have a [word](Self::word).
+    pub fn any_word(patterns: &[&str], case: Case) -> Self {
+        /// A table of all transitions is several times as fast, but takes up to a kilobyte for each byte of the words.
+        const MOST_TABULATED_BYTES: usize = 2 << 10;
+        let is_small = patterns.iter().map(|it| it.len()).sum::<usize>() <= MOST_TABULATED_BYTES;
+        let kind = if is_small { AhoCorasickKind::DFA } else { AhoCorasickKind::ContiguousNFA };
+        let words = patterns.iter().map(|it| Self::new(it, case).word().expect("it is a word").to_vec());
+        let words = AhoCorasick::builder().kind(Some(kind)).build(words).expect("its size is bounded");
+        Self { words: Some(words), ..Self::new("%", case) }
+    }
+
+    /// What a text must contain, if that is all that the pattern asks.
+    pub fn word(&self) -> Option<&[u8]> {
+        let has_no_ends = self.head.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
+        match &self.middle[..] {
+            [Part::Literal(word)] if has_no_ends => Some(word.needle()),
+            _ => None,
+        }
     }
 
     pub fn changes_case(&self) -> bool {
@@ -129,7 +152,8 @@ impl Pattern {
 
     /// Returns the prefix that every match has, and whether every text with that prefix matches.
     pub fn prefix(&self) -> (String, bool) {
-        let is_open_ended = self.middle.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
+        let is_open_ended =
+            self.middle.is_empty() && self.words.is_none() && self.tail.as_ref().is_some_and(Part::is_empty);
         match &self.head {
             head if self.changes_case() => (String::new(), head.is_empty() && is_open_ended),
             Part::Literal(finder) => (String::from_utf8_lossy(finder.needle()).into_owned(), is_open_ended),
@@ -146,12 +170,15 @@ impl Pattern {
             Part::WithWildcards(chars) => PASSES_PER_CHAR * chars.len(),
         };
         let folding = if self.changes_case() { PASSES_TO_FOLD } else { 0 };
-        self.middle.iter().map(passes).max().unwrap_or(1) + folding
+        /// An automaton takes a step for each byte.
+        const PASSES_FOR_WORDS: usize = 16;
+        let words = if self.words.is_some() { PASSES_FOR_WORDS } else { 0 };
+        self.middle.iter().map(passes).max().unwrap_or(1) + words + folding
     }
 
     /// Roughly what its parts take in memory, apart from their characters.
     pub fn heap_bytes(&self) -> usize {
-        (self.middle.len() + 2) * size_of::<Finder>()
+        (self.middle.len() + 2) * size_of::<Finder>() + self.words.as_ref().map_or(0, AhoCorasick::memory_usage)
     }
 
     /// Calls `on_match` with the position of each text that matches. The texts are end to end in `bytes`, whose case it may change.
@@ -162,8 +189,7 @@ impl Pattern {
         let may_search =
             !self.changes_case() || LOOKALIKES.iter().all(|it| memmem::find(bytes, it.1.as_bytes()).is_none());
         let start_of = |i: usize| i.checked_sub(1).map_or(0, |previous| ends[previous] as usize);
-        let has_no_ends = self.head.is_empty() && self.tail.as_ref().is_some_and(Part::is_empty);
-        let is_one_part = has_no_ends && self.middle.len() == 1;
+        let is_one_part = self.word().is_some();
         let mut i = 0;
         while i < ends.len() {
             let mut has_the_part = false;
@@ -211,6 +237,7 @@ impl Pattern {
         let rest = self.head.strip_from_start(text);
         let rest = rest.and_then(|rest| self.middle.iter().try_fold(rest, |rest, part| part.find_in(rest)));
         rest.is_some_and(|rest| self.tail.as_ref().map_or(rest.is_empty(), |tail| tail.ends(rest)))
+            && self.words.as_ref().is_none_or(|words| words.is_match(text))
     }
 }
 

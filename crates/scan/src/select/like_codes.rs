@@ -11,6 +11,7 @@ use super::{
 };
 use baton_segment::{BLOCK, Column, Mask, Needle};
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use std::{
     cell::RefCell,
     collections::BTreeMap,
@@ -60,8 +61,11 @@ struct Verdicts {
     matching: OnceLock<Vec<RangeInclusive<i64>>>,
 }
 
-/// A column's serial, a pattern's text, and what it does about case.
-type VerdictsKey = (u64, String, Case);
+/// A column's serial, a pattern's texts, and what it does about case.
+type VerdictsKey = (u64, Vec<String>, Case);
+
+/// The text of a pattern, or those of the terms that it [stands for](Pattern::any_word), and what it does about case.
+type Source<'a> = (SmallVec<[&'a str; 1]>, Case);
 
 /// The verdicts that running scans hold. Each scan counts them as its own memory, and they are freed when the last such
 /// scan ends.
@@ -109,7 +113,7 @@ impl Verdicts {
 pub(crate) struct LikeCodes<'a> {
     column: &'a Column,
     pattern: Box<Pattern>,
-    source: (&'a str, Case),
+    source: Source<'a>,
     /// The codes whose values start as the pattern does. No other can match.
     candidates: Range<u32>,
     /// Without room for verdicts, each row is tested anew.
@@ -123,11 +127,10 @@ pub(crate) struct LikeCodes<'a> {
 }
 
 impl<'a> LikeCodes<'a> {
-    /// `source` is the text of `pattern`, and what it does about case.
     pub fn new(
         column: &'a Column,
         pattern: Box<Pattern>,
-        source: (&'a str, Case),
+        source: Source<'a>,
         candidates: &RangeInclusive<i64>,
     ) -> Self {
         let candidates = *candidates.start() as u32..*candidates.end() as u32 + 1;
@@ -246,7 +249,8 @@ impl<'a> LikeCodes<'a> {
         if self.column.dictionary().len() < LEAST_SHARED_VALUES {
             return Arc::new(Verdicts::new(self.column));
         }
-        Verdicts::shared(self.column, (self.column.serial(), self.source.0.to_owned(), self.source.1))
+        let (texts, case) = &self.source;
+        Verdicts::shared(self.column, (self.column.serial(), texts.iter().map(|it| it.to_string()).collect(), *case))
     }
 
     /// Notes that so many `rows` have come, and advances the sweep by their share.

@@ -14,6 +14,7 @@ pub(crate) mod cost;
 mod key_set;
 mod like;
 mod like_codes;
+mod like_words;
 pub(crate) mod memo;
 mod needs;
 pub(crate) mod numbers;
@@ -210,6 +211,8 @@ pub(crate) struct SelectionStats {
     pub rows: u64,
     /// Of those rows, the ones that an index led to.
     pub indexed: u64,
+    /// How many rows at the end were left for a later step. See [`Selector::select_first`].
+    pub deferred: usize,
 }
 
 /// A filter that is bound to one input, together with the input's own conditions on time, offsets and tombstones.
@@ -463,9 +466,19 @@ impl<'a> Selector<'a> {
 
     /// Selects among `rows`, and replaces the contents of `batch` with the rows that pass.
     pub fn select(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<SelectionStats> {
+        self.select_first(rows, usize::MAX, batch)
+    }
+
+    /// As [`Self::select`]. But unless it uses an index, it stops after so many of the blocks that pruning leaves.
+    pub fn select_first(
+        &mut self,
+        rows: Range<usize>,
+        most_blocks: usize,
+        batch: &mut Batch,
+    ) -> Result<SelectionStats> {
         let blocks = self.begin_step(&rows)?;
         let effort = match self.listings.is_empty() {
-            true => self.test(rows, blocks).inspect(|_| batch.select(&self.picked)),
+            true => self.test(rows, blocks, most_blocks).inspect(|_| batch.select(&self.picked)),
             false => self.look_up(rows, batch),
         }?;
         self.reads.iter_mut().for_each(|reads| reads.selected.note_selected(batch));
@@ -477,7 +490,7 @@ impl<'a> Selector<'a> {
     pub fn pick(&mut self, rows: Range<usize>, batch: &mut Batch) -> Result<(&[Picked], SelectionStats)> {
         let blocks = self.begin_step(&rows)?;
         let effort = match self.listings.is_empty() {
-            true => self.test(rows, blocks)?,
+            true => self.test(rows, blocks, usize::MAX)?,
             false => {
                 let effort = self.look_up(rows, batch)?;
                 self.listed.clear();
@@ -509,16 +522,19 @@ impl<'a> Selector<'a> {
         Ok(blocks)
     }
 
-    /// Tests every block that pruning leaves, and puts the rows that pass into `picked`.
-    fn test(&mut self, rows: Range<usize>, blocks: Range<usize>) -> Result<SelectionStats> {
+    /// Tests up to `most` of the blocks that pruning leaves, and puts the rows that pass into `picked`.
+    fn test(&mut self, rows: Range<usize>, blocks: Range<usize>, most: usize) -> Result<SelectionStats> {
         let (mut picked, mut effort) = (std::mem::take(&mut self.picked), SelectionStats::default());
         picked.clear();
         picked.reserve(blocks.len().min(ZONE));
-        self.candidates(blocks).for_each(|block| {
+        self.candidates(blocks).take(most).for_each(|block| {
             effort.blocks += 1;
             effort.rows += (rows.end.min((block + 1) * BLOCK) - rows.start.max(block * BLOCK)) as u64;
             picked.push(Picked::among(block, &rows));
         });
+        if let Some(last) = picked.last().filter(|_| picked.len() == most) {
+            effort.deferred = rows.end.saturating_sub((last.block + 1) * BLOCK);
+        }
         if let Some(only) = self.only {
             picked.iter_mut().for_each(|it| it.rows &= only.block(it.block));
         }
@@ -559,6 +575,7 @@ impl<'a> Selector<'a> {
             blocks: batch.selected_blocks() as u64,
             rows: listed.len() as u64,
             indexed: listed.len() as u64,
+            deferred: 0,
         };
         if !matches!(predicate, Predicate::Always(true)) {
             reads.iter_mut().for_each(|reads| reads.tested.note_selected(batch));

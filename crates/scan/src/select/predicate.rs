@@ -10,6 +10,7 @@ use super::{
     key_set::KeySet,
     like::{Case, Pattern},
     like_codes::LikeCodes,
+    like_words::{self, LEAST_TERMS},
     memo::{Inputs, Memo},
     sample,
 };
@@ -92,6 +93,10 @@ impl<'a> Predicate<'a> {
         let may_search = !columns.are_shared();
         let each = |parts: &'a [Filter]| parts.iter().map(|part| Self::bind(part, columns));
         let (value, check) = match filter {
+            Filter::All(parts) | Filter::Any(parts) if may_search && parts.len() >= LEAST_TERMS => {
+                let is_and = matches!(filter, Filter::All(_));
+                return Self::join(like_words::bind_operands(parts, is_and, columns)?, is_and);
+            }
             Filter::All(parts) => return Self::all(each(parts)),
             Filter::Any(parts) => return Self::any(each(parts)),
             Filter::Not(inner) => return Ok(Self::bind(inner, columns)?.not()),
@@ -107,16 +112,7 @@ impl<'a> Predicate<'a> {
                 (value, Check::Range(low.as_ref().map(Cell::from), high.as_ref().map(Cell::from)))
             }
             Filter::Like { value, pattern, ignore_case } => {
-                let case = Case::ignored_if(*ignore_case);
-                let (text, case_of_text) = match value {
-                    Expr::Call(call)
-                        if let (LOWER, [text @ Expr::Column(_)], Case::Kept) =
-                            (call.name.as_str(), &call.arguments[..], case) =>
-                    {
-                        (text, Case::Lowered)
-                    }
-                    _ => (value, case),
-                };
+                let (case, (text, case_of_text)) = (Case::ignored_if(*ignore_case), searched_text(value, *ignore_case));
                 if may_search
                     && let BoundExpr::Column(column) = BoundExpr::bind(text, columns)?
                     && column.kind().is_coded()
@@ -171,7 +167,7 @@ impl<'a> Predicate<'a> {
         if suffices {
             return Ok(starts);
         }
-        let rest = Self::Like(Box::new(LikeCodes::new(column, pattern, (text, case), &candidates)));
+        let rest = Self::Like(Box::new(LikeCodes::new(column, pattern, ([text].into(), case), &candidates)));
         Self::all([Ok(starts), Ok(rest)].into_iter())
     }
 
@@ -382,8 +378,21 @@ impl<'a> Predicate<'a> {
     }
 }
 
+/// The text that a `LIKE` of `value` can be tested on, and what must then be done about its case.
+pub(super) fn searched_text(value: &Expr, ignore_case: bool) -> (&Expr, Case) {
+    match value {
+        Expr::Call(call)
+            if let (LOWER, [text @ Expr::Column(_)], false) =
+                (call.name.as_str(), &call.arguments[..], ignore_case) =>
+        {
+            (text, Case::Lowered)
+        }
+        _ => (value, Case::ignored_if(ignore_case)),
+    }
+}
+
 /// Fails if the searches of dictionaries so far have used up the thread's budget, or if nobody waits for the scan.
-fn keep_binding(conditions: usize) -> Result<()> {
+pub(super) fn keep_binding(conditions: usize) -> Result<()> {
     const STEPS_PER_CONDITION: usize = 100;
     Ok(work_budget::spend(conditions * STEPS_PER_CONDITION)?)
 }

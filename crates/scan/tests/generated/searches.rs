@@ -48,10 +48,24 @@ fn searches_agree_with_the_reference() {
 
         let plain = column("name", ColumnType::String);
         let lowered = Expr::Call(Box::new(Call::new("lower", vec![plain.clone()], ColumnType::String, false)));
-        for round in 0..12 {
+        let any_pattern = |draw: &mut Draw| {
             let part: String = draw.pick(&names).chars().skip(draw.below(30)).take(1 + draw.below(12)).collect();
-            let pattern = draw.pick(&["%*%", "%*%", "%*", "*%", "%*%t_%"]).replace('*', &part);
+            draw.pick(&["%*%", "%*%", "%*", "*%", "%*%t_%"]).replace('*', &part)
+        };
+        for round in 0..16 {
+            let pattern = any_pattern(&mut draw);
             let filter = match round % 4 {
+                _ if round >= 12 => {
+                    let value = draw.pick(&[&plain, &lowered]).clone();
+                    let ignore_case = may_ignore_case && value == plain && draw.below(2) == 0;
+                    // Short parts would match every row.
+                    let patterns = (0..80).map(|_| any_pattern(&mut draw)).filter(|it| it.len() > 8);
+                    let terms = patterns.map(|pattern| Filter::Like { value: value.clone(), pattern, ignore_case });
+                    match round % 2 {
+                        0 => Filter::Any(terms.collect()),
+                        _ => Filter::All(terms.map(|term| Filter::Not(term.into())).collect()),
+                    }
+                }
                 0 => {
                     let mut values = draw.several(400, |draw| Value::String(draw.pick(&names)));
                     values.extend(["", "🦀"].map(|outermost| Value::String(outermost.into())));

@@ -280,8 +280,12 @@ pub fn count_bytes(bytes: &[u8; BLOCK], wanted: u8) -> usize {
 
 /// Writes the entry at each place, of a table that starts at the place `first`. The places must be within it.
 pub fn gather_entries(table: &[u32], first: u32, places: &[u32], to: &mut [u32]) {
+    /// A larger table is mostly out of the processor's cache, and a vector's gather overlaps few of its misses.
+    const CACHED_ENTRIES: usize = 1 << 14;
     let to = &mut to[..places.len()];
-    if (1..1 << 31).contains(&table.len()) {
+    if table.len() > CACHED_ENTRIES {
+        places.iter().for_each(|&place| prefetch(table, place.wrapping_sub(first) as usize));
+    } else if !table.is_empty() {
         on!(Simd::best(), Avx512 => avx512::gather_entries(table, first, places, to));
     }
     to.iter_mut().zip(places).for_each(|(to, &place)| *to = table[(place - first) as usize]);
