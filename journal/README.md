@@ -83,6 +83,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [door](door.md) | Fair shares and shedding by queueing delay, and what a refusal costs |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
+| [clustering](clustering.md) | One copy of the rows that serves filters on any of several columns |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
 | [many-groups](many-groups.md) | Exact answers over very many groups, in one pass that is partitioned by hash |
 | [packed-keys](packed-keys.md) | Millions of groups on keys of fixed width, with a cache in front of the partitions |

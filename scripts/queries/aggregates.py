@@ -23,6 +23,8 @@ SUMMARIES = [
     {"by": ["status", "country"], "aggregates": ["SUM(cost)", "MAX(price)", "MAX(__time)"], "where": "device = 'phone'"},
     {"aggregates": ["SUM(cost)", "SUM(price)", "MIN(cost)", "MIN(__time)"]},
     {"sort_by": ["user_id"], "columns": ["cost", "country", "id"]},
+    {"cluster_by": ["country", "status", "device", "won"], "sort_by": ["path"], "columns": ["cost", "price", "user_id"]},
+    {"cluster_by": ["cost", "user_id", "price"], "columns": ["__time", "country", "device", "id", "path", "status", "won"]},
 ]
 SAMPLES = {"weights": [{"column": "cost", "scale": 64}], "orders": [{"sort_by": ["country"]}]}
 COUNTRIES = ["DE", "DE", "DE", "US", "US", "FR", "de", "", "日本", None]

@@ -33,7 +33,8 @@ LEAST_SECOND_ANSWERS = 0.25
 TABLE_NAME = re.compile(r"\bt\d+\b")
 CLOCK = re.compile(r"NOW\(\)|CURRENT_DATE")
 # The start of a line of EXPLAIN ANALYZE, and what it shows that the query used.
-MECHANISMS = {"summary": "a summary", "copy": "a second copy", "sample": "a sample", "cache": "the cache"}
+MECHANISMS = {"summary": "a summary", "copy sorted": "a second copy", "sample": "a sample", "cache": "the cache"}
+MECHANISMS |= {"copy clustered": "a clustered copy"}
 MECHANISMS |= {"sieve": "a sieve", "partitioned": "partitioned groups", "corrected": "a corrected summary"}
 # A part of a form in a grammar.
 PART = re.compile(r"<([a-z][a-z ]*)>")

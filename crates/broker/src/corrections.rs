@@ -295,8 +295,14 @@ mod tests {
         let first = deletion(&catalog, raw_id, 7, 0);
         change(&mut catalog, TableOp::Update(spec(&["user", "shop"])));
         let [by_user, by_shop] = [0, 1].map(|position| catalog.tables[&TABLE].physical.summaries[position].id);
-        let section =
-            |summary| SummarySection { summary, level: Some(Level::Day), rows: 9, bytes: 9, rows_per_value: 1 };
+        let section = |summary| SummarySection {
+            summary,
+            level: Some(Level::Day),
+            rows: 9,
+            bytes: 9,
+            rows_per_value: 1,
+            rounded_to: None,
+        };
         let (read_at, file) = (catalog.version, file(2, Content::Summaries([by_user, by_shop].map(section).into())));
         change(
             &mut catalog,

@@ -5,9 +5,9 @@
 
 use crate::{Cause, PlannedSegment, SegmentEntry, SegmentPiece, Table, Tombstone};
 use baton_types::{
-    Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
+    Column, Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
     sample::Sampling,
-    scan::{Aggregate, Expr, Output, Scan},
+    scan::{Aggregate, Expr, Filter, Output, Scan},
 };
 use std::{cell::OnceCell, sync::Arc};
 
@@ -43,7 +43,7 @@ pub(crate) struct Chooser<'a, 's, F> {
 /// The summaries that can answer a scan, and the levels that its time buckets allow.
 struct Usable {
     summaries: Vec<Candidate>,
-    /// Coarsest first. `None` stands for second copies and samples.
+    /// Coarsest first. `None` stands for the second copies and samples that have exact times.
     levels: Vec<Option<Level>>,
 }
 
@@ -55,8 +55,20 @@ struct Candidate {
     is_sample: bool,
     /// How many values of its first key the filter picks, if it picks any.
     picked: Option<usize>,
+    /// For a clustered copy: the share of its columns that the filter restricts. See [`clustered_rows_read`].
+    restricted_share: Option<f64>,
     /// The filter picks values of another column, by which raw rows or a copy can be searched.
     has_alternative: bool,
+}
+
+impl Candidate {
+    fn cost(&self, section: &SummarySection, time_share: f64) -> f64 {
+        PIECE_ROWS
+            + match self.restricted_share {
+                Some(share) => clustered_rows_read(section.rows, share),
+                None => sorted_rows_read(section.rows, section.rows_per_value, self.picked, time_share),
+            }
+    }
 }
 
 /// What the files of one segment and of its attachments can supply.
@@ -173,8 +185,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         let mut stale = Intervals::default();
         for &level in &usable.levels {
             let share = time_share(spans, &local.rest);
-            let at_level = sections.iter().filter(|(_, _, section, _)| section.level == level);
-            let cheapest = at_level.min_by_key(|(_, _, section, it)| section_cost(section, it.picked, share) as u64);
+            let at_level = sections.iter().filter(|(_, _, section, _)| section.resolution() == level);
+            let cheapest = at_level.min_by_key(|(_, _, section, it)| it.cost(section, share) as u64);
             let Some(&(file, position, section, candidate)) = cheapest else { continue };
             // A sample has all columns, so it can leave deleted rows out. It lacks the offsets that a replacement's fence needs.
             let is_applied = |tombstone: &Tombstone| candidate.is_sample && tombstone.cause == Cause::Deleted;
@@ -197,7 +209,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             };
             if !intervals.is_empty() {
                 local.rest = local.rest.subtract(&intervals);
-                local.cost += section_cost(section, candidate.picked, time_share(spans, &intervals));
+                local.cost += candidate.cost(section, time_share(spans, &intervals));
                 local.has_alternative |= candidate.has_alternative;
                 let (intervals, hidden) = if candidate.is_sample {
                     table.apply_tombstones(&intervals, |tombstone| {
@@ -307,13 +319,16 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         }
         let of_copies =
             answering.iter().filter(|it| has_rows(&it.definition)).flat_map(|it| it.definition.sort_column());
-        let seekable = physical.current_layout().1.seekable_columns().map(String::as_str).chain(of_copies);
+        let clustered = answering.iter().flat_map(|it| it.definition.cluster_by());
+        let seekable = physical.current_layout().1.seekable_columns().chain(clustered);
+        let seekable = seekable.map(String::as_str).chain(of_copies);
         let sought: Vec<_> = seekable.filter(|name| filter.values_of(name).is_some()).collect();
         let summaries = answering.iter().map(|kept| Candidate {
             id: kept.id,
             has_rows: has_rows(&kept.definition),
             is_sample: kept.definition.is_sample(),
             picked: kept.definition.values_picked_by(filter),
+            restricted_share: restricted_share(&kept.definition, filter),
             has_alternative: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),
         });
 
@@ -330,7 +345,11 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
 
     /// An interval around all summary buckets, up to a day long, that the window touches.
     fn summarised_window(&self) -> Interval {
-        let roots = self.table.timeline.children(None, self.window).filter(|segment| segment.is_derived());
+        let timeline = &self.table.timeline;
+        let sections = |root: &'a SegmentEntry| timeline.with_attachments(root).flat_map(SegmentEntry::sections);
+        let has_buckets =
+            |root: &&'a Arc<SegmentEntry>| root.is_derived() || sections(root).any(|it| it.rounded_to.is_some());
+        let roots = timeline.children(None, self.window).filter(has_buckets);
         let spans: Intervals = roots.map(|segment| segment.file.spans.hull().intersect(self.window)).collect();
         spans.widen(&Level::Day.grain()).hull()
     }
@@ -341,8 +360,37 @@ pub(crate) fn time_share(spans: &Intervals, wanted: &Intervals) -> f64 {
     spans.intersect(wanted).length() as f64 / spans.length().max(1) as f64
 }
 
-fn section_cost(section: &SummarySection, picked: Option<usize>, time_share: f64) -> f64 {
-    PIECE_ROWS + sorted_rows_read(section.rows, section.rows_per_value, picked, time_share)
+/// The column that a condition keeps to a range, as `price < 10` and `path LIKE 'shop/%'` do.
+pub fn ranged_column(condition: &Filter) -> Option<&Column> {
+    match condition {
+        Filter::Range(value, ..) => value.as_column(),
+        Filter::Like { value, pattern, ignore_case: false } if !pattern.starts_with(['%', '_']) => value.as_column(),
+        _ => None,
+    }
+}
+
+/// The share of a clustered copy's columns that a filter restricts. `None` for any other summary.
+///
+/// The first column counts in full, and a list of values or a range half. Conditions beyond the first count half too, since
+/// columns of few values, which filters add, take fewer of a file's cuts.
+pub(crate) fn restricted_share(copy: &Summary, filter: &Filter) -> Option<f64> {
+    const FEW_VALUES: usize = 4;
+    let columns = Some(copy.cluster_by()).filter(|it| !it.is_empty())?;
+    let weight = |condition: &Filter| match condition {
+        Filter::In(Expr::Column(it), values) if columns.contains(&it.name) && values.len() <= FEW_VALUES => 1.0,
+        Filter::In(Expr::Column(it), _) if columns.contains(&it.name) => 0.5,
+        _ if ranged_column(condition).is_some_and(|it| columns.contains(&it.name)) => 0.5,
+        _ => 0.0,
+    };
+    let weights = filter.conjuncts().into_iter().map(weight);
+    let (most, all) = weights.fold((0.0, 0.0), |(most, all), weight| (f64::max(most, weight), all + weight));
+    Some(((most + all) / 2.0 / columns.len() as f64).min(1.0))
+}
+
+/// Estimates how many rows are read from a clustered copy. Its columns share the cuts that divide it into blocks, and each
+/// cut of a column that the filter restricts halves the rows. Time prunes nothing.
+pub(crate) fn clustered_rows_read(rows: u64, restricted_share: f64) -> f64 {
+    rows as f64 / (rows as f64 / BLOCK_ROWS).max(1.0).powf(restricted_share)
 }
 
 /// Estimates how many rows are read from a section that is sorted by a key and then by time, if the filter picks

@@ -71,7 +71,7 @@ mod witnesses;
 pub use append_times::AppendTimes;
 pub use automatic::AutomaticChange;
 pub use bookmark::{Bookmark, Bookmarks, Digest};
-pub use choose::INDEXED_ROW_COST;
+pub use choose::{INDEXED_ROW_COST, ranged_column};
 pub use clock::{Age, PacedClock, WallEvidence};
 pub use closing::{ClosedDays, Closing, raw_from};
 pub use cluster::{Catalog, Node, Role};

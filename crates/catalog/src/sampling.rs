@@ -239,6 +239,10 @@ impl<'a> Sampler<'a> {
         let share = match &definition.shape {
             SummaryShape::Sample { layout, .. } => self.share_sought(layout),
             SummaryShape::Copy { .. } => self.share_of(definition.sort_column()),
+            SummaryShape::Clustered { .. } => {
+                let share = choose::restricted_share(definition, &self.scan.filter);
+                return choose::clustered_rows_read(section.rows, share.unwrap_or(0.0));
+            }
             SummaryShape::Groups { .. } => {
                 let picked = definition.values_picked_by(&self.scan.filter);
                 return choose::sorted_rows_read(section.rows, section.rows_per_value, picked, time_share);

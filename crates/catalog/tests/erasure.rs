@@ -93,8 +93,14 @@ impl Fixture {
 
     /// A file with all the summaries that the table declares.
     fn summaries(&self, nonce: u64, levels: &[Level]) -> SegmentMeta {
-        let section =
-            |summary, level| SummarySection { summary, level: Some(level), rows: 9, bytes: 9, rows_per_value: 1 };
+        let section = |summary, level| SummarySection {
+            summary,
+            level: Some(level),
+            rows: 9,
+            bytes: 9,
+            rows_per_value: 1,
+            rounded_to: None,
+        };
         let declared = self.table().physical.summaries.iter();
         let sections = declared.flat_map(|it| levels.iter().map(|level| section(it.id, *level)));
         file(nonce, Content::Summaries(sections.collect()))

@@ -251,8 +251,14 @@ impl World {
         let rows = raw.iter().flat_map(|segment| self.rows_of(segment, table.kept())).collect();
         let inputs: Vec<_> = raw.iter().map(|segment| segment.id()).collect();
         let (_, list) = table.closing.closed_days_at(THE_DAY.from).unwrap();
-        let section =
-            |summary, level| SummarySection { summary, level: Some(level), rows: 2, bytes: 2, rows_per_value: 1 };
+        let section = |summary, level| SummarySection {
+            summary,
+            level: Some(level),
+            rows: 2,
+            bytes: 2,
+            rows_per_value: 1,
+            rounded_to: None,
+        };
         let sections = list.iter().flat_map(|it| Closing::LEVELS.map(|level| section(it.id, level))).collect();
         let outputs = self.write(rows, Some(sections));
         let op = (!inputs.is_empty()).then_some(TableOp::RollUp { read_at, inputs, outputs });

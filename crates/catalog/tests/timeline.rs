@@ -198,6 +198,7 @@ impl World {
                     rows: 1,
                     bytes: 1,
                     rows_per_value: 1,
+                    rounded_to: None,
                 })
                 .collect();
             let absorbed = chosen.iter().filter(|segment| segment.is_summary() && self.random.random_bool(0.5));
@@ -240,7 +241,7 @@ impl World {
             let level = Level::FINE_TO_COARSE.choose(&mut self.random).copied().filter(|_| host.is_summary());
             let summary = table.physical.summaries[usize::from(level.is_none())].id;
             // No rows make it the cheapest choice.
-            let section = SummarySection { summary, level, rows: 0, bytes: 1, rows_per_value: 1 };
+            let section = SummarySection { summary, level, rows: 0, bytes: 1, rows_per_value: 1, rounded_to: None };
             let file = Some(self.write(rows, Some([section].into())));
             TableOp::Attach { read_at, host: host.id(), tried: vec![summary], file }
         };

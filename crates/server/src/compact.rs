@@ -13,7 +13,7 @@ use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    Column, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
+    Clustering, Column, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut};
@@ -56,11 +56,8 @@ impl Server {
         cut: Cut,
     ) -> Result<Vec<SegmentMeta>, CallError> {
         let (spec, inputs) = (&run.spec, run.opened.inputs(pieces));
-        let sizes =
-            || inputs.iter().map(|it| (it.segment.sections()[it.section].rows() as u64, it.segment.decoded_bytes()));
-        let (rows, bytes) = sizes().fold((0, 0), |sum, (rows, bytes)| (sum.0 + rows, sum.1 + bytes));
-        // Finding the rows takes a copy of one input at a time, and a number for each row.
-        let selecting = sizes().map(|(_, bytes)| bytes).max().unwrap_or(0) + rows * size_of::<u32>() as u64;
+        let (rows, bytes) = sizes(&inputs).fold((0, 0), |sum, (rows, bytes)| (sum.0 + rows, sum.1 + bytes));
+        let selecting = memory_to_select(&inputs);
 
         let mut filters = vec![Filter::TRUE];
         if let Some(key) = spec.sort_by.first().and_then(|name| spec.column(name)).filter(|_| cut == Cut::Key) {
@@ -80,6 +77,20 @@ impl Server {
         Ok(files)
     }
 
+    /// Writes the visible rows of the pieces as a clustered copy, and stores that in deep storage.
+    pub(crate) async fn cluster(
+        &self,
+        run: &JobContext,
+        pieces: &[SegmentPiece],
+        clustering: &Clustering,
+    ) -> Result<Vec<SegmentMeta>, CallError> {
+        let inputs = run.opened.inputs(pieces);
+        let selection =
+            self.scan_step(run, memory_to_select(&inputs), &inputs, Selection::of).await?.map_err(failed)?;
+        let split = Split { time_buckets: false, clustering: Some(clustering.clone()), ..Split::default() };
+        self.write_split(run, &run.spec, Arc::new(selection), (Cut::Nowhere, split), |_| ()).await
+    }
+
     /// Stores the selected rows in the layout of `spec`, and shows each file to `written`.
     pub(crate) async fn write_slices(
         &self,
@@ -87,14 +98,26 @@ impl Server {
         spec: &Arc<TableSpec>,
         selection: Arc<Selection>,
         cut: Cut,
+        written: impl FnMut(&Segment),
+    ) -> Result<Vec<SegmentMeta>, CallError> {
+        let has_edges = cut == Cut::Months && selection.hull.from <= selection.hull.to;
+        let edges = if has_edges { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
+        let split = Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() };
+        self.write_split(run, spec, selection, (cut, split), written).await
+    }
+
+    async fn write_split(
+        &self,
+        run: &JobContext,
+        spec: &Arc<TableSpec>,
+        selection: Arc<Selection>,
+        (cut, split): (Cut, Split),
         mut written: impl FnMut(&Segment),
     ) -> Result<Vec<SegmentMeta>, CallError> {
         let all = 0..selection.inputs.iter().map(|input| input.count).sum();
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        let edges = if cut == Cut::Months { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
-        let split = Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() };
         // `slices` is a stack, so the slices are pushed in reverse to be written in order.
         let count = selection.expected(&all).writing_memory().div_ceil(run.memory);
         let mut slices: Vec<_> = cut_evenly(all, count).rev().collect();
@@ -119,6 +142,17 @@ impl Server {
         }
         Ok(files)
     }
+}
+
+/// Each input's rows and decoded bytes.
+fn sizes(inputs: &[Input]) -> impl Iterator<Item = (u64, u64)> {
+    inputs.iter().map(|it| (it.segment.sections()[it.section].rows() as u64, it.segment.decoded_bytes()))
+}
+
+/// Finding the visible rows takes a copy of one input at a time, and a number for each row.
+fn memory_to_select(inputs: &[Input]) -> u64 {
+    let rows: u64 = sizes(inputs).map(|(rows, _)| rows).sum();
+    sizes(inputs).map(|(_, bytes)| bytes).max().unwrap_or(0) + rows * size_of::<u32>() as u64
 }
 
 /// Cuts the rows into `count` even ranges, or into fewer if there are not so many rows.

@@ -114,8 +114,10 @@ impl Server {
             }
         }
         let opened = self.open_for_job(if parts.is_none() { request.files() } else { BTreeSet::new() }).await?;
-        let rewrites =
-            matches!(request.job, Job::Compact { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples);
+        let rewrites = matches!(
+            request.job,
+            Job::Compact { .. } | Job::Cluster { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples
+        );
         let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
         let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, precision, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
@@ -125,6 +127,7 @@ impl Server {
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
+            Job::Cluster { inputs, clustering } => self.cluster(&run, inputs, clustering).await,
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(&run, sections, spans.clone());
                 summarised.and_then(|segment| self.store(read_at, vec![segment])).await

@@ -34,6 +34,12 @@ const PER_SKETCHED_VALUE: f64 = 10.0;
 const MAX_PER_SELECTED_ROW: f64 = 300.0;
 /// Only scans that selected this many rows say anything of the cost of a row.
 const MIN_MEASURED_ROWS: u64 = 5_000;
+/// A scan that tested so many rows for each that it selected says what finding rows costs.
+const FINDING_RATIO: f64 = 20.0;
+/// Finding rows varies from scan to scan. Only what a scan took beyond so many times the usual is put down to its selected rows.
+const FINDING_MARGIN: f64 = 1.5;
+/// Beyond this, the scans' conditions are likely to be costly ones, and not the machine slow.
+const MAX_SLOWNESS: f64 = 8.0;
 /// The cost of merging a stored sketch: for each value that it holds, and at most.
 const PER_SKETCH_ENTRY: f64 = 3.0;
 const MAX_PER_SKETCH: f64 = 2_000.0;
@@ -87,18 +93,46 @@ fn outputs(scan: &Scan) -> (f64, f64) {
     }
 }
 
+/// A scan of raw rows whose CPU time is known. Apart from `measured`, all its costs are the model's.
+struct Observed {
+    measured: f64,
+    finding: f64,
+    tested: f64,
+    selected: f64,
+}
+
+impl Observed {
+    fn of(entry: &LoggedScan) -> Option<Self> {
+        let (cost, (values, sketches)) = (entry.cost.filter(|cost| cost.summary_rows == 0)?, outputs(&entry.scan));
+        let (tested, selected) = (cost.raw_rows as f64, cost.selected_rows as f64);
+        let conditions = entry.scan.filter.conjuncts().len().max(1) as f64;
+        let finding =
+            tested * (PER_TESTED_ROW + conditions * PER_CONDITION) + (values + sketches) * fetch(selected, tested);
+        Some(Self { measured: cost.cpu_us as f64 * 1e3 - PER_SCAN, finding, tested, selected })
+    }
+}
+
+/// How many times as long as the model says it takes this cluster to find rows, judging by the scans that did little else.
+///
+/// Without this, all that a slow machine or a wide column adds would be put down to the few rows that were selected, and
+/// skipping the others would seem to save next to nothing.
+pub(crate) fn slowness(log: &[LoggedScan]) -> f64 {
+    let only_finds = |it: &Observed| {
+        it.tested >= MIN_MEASURED_ROWS as f64 * FINDING_RATIO && it.tested >= it.selected * FINDING_RATIO
+    };
+    let scans = log.iter().filter_map(Observed::of).filter(only_finds);
+    let (measured, modelled) = scans.fold((0.0, 0.0), |sum, it| (sum.0 + it.measured, sum.1 + it.finding));
+    if modelled == 0.0 { 1.0 } else { (measured / modelled).clamp(1.0, MAX_SLOWNESS) }
+}
+
 /// What a family's scans spend on each row that they select, as measured where they read raw rows.
-pub(crate) fn nanos_per_selected_row(family: &[&LoggedScan]) -> f64 {
+pub(crate) fn nanos_per_selected_row(family: &[&LoggedScan], slowness: f64) -> f64 {
     let (values, sketches) = outputs(&family[0].scan);
     let listed = values * PER_VALUE + sketches * PER_SKETCHED_VALUE;
-    let costs = family.iter().filter_map(|entry| entry.cost);
-    let (mut nanos, mut rows) = (0.0, 0.0);
-    for cost in costs.filter(|cost| cost.summary_rows == 0 && cost.selected_rows >= MIN_MEASURED_ROWS) {
-        let (tested, selected) = (cost.raw_rows as f64, cost.selected_rows as f64);
-        let finding = tested * (PER_TESTED_ROW + PER_CONDITION) + (values + sketches) * fetch(selected, tested);
-        nanos += cost.cpu_us as f64 * 1e3 - PER_SCAN - finding;
-        rows += selected;
-    }
+    let scans = family.iter().filter_map(|it| Observed::of(it)).filter(|it| it.selected >= MIN_MEASURED_ROWS as f64);
+    let (nanos, rows) = scans.fold((0.0, 0.0), |sum, it| {
+        (sum.0 + it.measured / slowness - FINDING_MARGIN * it.finding, sum.1 + it.selected)
+    });
     if rows == 0.0 { listed } else { (nanos / rows).min(MAX_PER_SELECTED_ROW).max(listed) }
 }
 
@@ -135,7 +169,12 @@ fn scan_era(demand: &Demand, era: &Era, key: &SortKey, kept_share: f64) -> f64 {
         return 0.0;
     }
     let selected = rows * demand.selectivity;
-    let tested = rows_after_pruning(demand, key, rows * kept_share, era.bucket_rows() * kept_share).max(selected);
+    read(demand, rows_after_pruning(demand, key, rows * kept_share, era.bucket_rows() * kept_share), selected)
+}
+
+/// The cost of finding `selected` rows among the `tested` ones that pruning has left, and of adding them up.
+fn read(demand: &Demand, tested: f64, selected: f64) -> f64 {
+    let tested = tested.max(selected);
     tested * (PER_TESTED_ROW + demand.conditions * PER_CONDITION)
         + demand.output_columns * fetch(selected, tested)
         + selected * demand.nanos_per_selected_row
@@ -178,6 +217,43 @@ pub(crate) fn copied(workload: &Workload, demand: &Demand, key: &SortKey, kept_s
     Effect { nanos, share_left: rows_left / all_rows }
 }
 
+/// The effect of a clustered copy, of whose rows pruning leaves `read_share`. Time prunes only whole files of `file_rows`.
+/// `buckets` has, for each era, the length of the buckets to which the copy's times are rounded, if they are.
+pub(crate) fn clustered(
+    workload: &Workload,
+    demand: &Demand,
+    buckets: &[Option<Millis>],
+    file_rows: f64,
+    read_share: f64,
+) -> Effect {
+    let coarsest = coarsest_usable(&demand.entry.scan);
+    let (mut nanos, mut all_rows, mut rows_left) = (0.0, 0.0, 0.0);
+    for (era, bucket) in workload.eras.iter().zip(buckets) {
+        for window in demand.intervals.iter().filter(|window| window.overlaps(era.interval)) {
+            let rows = era.rows_in(*window);
+            let covered = match *bucket {
+                _ if !era.is_summarised => 0.0,
+                None => rows,
+                Some(length) if length <= coarsest => era.rows_in(whole_buckets(*window, era, length)),
+                Some(_) => 0.0,
+            };
+            if covered > 0.0 {
+                nanos += read(demand, (covered + file_rows).min(era.rows()) * read_share, covered * demand.selectivity);
+            }
+            let (all, left) = with_edge(era, rows, covered);
+            (all_rows, rows_left) = (all_rows + all, rows_left + left);
+        }
+    }
+    Effect { nanos, share_left: rows_left / all_rows }
+}
+
+/// What reading a window of `rows` raw costs, and reading only those that are not `covered`, both in rows. Raw rows are
+/// sorted by key within a bucket, so the shortest edge costs a good part of one.
+fn with_edge(era: &Era, rows: f64, covered: f64) -> (f64, f64) {
+    let edge = (era.bucket_rows() / 2.0).min(rows);
+    (rows + edge, if rows - covered < 1.0 { 0.0 } else { rows - covered + edge })
+}
+
 /// One level of a summary in one era.
 #[derive(Clone, Copy)]
 struct KeptLevel {
@@ -194,7 +270,7 @@ pub(crate) struct Levels {
     selectivity: f64,
 }
 
-fn level_length(level: Level) -> Millis {
+pub(crate) fn level_length(level: Level) -> Millis {
     level.grain().bucket(0).length()
 }
 
@@ -269,10 +345,8 @@ impl Levels {
                         + selected * (2.0 * values * PER_VALUE + sketches * (PER_SKETCHED_VALUE + per_sketch));
                     covered += more;
                 }
-                // Raw rows are sorted by key within a bucket, so the shortest edge costs a good part of one.
-                let edge = (era.bucket_rows() / 2.0).min(rows);
-                all_rows += rows + edge;
-                rows_left += if rows - covered < 1.0 { 0.0 } else { rows - covered + edge };
+                let (all, left) = with_edge(era, rows, covered);
+                (all_rows, rows_left) = (all_rows + all, rows_left + left);
             }
         }
         Effect { nanos, share_left: rows_left / all_rows }

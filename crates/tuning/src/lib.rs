@@ -10,6 +10,7 @@
 //! The scans that estimates were made from go to `ladder` instead, which chooses the samples.
 
 mod candidates;
+mod clustering;
 mod cost;
 mod decide;
 pub mod density;
@@ -25,6 +26,6 @@ mod tenant;
 mod workload;
 
 pub use decide::{Inputs, Policy, decide};
-pub use statistics::{GroupSizes, Magnitudes, Measurement, MeasurementRequest, Statistics};
+pub use statistics::{ENCODED_ROWS, GroupSizes, Magnitudes, Measurement, MeasurementRequest, Statistics};
 pub use suggest::suggestions;
 pub use tenant::find_tenants;

@@ -2,8 +2,9 @@
 
 use crate::{
     Inputs, candidates,
+    clustering::ClusterModel,
     cost::{self, Effect, Levels, penalty},
-    sort_key,
+    density, sort_key,
     statistics::{GroupSizes, Statistics},
     workload::{Demand, Workload, group_by},
 };
@@ -17,7 +18,7 @@ use baton_types::{
 use std::sync::Arc;
 
 /// Whether brokers would read the summary for this scan, if tuning chose it.
-fn serves(summary: &Summary, scan: &baton_types::scan::Scan) -> bool {
+pub(crate) fn serves(summary: &Summary, scan: &baton_types::scan::Scan) -> bool {
     answers(summary, scan) && !summary.is_revealing_to(scan)
 }
 
@@ -55,9 +56,18 @@ impl Structure {
         }
     }
 
-    /// Indexes and copies give rows, and so can serve the edges that a summary leaves.
+    /// Indexes and copies give rows with exact times, and so can serve the edges that a summary leaves.
     pub fn gives_rows(&self) -> bool {
-        !matches!(self, Self::Summary(summary) if !summary.is_copy())
+        !matches!(self, Self::Summary(summary) if !summary.is_copy() || summary.has_rounded_times())
+    }
+
+    /// Whether it is a summary of groups.
+    pub fn is_grouped(&self) -> bool {
+        matches!(self, Self::Summary(summary) if !summary.is_copy())
+    }
+
+    pub fn is_clustered(&self) -> bool {
+        matches!(self, Self::Summary(summary) if !summary.cluster_by().is_empty())
     }
 }
 
@@ -182,7 +192,7 @@ impl Pricing<'_> {
     }
 
     /// Prices a summary or a second copy. `None` if it has not been measured, or cannot be.
-    fn summary(&self, summary: &Arc<Summary>) -> Option<DesignOption> {
+    pub fn summary(&self, summary: &Arc<Summary>) -> Option<DesignOption> {
         let workload = self.workload;
         // Nothing can be said of the size of one whose filter passes no row of the sample.
         self.statistics.groups(&summary.filter, summary.keys()).filter(|groups| !groups.sizes.is_empty())?;
@@ -198,6 +208,11 @@ impl Pricing<'_> {
                 (levels.bytes(summary, workload.eras, self.statistics), self.effects(effect))
             }
             SummaryShape::Sample { .. } => return None,
+            SummaryShape::Clustered { .. } => {
+                let share = self.statistics.groups(&summary.filter, &[]).map(|sizes| sizes.selectivity());
+                let (bytes, share) = self.bytes_of_clustered(summary).zip(share)?;
+                (share * bytes, ClusterModel::new(self.inputs.table, workload).effects(summary, share))
+            }
             SummaryShape::Copy { columns, sort_by } => {
                 let layout = Layout { sort_by: sort_by.clone(), indexes: Vec::new() };
                 let share = self.statistics.groups(&summary.filter, &[]).map(|sizes| sizes.selectivity());
@@ -210,6 +225,19 @@ impl Pricing<'_> {
             }
         };
         Some(DesignOption { structure: Structure::Summary(summary.clone()), origin: OptionOrigin::New, bytes, effects })
+    }
+
+    /// A sample has larger dictionaries for its rows than a file. That would be too far out for a copy that takes most of the
+    /// budget, so the copy's sample is compared with one of the raw rows, whose real size is known.
+    fn bytes_of_clustered(&self, copy: &Summary) -> Option<f64> {
+        let spec = &self.inputs.table.physical.spec;
+        let columns: Vec<_> = spec.columns.iter().cloned().collect();
+        let of_raw = self.statistics.bytes_per_row(&Filter::TRUE, &columns, spec.layout());
+        let (of_copy, of_raw) = self.statistics.bytes_per_clustered_row(copy).zip(of_raw)?;
+        let raw_bytes: f64 = density::raw_files(self.inputs.table).map(|file| file.file.bytes as f64).sum();
+        let saved = ClusterModel::new(self.inputs.table, self.workload).bytes_saved_beyond_a_sample() * self.rows();
+        let scaled = raw_bytes * of_copy / of_raw;
+        Some((scaled - saved).max(scaled / 2.0))
     }
 
     fn index(&self, name: &str, origin: OptionOrigin) -> DesignOption {

@@ -13,7 +13,7 @@ const INCUMBENT_ADVANTAGE: f64 = 2.0;
 /// A new option must save [`DesignBudget::min_saving`] once, and once more for each such share of the budget that it takes.
 const SMALL_SHARE: f64 = 0.02;
 /// New options fill no more than this share of the budget, since their sizes are only estimates.
-const PLANNED_SHARE: f64 = 0.85;
+const PLANNED_SHARE: f64 = 0.95;
 
 /// The sources that one demand can read.
 #[derive(Clone)]
@@ -57,7 +57,7 @@ impl<'a> Design<'a> {
         design
     }
 
-    fn add(&mut self, option: &'a DesignOption) {
+    pub fn add(&mut self, option: &'a DesignOption) {
         for &(demand, effect) in &option.effects {
             let sources = &mut self.sources[demand];
             if option.structure.gives_rows() {
@@ -104,21 +104,26 @@ impl<'a> Design<'a> {
     }
 
     pub fn saving(&self, option: &DesignOption) -> f64 {
-        let saved = |it: Gain| self.workload.demands[it.demand].weight * (penalty(it.before) - penalty(it.after));
-        self.gains(option).map(saved).sum()
+        self.gains(option).map(|gain| self.saving_of(gain)).sum()
+    }
+
+    pub fn saving_of(&self, Gain { demand, before, after }: Gain) -> f64 {
+        self.workload.demands[demand].weight * (penalty(before) - penalty(after))
+    }
+
+    pub fn has_room_for(&self, option: &DesignOption, limits: &DesignBudget) -> bool {
+        let is_summary = |option: &DesignOption| matches!(option.structure, Structure::Summary(_));
+        let summaries = self.options.iter().filter(|option| is_summary(option)).count();
+        let share = if option.origin == OptionOrigin::New { PLANNED_SHARE } else { 1.0 };
+        self.bytes() + option.bytes <= share * limits.bytes && !(is_summary(option) && summaries >= limits.summaries)
     }
 
     /// Adds the best option for its price until none is left that fits. What was chosen before stays if there is room
     /// for it, however little it saves at the moment.
     pub fn fill(&mut self, mut open: Vec<&'a DesignOption>, limits: &DesignBudget) {
         loop {
-            let (bytes, left) = (self.bytes(), self.total_penalty());
-            let is_summary = |option: &DesignOption| matches!(option.structure, Structure::Summary(_));
-            let summaries = self.options.iter().filter(|option| is_summary(option)).count();
-            open.retain(|option| {
-                let share = if option.origin == OptionOrigin::New { PLANNED_SHARE } else { 1.0 };
-                bytes + option.bytes <= share * limits.bytes && !(is_summary(option) && summaries >= limits.summaries)
-            });
+            let left = self.total_penalty();
+            open.retain(|option| self.has_room_for(option, limits));
             let worth = |(position, option): (usize, &&DesignOption)| {
                 let (saving, price) = (self.saving(option), option.bytes / limits.bytes.max(1.0) + MAINTENANCE_PRICE);
                 match option.origin {

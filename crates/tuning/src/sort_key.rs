@@ -23,22 +23,29 @@ const MAX_SIZED_COLUMNS: usize = 48;
 /// A column that no scan picks is taken to have so many values that nothing after it prunes.
 const UNMEASURED_VARIETY: f64 = 1e6;
 
-/// Files are pruned, cut into shards and compared with summaries by the first column of their key alone. The model of
-/// blocks does not see that, so a key's penalty is raised by this share if all scans pick only a later column.
+/// Files are pruned, cut into shards and compared with summaries by the first column of their key alone, and the newest rows
+/// have no indexes. The model of blocks does not see that. So a key's penalty is raised by this share if all scans pick only a
+/// later column.
 const LATER_COLUMN_HANDICAP: f64 = 0.25;
+/// It is raised by this share if all scans pick one column, and none picks the key's first. Their refreshes would then read
+/// all of the newest rows.
+const PASSED_OVER_HANDICAP: f64 = 0.5;
 
 /// What a key's penalty is multiplied by. See [`LATER_COLUMN_HANDICAP`].
 pub(crate) fn handicap(key: &[String], workload: &Workload) -> f64 {
     let positions: Vec<_> = key.iter().map(|name| workload.position(name)).collect();
-    let (mut all, mut only_later) = (f64::MIN_POSITIVE, 0.0);
+    let (mut all, mut only_later, mut picking) = (f64::MIN_POSITIVE, 0.0, vec![0.0; workload.columns.len()]);
     for demand in &workload.demands {
         all += demand.weight;
+        demand.picks.iter().for_each(|pick| picking[pick.column] += demand.weight);
         let first_picked = positions.iter().position(|column| column.is_some_and(|it| demand.pick(it).is_some()));
         if first_picked.is_some_and(|position| position > 0) {
             only_later += demand.weight;
         }
     }
-    1.0 + LATER_COLUMN_HANDICAP * only_later / all
+    let most = picking.iter().copied().fold(0.0, f64::max);
+    let passed_over = positions.first().map_or(0.0, |first| most - first.map_or(0.0, |it| picking[it]));
+    1.0 + f64::max(LATER_COLUMN_HANDICAP * only_later, PASSED_OVER_HANDICAP * passed_over) / all
 }
 
 /// Translates a key's column names into the cost model's [`SortKey`](crate::cost::SortKey).

@@ -7,6 +7,9 @@ use std::{
     collections::{BTreeMap, HashMap},
 };
 
+/// About this many rows are encoded to learn their size.
+pub const ENCODED_ROWS: u64 = 100_000;
+
 /// A measurement to take on a sample of the table.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum MeasurementRequest {
@@ -20,6 +23,8 @@ pub enum MeasurementRequest {
     Size { filter: Filter, columns: Vec<Column>, layout: Layout },
     /// What a row of a summary takes. It has no sketches, whose size depends on the level.
     CellSize(Summary),
+    /// What a row of a clustered copy takes.
+    ClusteredSize(Summary),
 }
 
 /// The result of a [`MeasurementRequest`].
@@ -185,6 +190,13 @@ impl Statistics {
 
     pub(crate) fn bytes_per_cell(&self, summary: Summary) -> Option<f64> {
         match self.get(MeasurementRequest::CellSize(summary))? {
+            Measurement::BytesPerRow(bytes) => Some(*bytes),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn bytes_per_clustered_row(&self, copy: &Summary) -> Option<f64> {
+        match self.get(MeasurementRequest::ClusteredSize(copy.clone()))? {
             Measurement::BytesPerRow(bytes) => Some(*bytes),
             _ => None,
         }

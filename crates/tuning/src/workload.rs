@@ -6,6 +6,7 @@ use crate::{
     log::{CacheUse, LoggedScan},
     statistics::{GroupSizes, Statistics},
 };
+use baton_catalog::ranged_column;
 use baton_types::{
     Column, Interval, Millis, TIME, Value,
     scan::{Expr, Filter, Output, Scan},
@@ -54,6 +55,8 @@ pub(crate) struct Demand<'a> {
     pub was_read: bool,
     pub intervals: &'a [Interval],
     pub picks: Vec<Pick>,
+    /// The columns that its filter keeps to a range, each with the share of the rows that are in it.
+    pub ranges: Vec<(&'a Column, f64)>,
     /// The share of the rows that pass the whole filter.
     pub selectivity: f64,
     pub conditions: f64,
@@ -177,15 +180,18 @@ impl<'a> Workload<'a> {
         let measured: Vec<_> = others.filter_map(|it| Some((it, statistics.groups(it, &[])?.selectivity()))).collect();
 
         let families = group_by(entries, |entry| family_key(&entry.scan));
+        let slowness = cost::slowness(entries);
         let (users, mut demands) = (user_weights(entries, now), Vec::new());
         for (family, members) in families.iter().enumerate() {
-            let nanos_per_selected_row = cost::nanos_per_selected_row(members);
+            let nanos_per_selected_row = cost::nanos_per_selected_row(members, slowness);
             for &entry in members {
                 let filter = &entry.scan.filter;
                 // A user's conditions skip only blocks that have none but that user's rows, as a tenant's do.
                 let is_tenants = tenant.is_some_and(|tenant| filter.values_of(tenant).is_some());
                 let (picks, selectivity) =
                     selectivities(if is_tenants { filter } else { filter.prunable() }, &columns, &measured);
+                let range = |condition| Some((ranged_column(condition)?, share_passing(condition, &measured)));
+                let ranges: Vec<_> = filter.conjuncts().into_iter().filter_map(range).collect();
                 let demand = |share: f64, was_read, intervals| Demand {
                     entry,
                     family,
@@ -193,6 +199,7 @@ impl<'a> Workload<'a> {
                     was_read,
                     intervals,
                     picks: picks.clone(),
+                    ranges: ranges.clone(),
                     selectivity,
                     conditions: filter.conjuncts().len() as f64,
                     output_columns: (scan_columns(&entry.scan).len() - filter_columns(filter).len()) as f64,
@@ -230,11 +237,14 @@ fn selectivities(filter: &Filter, columns: &[FilterColumn], measured: &[(&Filter
             selectivity *= pick.selectivity;
             picks.push(pick);
         } else {
-            let known = measured.iter().find(|(other, _)| *other == condition);
-            selectivity *= known.map_or(UNMEASURED_SELECTIVITY, |(_, share)| *share);
+            selectivity *= share_passing(condition, measured);
         }
     }
     (picks, selectivity)
+}
+
+fn share_passing(condition: &Filter, measured: &[(&Filter, f64)]) -> f64 {
+    measured.iter().find(|(other, _)| *other == condition).map_or(UNMEASURED_SELECTIVITY, |(_, share)| *share)
 }
 
 impl FilterColumn<'_> {

@@ -55,7 +55,7 @@ pub use segment_meta::{
 };
 pub use snapshot::{DimensionClasses, EstimateBasis, Snapshot, TableScan};
 pub use source::{Credentials, MAX_SCHEMA_BYTES, RecordFormat, Source, Start};
-pub use summary::{DeclaredSummary, Summary, SummaryShape};
+pub use summary::{Clustering, DeclaredSummary, Summary, SummaryShape};
 pub use table::{Column, Keep, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};

@@ -69,9 +69,15 @@ impl SegmentMeta {
 
     /// What the catalog is told of a file in the format of raw rows that holds a second copy or a sample.
     pub fn into_section_of(self, summary: SummaryId) -> Self {
+        self.into_rounded_section_of(summary, None)
+    }
+
+    /// As [`Self::into_section_of`], for a file whose times may have been rounded down.
+    pub fn into_rounded_section_of(self, summary: SummaryId, rounded_to: Option<Level>) -> Self {
         let Content::Rows { rows, layout, .. } = &self.content else { return self };
         let rows_per_value = layout.rows_per_value.first().copied().unwrap_or(*rows as u32);
-        let section = SummarySection { summary, level: None, rows: *rows, bytes: self.file.bytes, rows_per_value };
+        let section =
+            SummarySection { summary, level: None, rows: *rows, bytes: self.file.bytes, rows_per_value, rounded_to };
         Self { content: Content::Summaries([section].into()), ..self }
     }
 
@@ -164,12 +170,22 @@ pub struct KeyRange {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SummarySection {
     pub summary: SummaryId,
-    /// Its `__time` column holds the start of each row's bucket. `None` in a second copy or a sample, whose rows keep their times.
+    /// Its `__time` column holds the start of each row's bucket. `None` in a second copy or a sample, which have single rows.
     pub level: Option<Level>,
     pub rows: u64,
     pub bytes: u64,
     /// As in [`FileLayout`], for the key that the section is sorted by first.
     pub rows_per_value: u32,
+    /// Set in a clustered copy whose rows have the start of their bucket in place of their time.
+    #[serde(with = "crate::format::Since0_5")]
+    pub rounded_to: Option<Level>,
+}
+
+impl SummarySection {
+    /// The level of the buckets that it can supply only whole. `None` if its rows have exact times.
+    pub fn resolution(&self) -> Option<Level> {
+        self.level.or(self.rounded_to)
+    }
 }
 
 /// Rows that are still in a file but no longer in the table: those that meet all three conditions.

@@ -670,13 +670,17 @@ pub enum Job {
     SplitLeaf { parts: Vec<(Vec<LeafSource>, Intervals)> },
     /// Writes the base's winners after the history, as far as their time is in `kept`, and its deletions as of `now`.
     Fold { base: Base, history: Arc<History>, kept: Interval, now: Millis },
+    /// Writes the visible rows of `inputs` as a clustered copy. It is sent from format 11 on.
+    Cluster { inputs: Vec<SegmentPiece>, clustering: baton_types::Clustering },
 }
 
 impl Job {
     fn inputs(&self) -> Vec<&SegmentPiece> {
         match self {
             Self::OnlySamples | Self::Fold { .. } => Vec::new(),
-            Self::Compact { inputs, .. } | Self::Repack { sections: inputs, .. } => inputs.iter().collect(),
+            Self::Compact { inputs, .. } | Self::Cluster { inputs, .. } | Self::Repack { sections: inputs, .. } => {
+                inputs.iter().collect()
+            }
             Self::Summarise { sections, .. } => sections.iter().flat_map(|section| &section.inputs).collect(),
             Self::RollUp { summaries, stay_raw, .. } => {
                 summaries.iter().flat_map(|summary| &summary.inputs).chain(stay_raw).collect()

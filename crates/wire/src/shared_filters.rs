@@ -66,7 +66,9 @@ impl RunJob {
     fn hidden_rows(&mut self) -> impl Iterator<Item = &mut HiddenRows> {
         let mut lists = match &mut self.job {
             Job::OnlySamples | Job::Fold { .. } => Vec::new(),
-            Job::Compact { inputs, .. } | Job::Repack { sections: inputs, .. } => vec![inputs],
+            Job::Compact { inputs, .. } | Job::Cluster { inputs, .. } | Job::Repack { sections: inputs, .. } => {
+                vec![inputs]
+            }
             Job::Summarise { sections, .. } => sections.iter_mut().map(|it| &mut it.inputs).collect(),
             Job::RollUp { summaries, stay_raw, .. } => {
                 summaries.iter_mut().map(|it| &mut it.inputs).chain([stay_raw]).collect()

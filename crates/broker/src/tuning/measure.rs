@@ -7,9 +7,10 @@ use crate::{Broker, QueryOptions, memory::OwnedReservation};
 use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, cast::AsArray, types::*};
 use baton_catalog::Table;
 use baton_segment::{Rows, Split};
-use baton_tuning::{GroupSizes, Magnitudes, Measurement, MeasurementRequest, density::sample_window};
+use baton_tuning::{ENCODED_ROWS, GroupSizes, Magnitudes, Measurement, MeasurementRequest, density::sample_window};
 use baton_types::{
-    Column, ColumnType, EnvExt, Interval, Layout, QueryError, QueryId, Summary, TIME, TableScan, TableSpec, Value,
+    Column, ColumnType, EnvExt, Interval, Layout, QueryError, QueryId, Summary, SummaryShape, TIME, TableScan,
+    TableSpec, Value,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
 };
 use std::{sync::Arc, time::Duration};
@@ -17,8 +18,6 @@ use tokio::{sync::OnceCell, time::sleep};
 
 /// Groups are counted on a sample of about this many rows.
 const COUNTED_ROWS: u64 = 2_000_000;
-/// About this many rows are encoded to learn their size.
-const ENCODED_ROWS: u64 = 100_000;
 /// If the rows take too much memory, this many times fewer are tried, down to about [`MIN_ENCODED_ROWS`].
 const FEWER_ROWS: u64 = 8;
 const MIN_ENCODED_ROWS: u64 = 1_000;
@@ -81,8 +80,9 @@ impl<'a> Measurer<'a> {
             }
             MeasurementRequest::Magnitudes(column) => self.magnitudes(column).await.map(Measurement::Magnitudes),
             MeasurementRequest::Size { filter, columns, layout } => {
-                self.size(filter, columns, layout).await.map(Measurement::BytesPerRow)
+                self.size(filter, columns, layout, Split::default()).await.map(Measurement::BytesPerRow)
             }
+            MeasurementRequest::ClusteredSize(copy) => self.clustered_size(copy).await,
             MeasurementRequest::CellSize(summary) => self.cell_size(summary).await,
         };
         match measured {
@@ -155,7 +155,13 @@ impl<'a> Measurer<'a> {
     }
 
     /// Fetches some rows and writes them as a server would, so the size is right whatever the encodings are.
-    async fn size(&self, filter: &Filter, columns: &[Column], layout: &Layout) -> Result<f64, QueryError> {
+    async fn size(
+        &self,
+        filter: &Filter,
+        columns: &[Column],
+        layout: &Layout,
+        split: Split,
+    ) -> Result<f64, QueryError> {
         let mut spec = self.table.spec.with_layout(layout.clone());
         spec.columns.retain(|column| column.name == TIME || columns.contains(column));
         let output = Output::Rows(spec.columns.iter().cloned().map(Expr::Column).collect());
@@ -170,7 +176,14 @@ impl<'a> Measurer<'a> {
                 rows => break rows?,
             }
         };
-        self.encode(spec, rows).await
+        self.encode(spec, rows, split).await
+    }
+
+    async fn clustered_size(&self, copy: &Summary) -> Result<Measurement, QueryError> {
+        let SummaryShape::Clustered { columns, sort_by, .. } = &copy.shape else { return Ok(Measurement::Impossible) };
+        let layout = Layout { sort_by: sort_by.clone(), indexes: Vec::new() };
+        let split = Split { clustering: copy.clustering(&self.window.into()), ..Split::default() };
+        self.size(&copy.filter, columns, &layout, split).await.map(Measurement::BytesPerRow)
     }
 
     /// Measures the bytes of one row of a summary, by grouping some rows and writing the groups as a server would.
@@ -194,25 +207,25 @@ impl<'a> Measurer<'a> {
             columns: columns.into(),
             ..self.table.spec.with_layout(Layout { sort_by, indexes: Vec::new() })
         };
-        self.encode(spec, cells).await.map(Measurement::BytesPerRow)
+        self.encode(spec, cells, Split::default()).await.map(Measurement::BytesPerRow)
     }
 
-    async fn encode(&self, spec: TableSpec, rows: RecordBatch) -> Result<f64, QueryError> {
+    async fn encode(&self, spec: TableSpec, rows: RecordBatch, split: Split) -> Result<f64, QueryError> {
         let reserved = OwnedReservation::new(&self.broker.merging);
         reserved.0.grow(ENCODING_COPIES * rows.get_array_memory_size())?;
         let encode = move || {
             let _until_done = reserved;
-            bytes_per_row(&spec, &rows)
+            bytes_per_row(&spec, &rows, &split)
         };
         self.broker.env.background(encode).await.map_err(|error| QueryError::Invalid(error.to_string()))
     }
 }
 
 /// The encoded size of a row. `fetched` has the columns of `spec`, in order, under other names.
-fn bytes_per_row(spec: &TableSpec, fetched: &RecordBatch) -> baton_segment::Result<f64> {
+fn bytes_per_row(spec: &TableSpec, fetched: &RecordBatch, split: &Split) -> baton_segment::Result<f64> {
     let named = spec.columns.iter().map(|column| &column.name).zip(fetched.columns().iter().cloned());
     let mut rows = Rows::new(spec);
     rows.push_batch(&RecordBatch::try_from_iter(named).expect("the columns of one batch"))?;
-    let bytes: usize = rows.write(&Split::default())?.iter().map(|file| file.bytes().len()).sum();
+    let bytes: usize = rows.write(split)?.iter().map(|file| file.bytes().len()).sum();
     Ok(bytes as f64 / fetched.num_rows().max(1) as f64)
 }

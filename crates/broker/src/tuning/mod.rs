@@ -57,7 +57,7 @@ impl Default for TuningConfig {
         Self {
             interval: Duration::from_secs(20),
             settling_time: Duration::from_secs(60),
-            bytes_percent: 50,
+            bytes_percent: 100,
             sample_bytes_percent: 70,
             cpu_percent: 10,
             min_rows: 1_000_000,
@@ -84,6 +84,7 @@ struct OwnedInputs {
     table: Arc<Table>,
     log: Vec<LoggedScan>,
     policy: Policy,
+    format: Format,
     cores: f64,
     built_at: Option<Millis>,
     is_advice: bool,
@@ -285,8 +286,8 @@ async fn tune_table(
     state.forget_stale_statistics(&table);
 
     let (policy, (all_cores, cores)) = (broker.tuning.policy(), cores(status, &broker.newest()));
-    let built_at = state.built.map(|(_, at)| at);
-    let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at, is_advice: false };
+    let (built_at, format) = (state.built.map(|(_, at)| at), broker.newest().format);
+    let owned_inputs = OwnedInputs { table: table.clone(), log, policy, format, cores, built_at, is_advice: false };
     let (owned_inputs, measuring_cores) = (Arc::new(owned_inputs), policy.cpu_share * all_cores);
     let (mut choices, mut deciding) = answer(broker, &owned_inputs, &mut state.statistics, measuring_cores).await?;
     // The busiest values may have been erased since they were measured.
@@ -352,9 +353,8 @@ async fn answer(
     for _ in 0..MAX_PASSES {
         let (asked, known, started) = (owned_inputs.clone(), std::mem::take(statistics), Instant::now());
         let pass = move || {
-            let OwnedInputs { table, log, policy, cores, built_at, is_advice } = &*asked;
-            let inputs =
-                Inputs { table, log, now, policy: *policy, cores: *cores, built_at: *built_at, is_advice: *is_advice };
+            let OwnedInputs { ref table, ref log, policy, format, cores, built_at, is_advice } = *asked;
+            let inputs = Inputs { table, log, now, policy, format, cores, built_at, is_advice };
             (decide(&inputs, &known), known)
         };
         let decided;
@@ -405,7 +405,15 @@ impl Broker {
         let mut policy = self.tuning.policy();
         policy.bytes_share = bytes_share.unwrap_or(policy.bytes_share);
         let (all_cores, cores) = cores(&self.status().await.map_err(unavailable)?, &catalog);
-        let owned_inputs = OwnedInputs { table: table.clone(), log, policy, cores, built_at: None, is_advice: true };
+        let owned_inputs = OwnedInputs {
+            table: table.clone(),
+            log,
+            policy,
+            format: catalog.format,
+            cores,
+            built_at: None,
+            is_advice: true,
+        };
         let (choices, _) = answer(self, &Arc::new(owned_inputs), &mut Statistics::default(), all_cores).await?;
 
         let mut spec = table.spec.with_layout(choices.fixed_layout(&table.spec).extended_by(&choices.layout));

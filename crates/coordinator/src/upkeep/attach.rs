@@ -4,7 +4,7 @@
 //! its file by copying the other sections.
 
 use super::{UpkeepContext, UpkeepTask, Work, sample, summarise::is_stale};
-use baton_catalog::{SegmentEntry, SegmentPiece, Table};
+use baton_catalog::{KeptSummary, SegmentEntry, SegmentPiece, Table};
 use baton_types::{
     FileId, HiddenRows, Interval, Intervals, Summary, SummaryId, SummarySection, SummaryShape, TIME, TableSpec,
     scan::Filter,
@@ -49,7 +49,9 @@ pub(super) fn due(context: &UpkeepContext, host: &SegmentEntry, may_be_merged: b
             return None;
         }
         let copy = missing.find(|summary| summary.definition.is_copy() && host.rows() >= policy.summary_rows);
-        return copy.map(|copy| task("copy", Work::Copy(copy.id))).or_else(|| sample::due(context, host));
+        let work =
+            |copy: &KeptSummary| Work::Copy { id: copy.id, clustering: copy.definition.clustering(&host.file.spans) };
+        return copy.map(|copy| task("copy", work(copy))).or_else(|| sample::due(context, host));
     }
     // Children go first, since a parent's summary is cheap to build from theirs.
     let is_ready = |id: &SummaryId| {
@@ -91,8 +93,12 @@ pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<SegmentPiece
 /// The definition and inputs with which a second copy is written: `host` is compacted as if the table had the copy's
 /// columns and order.
 pub(super) fn copy_as_compaction(table: &Table, host: &SegmentEntry, copy: &Summary) -> (TableSpec, Vec<SegmentPiece>) {
-    let SummaryShape::Copy { columns, sort_by } = &copy.shape else { unreachable!("it was planned as a copy") };
-    let columns = table.spec.column(TIME).into_iter().chain(columns).cloned().collect();
+    let (SummaryShape::Copy { columns, sort_by } | SummaryShape::Clustered { columns, sort_by, .. }) = &copy.shape
+    else {
+        unreachable!("it was planned as a copy")
+    };
+    let others = columns.iter().filter(|column| column.name != TIME);
+    let columns = table.spec.column(TIME).into_iter().chain(others).cloned().collect();
     let spec = TableSpec { columns, sort_by: sort_by.clone(), indexes: Vec::new(), ..TableSpec::clone(&table.spec) };
     let mut input = table.rows_of(host, &table.kept().into());
     if let Some(input) = input.as_mut().filter(|_| !copy.filter.is_true()) {

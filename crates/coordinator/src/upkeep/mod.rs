@@ -18,7 +18,8 @@ pub(crate) use fold::is_lockable;
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Content, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId, SegmentMeta, SummaryId, Version,
+    Clustering, Content, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId, SegmentMeta,
+    SummaryId, Version,
     keyed::{Base, History},
     scan::Filter,
     time::{DAY, MINUTE},
@@ -155,7 +156,7 @@ enum Work {
     /// Attach these summaries to the one segment.
     Attach(Vec<SummaryId>),
     /// Attach this second copy to the one segment.
-    Copy(SummaryId),
+    Copy { id: SummaryId, clustering: Option<Clustering> },
     /// Attach only the task's samples to the one segment.
     Sample,
     /// Copy the sections that are still in use, from these of the one segment's files into one file.
@@ -369,14 +370,17 @@ impl UpkeepTask {
                 }
                 Job::Summarise { sections, spans }
             }
-            Work::Copy(id) => {
+            Work::Copy { id, clustering } => {
                 let copy = &table.physical.summary(*id).expect("planned").definition;
                 let (copy_spec, inputs) = attach::copy_as_compaction(table, segments[0], copy);
                 spec = Arc::new(copy_spec);
                 // A second copy must come out as one file, even if its host is larger than a compaction would make it.
                 limits.rows = limits.rows.max(self.rows);
                 limits.bytes = limits.bytes.max(2 * segments[0].file.decoded_bytes);
-                Job::Compact { inputs, cut: Cut::Nowhere }
+                match clustering.clone() {
+                    Some(clustering) => Job::Cluster { inputs, clustering },
+                    None => Job::Compact { inputs, cut: Cut::Nowhere },
+                }
             }
             Work::Repack(files) => Job::Repack { sections: attach::live_sections(table, files), spans },
             &Work::RollUp { days } => {
@@ -436,10 +440,11 @@ impl UpkeepTask {
                 outputs.retain(|file| file.content != Content::Summaries(Box::default()));
                 TableOp::Attach { read_at, host, tried, file: outputs.first().cloned() }
             }
-            (Work::Copy(id), _) => {
+            (Work::Copy { id, clustering }, _) => {
                 // A copy that does not fit one file is not kept.
                 let whole = <[SegmentMeta; 1]>::try_from(std::mem::take(outputs));
-                outputs.extend(whole.map(|[file]| file.into_section_of(id)));
+                let rounded_to = clustering.and_then(|it| it.time_level);
+                outputs.extend(whole.map(|[file]| file.into_rounded_section_of(id, rounded_to)));
                 TableOp::Attach { read_at, host, tried: vec![id], file: outputs.first().cloned() }
             }
             (Work::Repack(inputs), Some(file)) => TableOp::Repack { inputs, file },

@@ -99,8 +99,13 @@ fn is_plain(summary: &Summary) -> bool {
 pub fn answers(summary: &Summary, scan: &Scan) -> bool {
     let mut has_columns = true;
     match &summary.shape {
-        SummaryShape::Copy { columns, .. } => {
-            let is_kept = |column: &Column| column.name == TIME || column.name == DRAW || columns.contains(column);
+        // Which rows share a block follows from the values of all rows, so pruning could tell of the hidden ones.
+        SummaryShape::Clustered { .. } if scan.filter.as_restricted().is_some() => false,
+        SummaryShape::Copy { columns, .. } | SummaryShape::Clustered { columns, .. } => {
+            let is_kept = |column: &Column| match column.name.as_str() {
+                TIME => !summary.has_rounded_times(),
+                name => name == DRAW || columns.contains(column),
+            };
             scan.for_each_input(&mut |input| has_columns &= input.as_column().is_none_or(is_kept));
             has_columns && scan.filter.implies(&summary.filter)
         }

@@ -227,3 +227,17 @@ fn it_does_not_show_how_many_hidden_rows_lie_between_a_users_own() {
         assert!(reply(&scan, &between, 1 << 30) == reply(&scan, &after, 1 << 30), "{scan:?}");
     }
 }
+
+#[test]
+fn a_clustered_copy_answers_no_scan_under_a_row_filter_and_no_exact_time_that_it_lacks() {
+    let [name, time] = [("name", ColumnType::String), ("__time", ColumnType::Timestamp)];
+    let stored = |(name, kind): (&str, ColumnType)| Column { name: name.into(), kind };
+    let copy = |columns| baton_types::Summary::clustered(Filter::TRUE, columns, vec![stored(name)], Vec::new());
+    let (rounded, exact) = (copy(Vec::new()), copy(vec![stored(time)]));
+    let named = Filter::In(column(name.0, name.1), vec![Value::String("a".into())]);
+    let times = Scan::new(named.clone(), Output::Rows(vec![column(time.0, time.1)]));
+    let answering = |scan: &Scan| [&rounded, &exact].map(|copy| summary::answers(copy, scan));
+    assert_eq!(answering(&Scan::count(named.clone())), [true, true]);
+    assert_eq!(answering(&times), [false, true]);
+    assert_eq!(answering(&Scan::count(Filter::restricted(named, Filter::TRUE))), [false, false]);
+}

@@ -107,6 +107,7 @@ fn describe_summary(section: &Section) -> Result<SummarySection> {
         rows,
         bytes,
         rows_per_value: rows_per_value(section, &first_key)?,
+        rounded_to: None,
     })
 }
 

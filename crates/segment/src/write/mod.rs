@@ -2,6 +2,7 @@
 //! bytes.
 
 mod block;
+mod cluster;
 mod copy;
 mod encode;
 mod index;
@@ -16,8 +17,9 @@ use crate::{
     Error, Result, Rows, Section, Segment,
     format::{self, ColumnEntry, Extent, Footer, Holds, MAX_SECTION_ROWS, SectionEntry},
     pack::SLACK,
+    rows::Keys,
 };
-use baton_types::{DRAW, Intervals, Layout, Level, Summary, sample::DrawGenerator};
+use baton_types::{DRAW, Intervals, Layout, Level, Summary, TIME, sample::DrawGenerator};
 use bytes::Bytes;
 use encode::Indexing;
 use sort::Sorter;
@@ -43,10 +45,14 @@ impl Rows {
         // Changes are looked for by their buckets, whatever their time.
         let timeless = Split { most_rows: split.most_rows, time_buckets: false, ..Split::default() };
         let split = if self.changes.is_some() { &timeless } else { split };
-        let tenant = self.sort_by.first().filter(|_| self.by_tenant && self.len() > split.most_rows);
-        let tenants = tenant.map(|name| self.load(self.position(name)?)).transpose()?;
-        let (buckets, cuts) = split.plan(&times, tenants.as_ref().map(|it| &it.keys));
-        drop(tenants);
+        let (buckets, cuts) = match &split.clustering {
+            Some(clustering) => (self.cells_by(&clustering.by)?, split.cut(&[(0, self.len())])),
+            None => {
+                let tenant = self.sort_by.first().filter(|_| self.by_tenant && self.len() > split.most_rows);
+                let tenants = tenant.map(|name| self.load(self.position(name)?)).transpose()?;
+                split.plan(&times, tenants.as_ref().map(|it| &it.keys))
+            }
+        };
         let mut sorter = Sorter::new(self.len());
         sorter.by_codes(&buckets);
         drop(buckets);
@@ -59,17 +65,20 @@ impl Rows {
         drop(times);
         let likely_bytes = self.likely_output_bytes() / cuts.len();
         let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::with_capacity(likely_bytes)).collect();
-        self.encode(&sorter.finish(), &cuts, None, &mut files)?;
+        let time_level = split.clustering.as_ref().and_then(|it| it.time_level);
+        self.encode(&sorter.finish(), &cuts, None, time_level, &mut files)?;
         let layout = Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() };
         files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone()))).collect()
     }
 
-    /// Adds one section to each of `files`. The section of `files[i]` has the rows `order[cuts[i]]`.
+    /// Adds one section to each of `files`. The section of `files[i]` has the rows `order[cuts[i]]`. With a
+    /// `time_level`, times are rounded down to it.
     fn encode(
         &self,
         order: &[u32],
         cuts: &[Range<usize>],
         summary: Option<(u64, Level, Arc<Summary>)>,
+        time_level: Option<Level>,
         files: &mut [SegmentBuilder],
     ) -> Result<()> {
         let mut fields: Vec<_> = self.fields().iter().enumerate().filter(|(i, _)| !self.lacks(*i)).collect();
@@ -82,7 +91,11 @@ impl Rows {
         };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
         for (i, field) in fields {
-            let loaded = self.load(i)?;
+            let mut loaded = self.load(i)?;
+            if let (Some(level), TIME, Keys::Numbers { keys, .. }) = (time_level, field.name.as_str(), &mut loaded.keys)
+            {
+                cluster::round_down(keys, level);
+            }
             let indexing = match (self.indexes.contains(&field.name), self.by_tenant) {
                 (false, _) => Indexing::None,
                 (true, false) => Indexing::Index,
@@ -148,7 +161,7 @@ impl SummaryWriter {
         }
         let all = 0..rows.len();
         let summary = (summary.id().0, level, Arc::new(summary.clone()));
-        rows.encode(&sorter.finish(), &[all], Some(summary), std::slice::from_mut(&mut self.0))
+        rows.encode(&sorter.finish(), &[all], Some(summary), None, std::slice::from_mut(&mut self.0))
     }
 
     /// About what [`Segment::decoded_bytes`] will give for the sections so far.

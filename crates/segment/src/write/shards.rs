@@ -25,7 +25,7 @@ impl Rows {
         sorter.by_numbers(&self.load_times()?, None);
         let likely_bytes = self.likely_output_bytes() / cuts.len();
         let mut files: Vec<_> = cuts.iter().map(|_| SegmentBuilder::with_capacity(likely_bytes)).collect();
-        self.encode(&sorter.finish(), &cuts, None, &mut files)?;
+        self.encode(&sorter.finish(), &cuts, None, None, &mut files)?;
         let layout = Layout { sort_by: self.sort_by.clone(), indexes: self.indexes.clone() };
         let mut segments = files.into_iter().map(|file| file.finish(Holds::Rows(layout.clone())));
         sizes.iter().map(|size| if *size > 0 { segments.next().transpose() } else { Ok(None) }).collect()

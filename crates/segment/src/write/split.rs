@@ -2,7 +2,7 @@
 
 use crate::{MAX_SECTION_ROWS, rows::Keys};
 use baton_types::{
-    Grain, Interval, Millis,
+    Clustering, Grain, Interval, Millis,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
 };
 use std::{collections::BTreeMap, ops::Range};
@@ -26,11 +26,20 @@ pub struct Split {
     /// however long a time the segment spans. But a query of a short window must then read the whole segment, unless it
     /// filters on that value.
     pub time_buckets: bool,
+    /// If this is set, the rows are clustered, and the sort key orders only the rows of each block. Clustering knows nothing
+    /// of time, so the rows are then not divided by it.
+    pub clustering: Option<Clustering>,
 }
 
 impl Default for Split {
     fn default() -> Self {
-        Self { most_rows: MAX_SECTION_ROWS, edges: Vec::new(), strays_apart: false, time_buckets: true }
+        Self {
+            most_rows: MAX_SECTION_ROWS,
+            edges: Vec::new(),
+            strays_apart: false,
+            time_buckets: true,
+            clustering: None,
+        }
     }
 }
 
@@ -97,7 +106,7 @@ impl Split {
     }
 
     /// Makes files of about equal size from each group's buckets.
-    fn cut(&self, buckets: &[(usize, usize)]) -> Vec<Range<usize>> {
+    pub(super) fn cut(&self, buckets: &[(usize, usize)]) -> Vec<Range<usize>> {
         let most = self.most_rows.clamp(1, MAX_SECTION_ROWS);
         let (mut cuts, mut at) = (Vec::<Range<usize>>::new(), 0);
         for group in buckets.chunk_by(|a, b| a.0 == b.0) {

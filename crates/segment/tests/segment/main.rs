@@ -1,5 +1,6 @@
 //! The crate against a table kept as plain rows of values.
 
+mod clustering;
 mod excerpts;
 mod json;
 mod model;

@@ -31,7 +31,8 @@ fn files_hold_the_rows_and_describe_them() {
         let mut edges: Vec<_> = (0..random.random_range(0..4)).map(|_| time(rows.choose(random).unwrap())).collect();
         edges.sort();
         let most_rows = random.random_range(rows.len().div_ceil(5)..=2 * rows.len());
-        let split = Split { most_rows, edges, strays_apart: random.random(), time_buckets: random.random() };
+        let split =
+            Split { most_rows, edges, strays_apart: random.random(), time_buckets: random.random(), clustering: None };
         let mut all = Vec::new();
         for written in model::gather(&spec, &rows).write(&split).unwrap() {
             let part = written.describe(FileId::default()).unwrap();

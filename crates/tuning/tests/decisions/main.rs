@@ -146,3 +146,29 @@ fn the_column_that_most_scans_pick_leads_the_sort_key() {
     world.run(3, &[Panel { scans_a_round: 300, ..panel("tenant", "person") }, by_device]);
     assert_eq!(world.choices().layout.sort_by[0], "tenant");
 }
+
+/// Nobody filters by the same column for long, and no summary by person would shrink.
+fn analysts() -> Vec<Panel> {
+    ["tenant", "site", "country", "browser"].map(|picks| panel(picks, "person")).into()
+}
+
+#[test]
+fn filters_on_many_columns_share_one_clustered_copy() {
+    let mut world = World::new(json!({"sort_by": ["tenant"]}));
+    world.policy.bytes_share = 0.9;
+    let started = world.now;
+    world.run(30, &analysts());
+    let clustered = Vec::from_iter(world.choices().summaries.iter().filter(|it| !it.cluster_by().is_empty()));
+    let [copy] = clustered[..] else { panic!("{:?}", world.summaries()) };
+    // The sort key serves the tenants, and nobody reads the devices.
+    assert!(copy.cluster_by().len() >= 2 && !copy.depends_on("tenant") && !copy.depends_on("device"), "{copy:?}");
+    assert!(world.changes.last().is_some_and(|last| last - started <= 10 * MINUTE), "{:?}", world.changes);
+}
+
+#[test]
+fn no_copy_is_clustered_before_the_upgrade_has_finished() {
+    let mut world = World::new(json!({"sort_by": ["tenant"]}));
+    (world.policy.bytes_share, world.format) = (0.9, baton_types::Format::V0_4_1);
+    world.run(5, &analysts());
+    assert!(world.choices().summaries.iter().all(|it| it.cluster_by().is_empty()), "{:?}", world.summaries());
+}

@@ -6,8 +6,8 @@ use baton_tuning::{
     log::{CacheUse, LoggedScan, MeasuredCost, thin, uniform},
 };
 use baton_types::{
-    Choices, Column, ColumnType, Content, FileId, FileRef, Interval, LoadId, Millis, SegmentMeta, TableId, TableSpec,
-    Value,
+    Choices, Column, ColumnType, Content, FileId, FileRef, Format, Interval, LoadId, Millis, SegmentMeta, TableId,
+    TableSpec, Value,
     sample::{Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
     time::{DAY, MINUTE, SECOND},
@@ -95,6 +95,9 @@ fn measure(request: &MeasurementRequest) -> Measurement {
             Measurement::Magnitudes(Magnitudes::of((0..10_000).map(amount)))
         }
         MeasurementRequest::CellSize(_) => Measurement::Impossible,
+        MeasurementRequest::ClusteredSize(copy) => {
+            Measurement::BytesPerRow(2.0 * baton_types::DeclaredSummary::of(copy).columns.len() as f64)
+        }
         MeasurementRequest::Size { columns, layout, .. } => {
             Measurement::BytesPerRow(3.0 + 2.0 * (columns.len() + layout.indexes.len()) as f64)
         }
@@ -108,6 +111,7 @@ pub struct World {
     draws: u64,
     pub now: Millis,
     pub policy: Policy,
+    pub format: Format,
     /// What every scan is measured to cost, if anything.
     pub cpu_us: Option<u64>,
     /// When the choices were changed.
@@ -150,6 +154,7 @@ impl World {
             draws: 0,
             now: START + DAY,
             policy,
+            format: Format::NEWEST,
             cpu_us: None,
             changes,
         };
@@ -237,6 +242,7 @@ impl World {
             log: &self.log,
             now: self.now,
             policy: self.policy,
+            format: self.format,
             cores: 16.0,
             built_at,
             is_advice: false,

@@ -400,6 +400,11 @@ impl Columns {
                 let columns = columns.iter().map(|it| declared(&it.name)).collect::<Option<_>>()?;
                 Some(Summary::copy(filter, columns, sort_by.iter().map(declared).collect::<Option<_>>()?))
             }
+            SummaryShape::Clustered { columns, cluster_by, sort_by } => {
+                let columns = columns.iter().map(|it| declared(&it.name)).collect::<Option<_>>()?;
+                let all = |names: &[String]| names.iter().map(declared).collect::<Option<_>>();
+                Some(Summary::clustered(filter, columns, all(cluster_by)?, all(sort_by)?))
+            }
             SummaryShape::Sample { .. } => None,
         }
     }

@@ -10,8 +10,8 @@ use crate::{
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// One entry of a table file's `summaries`. It has either `by` and `aggregates` or, for a second copy, `sort_by` and
-/// `columns`.
+/// One entry of a table file's `summaries`. It has either `by` and `aggregates` or, for a second copy, `columns` and
+/// `sort_by` or `cluster_by`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeclaredSummary {
@@ -26,6 +26,8 @@ pub struct DeclaredSummary {
     pub columns: Vec<String>,
     #[serde(default, rename = "where", skip_serializing_if = "Option::is_none")]
     pub condition: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub cluster_by: Vec<String>,
     /// What the text means. The broker that takes a table file fills it in where that needs SQL's planner.
     #[serde(skip)]
     pub compiled: Option<Arc<Summary>>,
@@ -48,15 +50,16 @@ impl DeclaredSummary {
             SummaryShape::Sample { layout, .. } => {
                 Self { sort_by: layout.sort_by.clone(), condition, ..Self::default() }
             }
-            SummaryShape::Copy { columns, sort_by } => {
+            SummaryShape::Copy { columns, sort_by } | SummaryShape::Clustered { columns, sort_by, .. } => {
                 let columns = columns.iter().map(|column| column.name.clone()).collect();
-                Self { sort_by: sort_by.clone(), columns, condition, ..Self::default() }
+                let cluster_by = summary.cluster_by().to_vec();
+                Self { sort_by: sort_by.clone(), cluster_by, columns, condition, ..Self::default() }
             }
         }
     }
 
     pub fn is_copy(&self) -> bool {
-        !self.sort_by.is_empty() || !self.columns.is_empty()
+        !self.sort_by.is_empty() || !self.cluster_by.is_empty() || !self.columns.is_empty()
     }
 
     /// Its definition. `None` if its text needs SQL's planner and has not been through it.
@@ -85,8 +88,14 @@ impl DeclaredSummary {
     /// The second copy that it declares, given what its condition means.
     pub fn copy(&self, filter: Filter, table: &TableSpec) -> Result<Summary, SpecError> {
         let columns = self.columns.iter().map(|name| Ok(column(name, table)?.stored_columns()));
-        let sort_by = self.sort_by.iter().map(|name| column(name, table)?.only_stored_column());
-        Ok(Summary::copy(filter, columns.collect::<Result<Vec<_>, _>>()?.concat(), sort_by.collect::<Result<_, _>>()?))
+        let columns = columns.collect::<Result<Vec<_>, _>>()?.concat();
+        let stored = |names: &[String]| -> Result<Vec<_>, SpecError> {
+            names.iter().map(|name| column(name, table)?.only_stored_column()).collect()
+        };
+        Ok(match stored(&self.cluster_by)? {
+            cluster_by if cluster_by.is_empty() => Summary::copy(filter, columns, stored(&self.sort_by)?),
+            cluster_by => Summary::clustered(filter, columns, cluster_by, stored(&self.sort_by)?),
+        })
     }
 
     /// A key that is the name of a column. `None` if it is other SQL.

@@ -1,11 +1,13 @@
 //! What a summary holds. A summary is derived from raw rows, so it can be dropped and built again.
 
+mod clustering;
 mod declared;
 
+pub use clustering::Clustering;
 pub use declared::DeclaredSummary;
 
 use crate::{
-    Column, ColumnType, Interval, Layout, SpecError, SummaryId, TIME, TableSpec, format,
+    Column, ColumnType, Interval, Intervals, Layout, SpecError, SummaryId, TIME, TableSpec, format,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function, Scan, Statistic},
     table::require,
@@ -33,6 +35,11 @@ pub enum SummaryShape {
     Copy { columns: Vec<Column>, sort_by: Vec<String> },
     /// All the columns of the rows that a sample keeps. The filter is that sample's, and `level` its level.
     Sample { level: u8, layout: Layout },
+    /// A second copy whose blocks each have a narrow range of every column of `cluster_by`, so that a filter on any of them
+    /// skips most blocks. `sort_by` orders the rows within a block. `columns` includes those of both, and of the filter.
+    ///
+    /// It has exact times only if `columns` includes `__time`. Otherwise it serves whole time buckets, as a summary does.
+    Clustered { columns: Vec<Column>, cluster_by: Vec<String>, sort_by: Vec<String> },
 }
 
 impl Summary {
@@ -64,6 +71,16 @@ impl Summary {
         columns.dedup();
         let sort_by = sort_by.into_iter().map(|column| column.name).collect();
         Self { filter, shape: SummaryShape::Copy { columns, sort_by } }
+    }
+
+    /// A clustered copy of `columns`, to which it adds those of `cluster_by`, of `sort_by` and of the filter.
+    pub fn clustered(filter: Filter, mut columns: Vec<Column>, cluster_by: Vec<Column>, sort_by: Vec<Column>) -> Self {
+        filter.for_each_input(&mut |input| columns.extend(input.as_column().cloned()));
+        columns.extend(cluster_by.iter().chain(&sort_by).cloned());
+        columns.sort_by(|a, b| a.name.cmp(&b.name));
+        columns.dedup();
+        let [cluster_by, sort_by] = [cluster_by, sort_by].map(|all| all.into_iter().map(|it| it.name).collect());
+        Self { filter, shape: SummaryShape::Clustered { columns, cluster_by, sort_by } }
     }
 
     pub fn sample(sampling: &Sampling, layout: Layout) -> Self {
@@ -102,15 +119,33 @@ impl Summary {
         SummaryId(format::stable_hash(self))
     }
 
+    /// Whether it is a second copy, sorted or clustered.
     pub fn is_copy(&self) -> bool {
-        matches!(self.shape, SummaryShape::Copy { .. })
+        matches!(self.shape, SummaryShape::Copy { .. } | SummaryShape::Clustered { .. })
+    }
+
+    /// The columns that it is clustered by. Only a clustered copy has any.
+    pub fn cluster_by(&self) -> &[String] {
+        if let SummaryShape::Clustered { cluster_by, .. } = &self.shape { cluster_by } else { &[] }
+    }
+
+    /// Whether it is a clustered copy that has only the time bucket of each row.
+    pub fn has_rounded_times(&self) -> bool {
+        matches!(&self.shape, SummaryShape::Clustered { columns, .. } if columns.iter().all(|it| it.name != TIME))
+    }
+
+    /// How the rows of a file with these spans are clustered, if this is a clustered copy.
+    pub fn clustering(&self, spans: &Intervals) -> Option<Clustering> {
+        let SummaryShape::Clustered { cluster_by, .. } = &self.shape else { return None };
+        let time_level = self.has_rounded_times().then(|| Clustering::time_level_for(spans));
+        Some(Clustering { by: cluster_by.clone(), time_level })
     }
 
     /// The keys that it groups by. A copy or a sample has none.
     pub fn keys(&self) -> &[Expr] {
         match &self.shape {
             SummaryShape::Groups { keys, .. } => keys,
-            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => &[],
+            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } | SummaryShape::Clustered { .. } => &[],
         }
     }
 
@@ -118,7 +153,7 @@ impl Summary {
     pub fn aggregates(&self) -> &[Aggregate] {
         match &self.shape {
             SummaryShape::Groups { aggregates, .. } => aggregates,
-            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => &[],
+            SummaryShape::Copy { .. } | SummaryShape::Sample { .. } | SummaryShape::Clustered { .. } => &[],
         }
     }
 
@@ -128,14 +163,16 @@ impl Summary {
             SummaryShape::Groups { keys, .. } => Some(&keys.first()?.as_column()?.name),
             SummaryShape::Copy { sort_by, .. } => sort_by.first().map(String::as_str),
             SummaryShape::Sample { layout, .. } => layout.sort_by.first().map(String::as_str),
+            SummaryShape::Clustered { .. } => None,
         }
     }
 
-    /// How many values of what the summary is sorted by first the filter lists, if it lists them.
+    /// How many values the filter lists of what the summary is sorted by first, or of a column that it is clustered by.
     pub fn values_picked_by(&self, filter: &Filter) -> Option<usize> {
         let values = match &self.shape {
             SummaryShape::Groups { keys, .. } => filter.values_of_expr(keys.first()?),
             SummaryShape::Copy { .. } | SummaryShape::Sample { .. } => filter.values_of(self.sort_column()?),
+            SummaryShape::Clustered { cluster_by, .. } => cluster_by.iter().find_map(|name| filter.values_of(name)),
         };
         values.map(<[_]>::len)
     }
@@ -204,7 +241,9 @@ impl Summary {
         is_read
             || match &self.shape {
                 SummaryShape::Groups { .. } => false,
-                SummaryShape::Copy { columns, .. } => columns.iter().any(|it| it.name == name),
+                SummaryShape::Copy { columns, .. } | SummaryShape::Clustered { columns, .. } => {
+                    columns.iter().any(|it| it.name == name)
+                }
                 SummaryShape::Sample { layout, .. } => layout.has(name),
             }
     }
@@ -220,11 +259,16 @@ impl Summary {
             SummaryShape::Groups { keys, aggregates } => validate_groups(keys, aggregates)?,
             SummaryShape::Copy { columns, sort_by } => {
                 table.validate_dimensions("sort_by", sort_by)?;
-                require!(columns.is_sorted_by(|a, b| a.name < b.name), "its columns are out of order");
                 require!(columns.iter().all(|it| it.name != TIME), "leave out __time, which is always included");
-                for name in sort_by.iter().chain(used.iter().map(|column| &column.name)) {
-                    require!(name == TIME || columns.iter().any(|it| it.name == *name), "it lacks the column {name:?}");
-                }
+                validate_copied(columns, sort_by.iter().chain(used.iter().map(|column| &column.name)))?;
+                used.extend(columns);
+            }
+            SummaryShape::Clustered { columns, cluster_by, sort_by } => {
+                table.validate_dimensions("cluster_by", cluster_by)?;
+                table.validate_dimensions("sort_by", sort_by)?;
+                let most = Clustering::MAX_COLUMNS;
+                require!((1..=most).contains(&cluster_by.len()), "cluster_by: list from 1 to {most} columns");
+                validate_copied(columns, cluster_by.iter().chain(sort_by).chain(used.iter().map(|it| &it.name)))?;
                 used.extend(columns);
             }
             SummaryShape::Sample { .. } => return Err(SpecError("it is a sample; list it under samples".into())),
@@ -235,6 +279,14 @@ impl Summary {
         }
         Ok(())
     }
+}
+
+fn validate_copied<'a>(columns: &[Column], needed: impl Iterator<Item = &'a String>) -> Result<(), SpecError> {
+    require!(columns.is_sorted_by(|a, b| a.name < b.name), "its columns are out of order");
+    for name in needed {
+        require!(name == TIME || columns.iter().any(|it| it.name == *name), "it lacks the column {name:?}");
+    }
+    Ok(())
 }
 
 fn validate_groups(keys: &[Expr], aggregates: &[Aggregate]) -> Result<(), SpecError> {
@@ -288,6 +340,7 @@ impl fmt::Display for Summary {
                 write!(f, "summary by ({})", keys.iter().map(Expr::to_string).collect::<Vec<_>>().join(", "))?;
             }
             SummaryShape::Copy { sort_by, .. } => write!(f, "copy sorted by ({})", sort_by.join(", "))?,
+            SummaryShape::Clustered { cluster_by, .. } => write!(f, "copy clustered by ({})", cluster_by.join(", "))?,
             SummaryShape::Sample { layout, .. } => {
                 let kept = Sampling::of_condition(&self.filter).map(|it| it.to_string()).unwrap_or_default();
                 return write!(f, "sample of {kept}, sorted by ({})", layout.sort_by.join(", "));

@@ -400,6 +400,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("summary by", "answers that used a summary"),
             ("partitioned:", "answers that were partitioned"),
             ("copy sorted by", "answers that used a second copy"),
+            ("copy clustered by", "answers that used a clustered copy"),
             ("summary by (CASE", "answers that used a computed key"),
             ("sample of 1 in 8 ", "answers that used a sample of raw files"),
             ("sample of 1 in 64 ", "answers that used a sample of summaries"),

@@ -7,7 +7,7 @@ use super::{
 use crate::{cluster::Cluster, world::Dice};
 use baton_catalog::{Op, TableOp};
 use baton_types::{
-    Choices, Interval, Intervals, Layout, Summary, Value,
+    Choices, Interval, Intervals, Layout, Summary, TIME, Value,
     scan::{Aggregate, Expr, Filter, Function},
 };
 use std::sync::Arc;
@@ -59,6 +59,8 @@ fn candidates() -> Vec<Summary> {
     let groups = |filter, keys| Summary::groups(filter, keys, [sum(Filter::TRUE), sum(key_is(0))]);
     let columns = |names: &[&str]| names.iter().filter_map(|name| column(name).as_column().cloned()).collect();
     let copy = |filter, key| Summary::copy(filter, columns(&["origin", "key", "value"]), columns(&[key]));
+    let clustered =
+        |filter, others| Summary::clustered(filter, columns(others), columns(&["key", "origin"]), columns(&["value"]));
     let busy_keys = Filter::In(column("key"), [SERIES_KEY, 2].map(|key| Value::String(key.to_string())).into());
     vec![
         groups(Filter::TRUE, vec![column("origin"), column("key")]),
@@ -67,6 +69,10 @@ fn candidates() -> Vec<Summary> {
         groups(key_is(SERIES_KEY), vec![column("origin")]),
         groups(key_is(0), vec![column("origin"), column("key")]),
         copy(Filter::TRUE, "key"),
-        copy(busy_keys, "value"),
+        copy(busy_keys.clone(), "value"),
+        // Files here seldom have several blocks, so the planner takes a copy mostly for the rows that it leaves out.
+        clustered(key_is(SERIES_KEY), &[]),
+        clustered(busy_keys, &[TIME]),
+        clustered(Filter::TRUE, &[]),
     ]
 }

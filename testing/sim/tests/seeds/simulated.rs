@@ -10,9 +10,10 @@ use std::{collections::BTreeMap, ops::Range};
 const SEEDS: u64 = 1_050;
 
 /// A simulation in which little happens would pass too.
-const MUST_HAPPEN: [&str; 37] = [
+const MUST_HAPPEN: [&str; 38] = [
     "answers of long queries",
     "answers that used a cache",
+    "answers that used a clustered copy",
     "answers that used a computed key",
     "answers that used a prefetched edge",
     "answers that used a second copy",

@@ -4,6 +4,8 @@
 //! taken too. After it, everything that is left saves far less than it takes to open another, so steady traffic
 //! leads to no further change.
 
+mod clustered;
+
 use crate::{
     density::{self, Era},
     ladder::{self, SplitLog},
@@ -17,7 +19,8 @@ use crate::{
 };
 use baton_catalog::Table;
 use baton_types::{
-    ChoiceId, ChoiceNote, Choices, Interval, Intervals, Layout, Millis, Rejection, Summary, TableSpec, TuningNotes,
+    ChoiceId, ChoiceNote, Choices, Format, Interval, Intervals, Layout, Millis, Rejection, Summary, TableSpec,
+    TuningNotes,
     time::{DAY, MINUTE, SECOND},
 };
 use std::sync::Arc;
@@ -91,6 +94,8 @@ pub struct Inputs<'a> {
     pub log: &'a [LoggedScan],
     pub now: Millis,
     pub policy: Policy,
+    /// The cluster's format, which must be able to express the choices.
+    pub format: Format,
     /// This table's share of the servers' cores, which are divided among the tables that have streams.
     pub cores: f64,
     /// Since when all of the current choices are known to have been built.
@@ -136,8 +141,15 @@ fn decide_for_exact_scans(
     statistics.require_complete()?;
     candidates.retain(|option| round.may_add(option, &current));
 
-    let proposal = round.propose(&candidates, statistics);
+    let proposal = round.propose(round.kept_clustered(), &candidates, statistics);
     statistics.require_complete()?;
+    let mut clustered = Vec::new();
+    if inputs.format >= Format::V0_5 {
+        clustered = round.clustered_copies(&proposal, &candidates, &pricing);
+        statistics.require_complete()?;
+        clustered.retain(|(_, option)| round.may_add(option, &current));
+    }
+    let proposal = round.with_best_of(&clustered, proposal, &candidates);
     let gain = 1.0 - proposal.design.total_penalty() / current.total_penalty();
     let is_new =
         proposal.key != round.current_key() || proposal.design.options.iter().any(|it| it.origin == OptionOrigin::New);
@@ -146,7 +158,7 @@ fn decide_for_exact_scans(
         return Ok(round.adopt(&proposal, &current));
     }
     // The measured sizes may have outgrown the budget. Then the options that save least for their bytes go.
-    let within_budget = round.fill(round.current_key(), &[], true);
+    let within_budget = round.fill(round.kept_clustered(), round.current_key(), &[], true);
     Ok(round.choices(round.current_key(), &within_budget.options, table.physical.choices.rewrite.clone()))
 }
 
@@ -268,7 +280,14 @@ impl<'a> Round<'a> {
     }
 
     /// The best design with this sort key that fits the budget. Earlier choices may be displaced only if `may_replace`.
-    fn fill<'o>(&self, key: &[String], candidates: &'o [DesignOption], may_replace: bool) -> Design<'o>
+    /// `first` is a clustered copy, which is taken before all that is not fixed.
+    fn fill<'o>(
+        &self,
+        first: Option<&'o DesignOption>,
+        key: &[String],
+        candidates: &'o [DesignOption],
+        may_replace: bool,
+    ) -> Design<'o>
     where
         'a: 'o,
     {
@@ -281,25 +300,37 @@ impl<'a> Round<'a> {
             |option: &&DesignOption| matches!(&option.structure, Structure::Index(name) if key.first() == Some(name));
         open.extend(candidates.iter().filter(|option| !is_redundant(option)));
         let mut design = self.design(key, fixed);
+        // A clustered copy takes most of the budget. Small options that save more for their bytes would leave it no room.
+        open.retain(|option| !option.structure.is_clustered());
+        let is_missing = |first: &&DesignOption| design.options.iter().all(|it| it.structure != first.structure);
+        if let Some(first) = first.filter(is_missing).filter(|first| design.has_room_for(first, &self.limits)) {
+            design.add(first);
+        }
         design.fill(open, &self.limits);
         design.without_redundant(&sort_key::modelled(key, self.workload), &self.limits)
     }
 
     /// The best design, with the current sort key unless another is clearly better. Summaries change which key is best
     /// and the key which summaries are, so keys are sought both with the summaries and without.
-    fn propose<'o>(&self, candidates: &'o [DesignOption], statistics: &Statistics) -> Proposal<'o>
+    fn propose<'o>(
+        &self,
+        clustered: Option<&'o DesignOption>,
+        candidates: &'o [DesignOption],
+        statistics: &Statistics,
+    ) -> Proposal<'o>
     where
         'a: 'o,
     {
         let Self { workload, .. } = self;
         let (spec, fixed) = (&self.inputs.table.spec, self.fixed_key());
-        let proposal = |key: Vec<String>| Proposal { design: self.fill(&key, candidates, self.may_replace()), key };
+        let proposal =
+            |key: Vec<String>| Proposal { design: self.fill(clustered, &key, candidates, self.may_replace()), key };
         let unchanged = proposal(self.current_key().to_vec());
         let has_key = !self.current_key().is_empty();
         if has_key && !self.may_replace() {
             return unchanged;
         }
-        let bare = self.design(&[], self.kept.iter().copied());
+        let bare = self.design(&[], self.kept.iter().copied().chain(clustered));
         let first = proposal(sort_key::best_for(&bare, &fixed, workload));
         let others = [&unchanged.design, &first.design].map(|design| sort_key::best_for(design, &fixed, workload));
         let penalty =
