@@ -193,7 +193,7 @@ role_settings!(Ingester, "Ingesters", baton_ingest::Config {
 role_settings!(Server, "Servers", baton_server::Config {
     "Files of over 8 KiB that stay mapped; keep it well below vm.max_map_count" open_files: Count = open_files,
     "A server that holds this much is given no more files; zero is 80% of its disk" disk_capacity: Size = capacity_bytes,
-    "For extra copies of busy tables' newest files, on the disk and in the page cache; 0MiB for none" extra_copies: Size = extra_copy_bytes in 50,
+    "For extra copies of the files that queries read most, on the disk and in the page cache; 0MiB for none" extra_copies: Size = extra_copy_bytes in 50,
     "The cache of files and ranges read through from deep storage" read_through_memory: Size = read_through_bytes in 10,
     "The cache on disk of ranges read through from deep storage; a tenth of the disk at most" read_through_disk: Size = read_through_disk_bytes,
     "For the changes of tables with a key that have not been folded yet" key_memory: Size = key_bytes in 8,

@@ -31,7 +31,7 @@ impl Placer {
         rooms.get(rooms.len() / 4).copied().unwrap_or(0)
     }
 
-    /// If the table is striped, has the file's stripe copy it before it is committed. Otherwise all the queries that the
+    /// If the table's new files earn their copies, has the file's stripe copy it before it is committed. Otherwise all the queries that the
     /// whole stripe shares would fall on its few holders at once.
     pub async fn copy_ahead(&self, table: TableId, file: &SegmentMeta, holders: &[NodeId]) {
         let mut servers = self.term.members(Role::Server);

@@ -204,7 +204,7 @@ impl SegmentCache {
             };
             let mapped = mapped.inspect_err(|why| tracing::debug!(file = %file.id, %why, "cannot make an extra copy"));
             counter!("baton_server_extra_copies_total").increment(mapped.is_ok().into());
-            this.extra.lock().finish(file, mapped.ok());
+            this.extra.lock().finish(file, mapped.ok().map(Arc::new));
             _ = done.send(());
         });
         Some(ended)

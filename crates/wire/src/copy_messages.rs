@@ -1,5 +1,5 @@
 //! How a busy table gets more copies than the catalog knows of: a mirror of its tail on a broker, and extra copies of
-//! its newest files on servers. Both are caches, so they can change who is asked but never what counts.
+//! its busiest files on servers. Both are caches, so they can change who is asked but never what counts.
 
 use baton_types::{FileRef, Intervals, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta, TableId};
 use bytes::Bytes;
@@ -36,7 +36,7 @@ pub struct CopiedBatch {
     pub segments: Vec<Bytes>,
 }
 
-/// Divides the servers, and the newest files of a table, into a few stripes. Every server keeps a copy of every file
+/// Divides the servers, and the files of a table, into a few stripes. Every server keeps a copy of every busy file
 /// of its stripe, so a query needs only one server from each stripe, and any one will do.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Striping {
@@ -44,7 +44,7 @@ pub struct Striping {
     /// The number of stripes. It is a power of two, so when it doubles, servers keep half of their copies and need no
     /// new ones.
     pub stripes: u32,
-    /// Only files that end after this time are in a stripe.
+    /// New files that end after this time are copied by their stripe before they are committed. Others are when they are asked for.
     pub since: Millis,
 }
 
@@ -53,7 +53,8 @@ impl Striping {
         (server.0 % self.stripes.max(1)) as usize
     }
 
-    /// A file is in the stripe of its first holder. So a stripe with more servers gets more of the work.
+    /// The stripe that copies a new file ahead, if any does. A file is in the stripe of its first holder.
+    /// So a stripe with more servers gets more of the work.
     pub fn stripe_of_file(&self, file: &SegmentMeta, holders: &[NodeId]) -> Option<usize> {
         let first = holders.first().filter(|_| file.spans.hull().to > self.since)?;
         Some(self.stripe_of_server(*first))

@@ -395,6 +395,7 @@ impl Scenario {
             least_mirror_gain: 0.0,
             fewest_servers: 2,
             least_file_scans_per_s: 0.1,
+            bytes_per_request: 1e8,
             idle_timeout: dice.duration(2_000, 30_000),
         };
         // With little memory, a mirror has only the newest part of each tail.

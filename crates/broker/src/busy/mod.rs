@@ -2,7 +2,7 @@
 //!
 //! A table's tail is spread over all ingesters and its files over all servers, so a query would ask most of them, and
 //! more machines would only make it more expensive. So while a table is busy, this broker keeps a [`mirror`] of its
-//! tail, and reads its newest files from [`stripes`] of servers. Both only offer another place to read a piece of a
+//! tail, and reads its busiest files from [`stripes`] of servers. Both only offer another place to read a piece of a
 //! plan from.
 
 mod fetch;
@@ -46,6 +46,9 @@ pub struct BusyConfig {
     /// Files are striped only if there are at least so many servers, and so many scans a second that read files.
     pub fewest_servers: usize,
     pub least_file_scans_per_s: f64,
+    /// A file's extra copies must save a request for each so many of their bytes. A request costs both its ends as much CPU time
+    /// as copying 100 KB does, and a copy also takes the network, a disk and the page cache.
+    pub bytes_per_request: f64,
     /// A mirror, or striping, ends when it has not been worthwhile for this long.
     pub idle_timeout: Duration,
 }
@@ -58,6 +61,7 @@ impl Default for BusyConfig {
             least_mirror_gain: 1.0,
             fewest_servers: 16,
             least_file_scans_per_s: 5.0,
+            bytes_per_request: 32e3,
             idle_timeout: Duration::from_secs(60),
         }
     }
@@ -108,7 +112,9 @@ impl BusyTables {
         if !plan.segments.is_empty() {
             traffic.file_scans.fetch_add(1, Relaxed);
         }
-        traffic.shortcuts.read().clone()
+        let shortcuts = traffic.shortcuts.read().clone();
+        shortcuts.stripes.iter().for_each(|stripes| stripes.observe(plan));
+        shortcuts
     }
 }
 
@@ -178,8 +184,9 @@ pub(crate) async fn keep_reviewing(broker: Arc<Broker>) {
             if is_recent(history.striping_worthwhile_at) {
                 let room = broker.leader.welcome().map_or(0, |welcome| welcome.extra_copy_bytes);
                 let (catalog, table, now) = (catalog.clone(), table.clone(), broker.env.now());
-                let fewest_servers = busy.config.fewest_servers;
-                stripes = broker.env.compute(move || Stripes::plan(&catalog, &table, fewest_servers, room, now)).await;
+                let (config, former) = (busy.config, traffic.shortcuts.read().stripes.clone());
+                let plan = move || Stripes::plan(&catalog, &table, &config, (former.as_deref(), seconds), room, now);
+                stripes = broker.env.compute(plan).await;
             }
             *traffic.shortcuts.write() = Shortcuts { mirror, stripes: stripes.map(Arc::new) };
         }

@@ -1,82 +1,98 @@
-//! Which of a busy table's files get extra copies, and on which servers. Pure, so all brokers come to the same stripes.
-//! See [`baton_wire::Striping`].
+//! Which of a busy table's files get extra copies, and on which servers. See [`baton_wire::Striping`].
+//!
+//! All brokers come to the same stripes. Each decides by its own queries which files are worth their copies (`earnings`).
 
-use baton_catalog::{Catalog, Role, SegmentEntry, Table};
-use baton_types::{Interval, Millis, NodeId, time::HOUR};
+mod earnings;
+
+use super::BusyConfig;
+use baton_catalog::{Catalog, Role, ScanPlan, SegmentEntry, Table};
+use baton_types::{FileId, Interval, Millis, NodeId, time::MINUTE};
 use baton_wire::Striping;
-use std::cmp::Reverse;
+use earnings::{Earnings, File, Terms};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
 
-/// A query asks one server from each stripe, so this bounds its fan-out. More stripes would hold more files.
+/// A query asks one server from each stripe, so this bounds its fan-out. With fewer stripes, each file would have more copies.
 const MAX_STRIPES: usize = 8;
 /// A stripe's files may fill so many quarters of a server's room. The rest is for files that have just been replaced.
 const QUARTERS_FILLED: u64 = 3;
-/// A server keeps a bounded number of extra copies, so a stripe has at most so many files.
-const MAX_FILES_A_STRIPE: usize = 2_048;
+/// Only a new file with rows that are younger than this is copied ahead. Nearly every window ends now.
+const RECENT: Millis = 10 * MINUTE;
+/// A query that reads more files than this earns each too little to be worth the counting.
+const MAX_FILES_COUNTED: usize = 4_096;
+/// The reads of at most so many files are counted between two reviews.
+const MAX_FILES_READ: usize = 1 << 16;
 
 pub(crate) struct Stripes {
     pub striping: Striping,
     /// The servers of each stripe.
     servers: Vec<Vec<NodeId>>,
+    earnings: Earnings,
+    /// The requests that each file would have saved this broker, or has, since these stripes were planned.
+    saved: Mutex<BTreeMap<FileId, f64>>,
 }
 
 impl Stripes {
-    /// As few stripes as hold the whole table or, failing that, the most stripes with its newest files. Each server has
-    /// `room` for so many bytes of extra copies.
-    pub fn plan(catalog: &Catalog, table: &Table, fewest_servers: usize, room: u64, now: Millis) -> Option<Self> {
-        let is_usable = |id: &NodeId| catalog.nodes[id].role == Role::Server && !catalog.draining.contains(id);
-        let all: Vec<_> = catalog.nodes.keys().copied().filter(is_usable).collect();
-        if all.len() < fewest_servers.max(2) || room == 0 {
+    /// The stripes that follow the `former` ones after so many seconds. Each server has `room` for so many bytes of extra copies.
+    pub fn plan(
+        catalog: &Catalog,
+        table: &Table,
+        config: &BusyConfig,
+        (former, seconds): (Option<&Self>, f64),
+        room: u64,
+        now: Millis,
+    ) -> Option<Self> {
+        let with_role = |role| catalog.nodes.iter().filter(move |(_, node)| node.role == role).map(|(id, _)| *id);
+        let all: Vec<_> = with_role(Role::Server).filter(|id| !catalog.draining.contains(id)).collect();
+        if all.len() < config.fewest_servers.max(2) || room == 0 {
             return None;
         }
-        let (room, most_stripes) = (room / 4 * QUARTERS_FILLED, MAX_STRIPES.min(all.len() / 2));
-        let (segments, known_since) = newest_segments(table, room.saturating_mul(most_stripes as u64), now);
-        let fitted = |doublings: u32| {
-            fit(Striping { table: table.id, stripes: 1 << doublings, since: known_since }, &segments, room)
+        let stripes = 1 << MAX_STRIPES.min(all.len() / 2).ilog2();
+        let mut striping = Striping { table: table.id, stripes: stripes as u32, since: now.saturating_sub(RECENT) };
+        let (copies, room) = (all.len() as f64 / stripes as f64 - 1.0, room / 4 * QUARTERS_FILLED);
+        let terms = Terms { stripes, copies, room, bytes_per_request: config.bytes_per_request };
+        let file = |segment: &SegmentEntry| {
+            let stripe = striping.stripe_of_server(*segment.holders.first()?);
+            Some(File { id: segment.id(), bytes: segment.file.file.bytes, stripe })
         };
-        let whole = (0..most_stripes.ilog2()).map(fitted).find(|striping| striping.since == Interval::ALL.from);
-        let striping = whole.unwrap_or_else(|| fitted(most_stripes.ilog2()));
-        let mut servers = vec![Vec::new(); striping.stripes as usize];
+        let recent = table.timeline.descendants(None, Interval::new(striping.since, Interval::ALL.to));
+        let recent: Vec<_> = recent.into_iter().filter_map(|segment| file(segment)).collect();
+        // The other brokers are taken to have the same queries, which gain from the same copies.
+        let brokers = with_role(Role::Broker).count().max(1) as f64;
+        let mut saved = former.map(|it| std::mem::take(&mut *it.saved.lock())).unwrap_or_default();
+        saved.values_mut().for_each(|saved| *saved *= brokers);
+        let find = |id| file(table.timeline.get(id)?);
+        let earnings =
+            former.map_or(&Earnings::default(), |it| &it.earnings).review(seconds, &saved, &recent, find, terms);
+        if !earnings.copies_ahead {
+            striping.since = Millis::MAX;
+        }
+        let mut servers = vec![Vec::new(); stripes];
         all.into_iter().for_each(|server| servers[striping.stripe_of_server(server)].push(server));
-        Some(Self { striping, servers })
+        Some(Self { striping, servers, earnings, saved: Mutex::default() })
+    }
+
+    /// Credits the files of a plan that is about to be read.
+    pub fn observe(&self, plan: &ScanPlan) {
+        if !(1..=MAX_FILES_COUNTED).contains(&plan.segments.len()) {
+            return;
+        }
+        let mut files: Vec<_> = plan.segments.iter().map(|planned| planned.segment.id()).collect();
+        files.sort_unstable();
+        files.dedup();
+        let servers = self.servers.iter().map(Vec::len).sum();
+        let (each, mut saved) =
+            (earnings::requests_saved_per_file(files.len(), servers, self.servers.len()), self.saved.lock());
+        if saved.len() < MAX_FILES_READ {
+            files.into_iter().for_each(|file| *saved.entry(file).or_default() += each);
+        }
     }
 
     /// The segment's stripe and its servers, if it is in one.
     pub fn of(&self, segment: &SegmentEntry) -> Option<(usize, &[NodeId])> {
-        let stripe = self.striping.stripe_of_file(&segment.file, &segment.holders)?;
+        let has_recent_rows = segment.file.spans.hull().to > self.striping.since;
+        let first = segment.holders.first().filter(|_| self.earnings.is_striped(segment.id(), has_recent_rows))?;
+        let stripe = self.striping.stripe_of_server(*first);
         Some((stripe, &self.servers[stripe]))
     }
-}
-
-/// All the segments that end after the returned time, newest first. They are more than can be striped, unless they are all.
-fn newest_segments(table: &Table, most_bytes: u64, now: Millis) -> (Vec<&SegmentEntry>, Millis) {
-    /// The search looks back an hour, then twice as far, and so on. After 15 years it takes everything.
-    const DOUBLINGS: u32 = 18;
-    let (mut segments, mut since) = (Vec::new(), now);
-    for from in (0..DOUBLINGS).map(|it| now.saturating_sub(HOUR << it)).chain([Interval::ALL.from]) {
-        (segments, since) = (table.timeline.descendants(None, Interval::new(from, Interval::ALL.to)), from);
-        let bytes: u64 = segments.iter().filter(|it| !it.holders.is_empty()).map(|it| it.file.file.bytes).sum();
-        if segments.len() == table.timeline.len() {
-            since = Interval::ALL.from;
-            break;
-        }
-        if bytes > most_bytes || segments.len() > MAX_STRIPES * MAX_FILES_A_STRIPE {
-            break;
-        }
-    }
-    segments.sort_by_key(|segment| Reverse(segment.file.spans.hull().to));
-    (segments.into_iter().map(|segment| &**segment).collect(), since)
-}
-
-/// Moves `since` up to where the first stripe is full. `segments` are newest first.
-fn fit(striping: Striping, segments: &[&SegmentEntry], room: u64) -> Striping {
-    let mut filled = vec![(0, 0); striping.stripes as usize];
-    for segment in segments {
-        let Some(stripe) = striping.stripe_of_file(&segment.file, &segment.holders) else { continue };
-        let (bytes, files) = &mut filled[stripe];
-        (*bytes, *files) = (*bytes + segment.file.file.bytes, *files + 1);
-        if *bytes > room || *files > MAX_FILES_A_STRIPE {
-            return Striping { since: segment.file.spans.hull().to, ..striping };
-        }
-    }
-    striping
 }
