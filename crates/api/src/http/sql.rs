@@ -20,11 +20,11 @@ use baton_types::{
     time,
 };
 use bytes::Bytes;
+use parking_lot::RwLock;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use std::{
     borrow::Cow,
-    cell::RefCell,
     num::NonZeroU64,
     sync::{Arc, Weak},
     time::Duration,
@@ -226,25 +226,40 @@ fn write_as_of(AsOf { now, catalog, tables, filtered_tables }: &AsOf, out: &mut 
     out.push(b'}');
 }
 
-/// Writes each partition's saved offset. With a thousand partitions that takes as long as all the rest of a refresh, so
-/// each thread keeps the text for the last such table.
+/// Writes each partition's saved offset. With a thousand partitions that takes a good part of a refresh, so the text is made once for
+/// each version of such a table, and shared by all threads.
 fn write_offsets(table: &Arc<Table>, out: &mut Vec<u8>) {
     const FEWEST_KEPT: usize = 16;
-    thread_local!(static LAST: RefCell<(Weak<Table>, Vec<u8>)> = RefCell::default());
-    LAST.with_borrow_mut(|(last, text)| {
-        if last.as_ptr() == Arc::as_ptr(table) {
-            return out.extend_from_slice(text);
-        }
-        let start = out.len();
-        out.push(b'{');
-        for (partition, tail) in table.partitions() {
-            encode::formatted(format_args!(r#""{partition}":{},"#, tail.log_offset(tail.saved)), out);
-        }
-        encode::close(b'}', out);
-        if table.tails.len() >= FEWEST_KEPT {
-            (*last, *text) = (Arc::downgrade(table), out[start..].to_vec());
-        }
-    });
+    /// Room for the rest of the reply, so that the text is not copied again when the buffer grows.
+    const TRAILING_BYTES: usize = 256;
+    /// While a `Weak` is kept, no other table can get its address.
+    type Texts = Vec<(Weak<Table>, Box<[u8]>)>;
+    static TEXTS: RwLock<Texts> = RwLock::new(Vec::new());
+    if table.tails.len() < FEWEST_KEPT {
+        return encode_offsets(table, out);
+    }
+    if let Some((_, text)) = TEXTS.read().iter().rfind(|(known, _)| known.as_ptr() == Arc::as_ptr(table)) {
+        out.reserve(text.len() + TRAILING_BYTES);
+        return out.extend_from_slice(text);
+    }
+    let start = out.len();
+    encode_offsets(table, out);
+    let mut texts = TEXTS.write();
+    texts.retain(|(known, _)| known.upgrade().is_some_and(|known| known.id != table.id));
+    texts.push((Arc::downgrade(table), out[start..].into()));
+}
+
+fn encode_offsets(table: &Table, out: &mut Vec<u8>) {
+    let mut digits = itoa::Buffer::new();
+    out.push(b'{');
+    for (partition, tail) in table.partitions() {
+        out.push(b'"');
+        out.extend_from_slice(digits.format(partition.0).as_bytes());
+        out.extend_from_slice(b"\":");
+        out.extend_from_slice(digits.format(tail.log_offset(tail.saved).0).as_bytes());
+        out.push(b',');
+    }
+    encode::close(b'}', out);
 }
 
 pub fn parameter(value: &Json) -> Result<Parameter, ApiError> {
