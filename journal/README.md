@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [compression](compression.md) | Strings as symbols, ids or compressed pages (e74c874 has each design); runs, tables and lines in blocks; searches that skip |
 | **Keeping them** | |
 | [file-sequence](file-sequence.md) | The catalog's commits in files and in etcd, and trimming |
+| [quorum-pins](quorum-pins.md) | Reading while a majority of three confirms the version, against either half alone |
 | [pinning](pinning.md) | Answering without etcd, what a look at the head costs, and the table of faults |
 | [election](election.md) | Who leads, and who is taken for dead |
 | [placement](placement.md) | Each part on its own against placement groups; storms |
@@ -93,6 +94,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [periods](periods.md) | Panels that compare periods or slide by seconds, tenants that skip commits, and what limits the mixes |
 | [families](families.md) | Reading new rows once for all the panels that differ in constants, and keeping results through quiet spells and restarts |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
+| [extra-copies](extra-copies.md) | Why servers wrote 35 times the stream, and copying only what queries pay for |
 | [many-partitions](many-partitions.md) | Planning by ingester; mirrors shared out by tenant (e4c3eabd) against aggregated rows; 5 million segments |
 | [dashboard-tails](dashboard-tails.md) | What made dashboards' p99 on a large cluster, and 60,000 queries/s within the limits |
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |

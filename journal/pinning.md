@@ -1,5 +1,7 @@
 # Pinning a version without the catalog
 
+Clusters with three coordinators now [poll a majority of those](quorum-pins.md), and all clusters read while they poll.
+
 **The problem.** Every query read the head from etcd. Without a quorum no query was answered, even from a warm cache. A paused etcd leader took
 dashboards' p99 to 1,036 ms, and etcd used nearly as much CPU as the brokers.
 
