@@ -67,3 +67,45 @@ The coordinator pushes the lists of ticks, where it could have let servers poll 
 `testing/models/ticks.pml` has 2.1 million states, and gives a wrong answer without any one of its twelve rules. `crates/catalog/tests/ticks.rs` holds the real catalog against
 a model of its rows. `testing/sim/src/tick_scripts.rs` counts requests and bytes, and brings about a fenced and a slow partition. `scripts/plant-bugs` has a bug for each rule of this side.
 
+## Measured
+
+```sh
+scripts/time-ticks target/release/baton --partitions 16      # and 1000, and --up=--checkpoint-interval=200ms
+```
+
+One binary ran all three writers in turn, three times each: `checkpoints` before the upgrade's finish, `ticks` after it, and `slices` with live shards. There were two ingesters,
+50,000 events a second of 100,000 tenants in the built-in log, one shard, and a local folder as deep storage. Every run's events were counted, and its checked answers were right.
+All but the last two columns are for each second. Each is the median run's, with the worst in brackets.
+
+**The machine was overloaded,** with 60 to 150 threads waiting for 32 cores. The crates that write were fully optimised, and the others lightly. So trust the bytes and ops, take
+the CPU to within a fifth, and the waits only as showing no large difference.
+
+| Partitions; interval | Writer | Ingesters, ms | Coordinator, ms | Servers, ms | Ops | KB committed | KB from the coordinator | Visible after, ms: median | p99 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 16; 1 s | checkpoints | 212 (232) | 27 (28) | 27 | 16 | 4.7 | 66 | 796 (842) | 1,293 (1,350) |
+|  | ticks | 213 (221) | 24 (26) | 24 | 2.0 | 3.0 | 23 | 890 (923) | 1,528 (1,616) |
+|  | slices | 208 (213) | 25 (25) | 52 | 2.0 | 3.0 | 22 | 843 (849) | 1,360 (1,397) |
+| 16; 200 ms | checkpoints | 379 (408) | 63 (63) | 29 | 81 | 24 | 955 | 292 (345) | 403 (488) |
+|  | ticks | 386 (396) | 54 (59) | 26 | 12 | 15 | 173 | 290 (327) | 398 (1,016) |
+|  | slices | 392 (398) | 62 (65) | 98 | 12 | 15 | 174 | 305 (358) | 446 (513) |
+| 1,000; 1 s | checkpoints | 775 (778) | 96 (100) | 32 | 626 | 181 | 1,795 | 4,701 (4,847) | 6,339 (6,481) |
+|  | ticks | 695 (793) | 56 (57) | 31 | 6.8 | 88 | 486 | 6,057 (7,652) | 7,421 (9,158) |
+|  | slices | 736 (782) | 48 (50) | 55 | 2.9 | 109 | 614 | 3,991 (4,202) | 6,395 (6,799) |
+
+- **Ticks alone** halve the coordinator's CPU and the bytes committed at 1,000 partitions. The shorter reply saves two thirds or more of what the coordinator sends.
+  Part of the saving in commits is that a tick carries its files' ranges of values once, and a little is the nine bytes that the metric counts for each request.
+- **They save the ingesters nothing that shows.** Each partition is still fetched, parsed and encoded by itself.
+- **Slicing** is lost in the noise of the ingesters' CPU at this rate. The two holders take about 0.5 µs for each event together, and three times that with five ticks a second.
+- **A wrong guess:** ticks seemed to show events later, by 90 ms with 16 partitions and by a second with 1,000. With the order of the runs reversed they showed them sooner, after 777 ms
+  against 851, and with 20,000 events a second on 1,000 partitions after 1.6 s against 2.8. It was the machine's load.
+
+## What is left
+
+- **Visibility has not been measured on a quiet machine,** with S3, or near 600,000 events a second for each ingester. There slicing may outlast the write. So a tick is cut at 150,000 rows, and
+  those are sliced side by side. That limit comes from the 0.27 µs that a merge takes for a row, and has not been tuned.
+- **A row is encoded three times** before it is visible: as a checkpoint, in a bundle and in a slice. The first two go when slices become the stored form.
+- **Shards have equal ranges of buckets,** and their number follows the events alone. A tenant with a tenth of the events makes its shard hot, and many queries on a slow table get no more holders.
+- **A holder that starts again keeps its place in the catalog,** so brokers go on asking it for ticks that it has lost, until their windows have moved on.
+- **There is no digest yet.** It will be one more shard.
+- **The writer of single checkpoints** stays for clusters whose upgrade is not finished, and only `scripts/audit-upgrade` and the tests of upgrades still run it.
+- The clock of expiry also has an op called `Tick`, which should be renamed.
