@@ -92,12 +92,12 @@ the CPU to within a fifth, and the waits only as showing no large difference.
 |  | ticks | 695 (793) | 56 (57) | 31 | 6.8 | 88 | 486 | 6,057 (7,652) | 7,421 (9,158) |
 |  | slices | 736 (782) | 48 (50) | 55 | 2.9 | 109 | 614 | 3,991 (4,202) | 6,395 (6,799) |
 
-- **Ticks alone** halve the coordinator's CPU and the bytes committed at 1,000 partitions. The shorter reply saves two thirds or more of what the coordinator sends.
+- **Ticks alone** take 40% off the coordinator's CPU at 1,000 partitions, and 40 to 50% off the bytes committed. No writer kept up with a checkpoint a second for each of those partitions. The shorter reply saves two thirds or more of what the coordinator sends.
   Part of the saving in commits is that a tick carries its files' ranges of values once, and a little is the nine bytes that the metric counts for each request.
 - **They save the ingesters nothing that shows.** Each partition is still fetched, parsed and encoded by itself.
 - **Slicing** is lost in the noise of the ingesters' CPU at this rate. The two holders take about 0.5 µs for each event together, and three times that with five ticks a second.
 - **A wrong guess:** ticks seemed to show events later, by 90 ms with 16 partitions and by a second with 1,000. With the order of the runs reversed they showed them sooner, after 777 ms
-  against 851, and with 20,000 events a second on 1,000 partitions after 1.6 s against 2.8. It was the machine's load.
+  against 851, and with 20,000 events a second on 1,000 partitions after 1.6 s against 2.8. So the machine's load is the likely cause.
 
 ## What is left
 
