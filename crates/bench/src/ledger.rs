@@ -23,6 +23,13 @@ pub struct Ledger {
     pub has_labels: bool,
     /// What signs the advertisers' tokens, if they are under a row filter.
     pub portal_key: Option<portal::Key>,
+    /// That of the tokens. Each table has its own, since no two users may trust the same.
+    #[serde(default = "audience_before_0_5")]
+    pub audience: String,
+}
+
+fn audience_before_0_5() -> String {
+    "baton".to_owned()
 }
 
 impl Ledger {

@@ -182,6 +182,7 @@ impl LoadArgs {
                 Ledger { history, ..ledger }
             }
             false => Ledger {
+                audience: spec.name.clone(),
                 table: spec,
                 partitions: self.table.partitions as usize,
                 history,

@@ -14,7 +14,6 @@ use std::sync::Arc;
 pub type Key = [u8; 32];
 
 const ISSUER: &str = "https://portal.example";
-const AUDIENCE: &str = "baton";
 /// A token is never renewed, so this is the longest run.
 const TOKEN_LIFETIME: Millis = 7 * DAY;
 /// What each viewer may use: far more than a dashboard needs, and far less than a flood wants.
@@ -22,19 +21,20 @@ const LIMITS: [&str; 4] = ["--queries", "20", "--cores", "0.25"];
 
 pub struct Issuer {
     key: Ed25519KeyPair,
+    audience: String,
     expiry: Millis,
 }
 
 impl Issuer {
-    pub fn new(key: &Key) -> Self {
+    pub fn new(ledger: &Ledger, key: &Key) -> Self {
         let key = Ed25519KeyPair::from_seed_unchecked(key).expect("any 32 bytes are a key");
-        Self { key, expiry: now() + TOKEN_LIFETIME }
+        Self { key, audience: ledger.audience.clone(), expiry: now() + TOKEN_LIFETIME }
     }
 
     /// A JWT for one of an advertiser's people.
     pub fn token(&self, advertiser: u32, person: u64) -> Arc<str> {
         let claims = json!({
-            "iss": ISSUER, "aud": AUDIENCE, "exp": self.expiry / SECOND, "sub": format!("{person:x}"),
+            "iss": ISSUER, "aud": self.audience, "exp": self.expiry / SECOND, "sub": format!("{person:x}"),
             "advertiser": Field::Advertiser.text(advertiser),
         });
         let signed = [json!({"alg": "EdDSA", "kid": "1"}), claims].map(|it| BASE64.encode(it.to_string())).join(".");
@@ -48,11 +48,12 @@ impl Issuer {
 
 pub async fn create(client: &Client, ledger: &Ledger, key: &Key) -> anyhow::Result<()> {
     let (events, keys) = (&ledger.table.name, tempfile::NamedTempFile::new()?);
-    std::fs::write(&keys, Issuer::new(key).public_keys().to_string())?;
+    std::fs::write(&keys, Issuer::new(ledger, key).public_keys().to_string())?;
     let name = format!("{events}_portal");
     let user = async |verb, rest: &[&str]| client.baton(["user", verb, &name].iter().chain(rest)).await;
     user("create", &[]).await?;
-    user("trust", &["--jwks", &keys.path().to_string_lossy(), "--issuer", ISSUER, "--audience", AUDIENCE]).await?;
+    user("trust", &["--jwks", &keys.path().to_string_lossy(), "--issuer", ISSUER, "--audience", &ledger.audience])
+        .await?;
     user("grant", &[events, "read", "--where", "advertiser = CLAIM('advertiser')"]).await?;
     if ledger.has_labels {
         user("grant", &[&dimension::name(events), "read", "--where", "owner = CLAIM('advertiser')"]).await?;

@@ -130,7 +130,7 @@ impl Audience {
             "the production mix has its own viewers; leave out --viewers, --together, --turnover and --on-the-minute"
         );
         let random = StdRng::seed_from_u64(args.seed.wrapping_add((shard.index as u64) << 32));
-        let issuer = ledger.portal_key.as_ref().filter(|_| !args.no_row_filter).map(Issuer::new);
+        let issuer = ledger.portal_key.as_ref().filter(|_| !args.no_row_filter).map(|key| Issuer::new(&ledger, key));
         let flood_token = issuer.as_ref().map(|issuer| issuer.token(FLOODING_TENANT, 0));
         let share = 1.0 / shard.count as f64;
         Ok(Self { random, args, ledger, allows_estimates, share, viewers: Vec::new(), issuer, flood_token })

@@ -33,7 +33,15 @@ fn ledger() -> Ledger {
     let history =
         History { seed: 1, market: Market::simple(ADVERTISERS), rows: 5_000, one_in: 1, from: 0, to: 9 * DAY };
     let table = generate::table(Mix::Simple);
-    Ledger { table, partitions: 2, history, streams: vec![first, second], has_labels: true, portal_key: None }
+    Ledger {
+        table,
+        partitions: 2,
+        history,
+        streams: vec![first, second],
+        has_labels: true,
+        portal_key: None,
+        audience: String::new(),
+    }
 }
 
 /// Its history and its stream each go round their cycle several times.
@@ -43,7 +51,15 @@ fn production() -> Ledger {
     let stream = Stream { market, late_share: 0.05, late_by: 2 * HOUR, repeat_share: Some(0.05), ..steady };
     let history = History { seed: 1, market, rows: 30_000, one_in: 1, from: 360 * DAY, to: 400 * DAY };
     let table = generate::table(Mix::Production);
-    Ledger { table, partitions: 3, history, streams: vec![stream], has_labels: true, portal_key: Some([7; 32]) }
+    Ledger {
+        table,
+        partitions: 3,
+        history,
+        streams: vec![stream],
+        has_labels: true,
+        portal_key: Some([7; 32]),
+        audience: String::new(),
+    }
 }
 
 fn audience(ledger: &Ledger, flags: &str) -> Audience {
