@@ -64,11 +64,14 @@ In return, a cluster without etcd now survives the loss of a coordinator and of 
 `testing/models/pin.pml` was extended before the code. With four nodes and three commits, the claim holds for nodes that join and leave (2.4 million states), for changes between quorums whose majorities
 do not meet (11 million), and for both with a quorum of one (18 million). It fails without any one of its 22 rules. A restart forgets everything there, which covers old and empty disks. One broker may be of 0.4.1.
 
-`testing/sim/src/pins.rs` builds the partition that each rule is for, and asserts which side is served. `scripts/plant-bugs` has nine bugs against those tests. PLANTED
-The rule that no quorum is named beside 0.4.1 has no bug there, since the simulation runs only one build.
+`testing/sim/src/pins.rs` builds the partition that each rule is for, and asserts which side is served. `scripts/plant-bugs` has nine bugs against those tests. Each made an answer go backwards there, in one build that had them all behind a switch.
+The rule that no quorum is named beside 0.4.1 has no bug there, since the simulation runs only one build. Three older planted bugs were fitted to the new code, and not run again.
+
+On real processes, `testing/bugs/repro/promise_with_a_quorum.py` pauses etcd 14 times while brokers and coordinators pause and restart. None of its 25,957 answers went backwards.
+**The audit has two coordinators, so neither it nor its upgrade meets a quorum.**
 
 **The simulation's check of promise 6 had to change.** It held an answer against every version that any witness had seen. A version with a quorum now counts once most of that has seen it, or
-once it has been acknowledged or answered from.
+once it has been acknowledged or answered from. The outage in which only the leader knows some commits now also cuts its pushes, or it would no longer meet its case.
 
 ## What went wrong on the way
 
