@@ -1,0 +1,81 @@
+# Live shards: the side that reads
+
+## The problem
+
+A tenant's refresh under a row filter asked every ingester, and its broker walked every checkpoint since the last refresh. That took 0.85 ms of CPU with 16 partitions
+on one ingester, and 6.8 ms with 1,000 on four. Only a mirror kept it level, and for that each broker copied the whole stream: 29 MB/s each at 600,000 events a second.
+
+[Ticks](ticks.md) give the newest rows one number and divide them by tenant. This entry is about how servers hold them, and how brokers read them without mirrors,
+families, a history of commits, background refreshes or prefetching, all of which are to be deleted.
+
+## What was built, and what else was considered
+
+**Holding.** A slice is a *hole* from the moment at which a commit lists it, until bytes with that checksum have come. Runs are merged in eights, and each row is labelled with its tick.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| A slice comes late | It is a run of its own, and is merged with later ones. Runs may overlap, and each lists its ticks | Runs of consecutive ticks only. One hole would then stop all merges across it |
+| The order within a run | By tenant, with no buckets of time | The usual buckets. Each row that is days late would get its own, away from its tenant's |
+| A restarted holder | It fetches what ingesters still have, which is ten seconds. Its partner answers for older ticks | Copying the partner's runs. No commit lists their checksums |
+| Too little memory | The largest shard drops its oldest run, and declines those ticks | Slowing ingestion, which a cache must not do |
+
+These were decided by reasoning, and the alternatives were not built.
+
+**Falling back.** A tail has the rows of all shards, so one lost shard among several cannot be replaced by tails without counting rows twice. And a range of ticks that has been handed
+off cannot be read from tails at all. So the broker drops the whole read and plans again without live pieces. It does so as soon as no holder is left to ask, and does not wait for a silent one.
+
+**Knowing that a window is still right.** A broker's history of commits answered that by walking them. Now the catalog keeps, in 64 steps of time, the last version that appended to each.
+The first rule for joining steps took the neighbours whose ages were most alike. Its test failed: beside a week of late events, a quiet year took in one younger neighbour after another, until it seemed
+to change all the time. The loss is now weighted by the square root of the step's length.
+
+**Late events.** A window has three parts, and with 1% of events up to a week late, each of them may have changed at each refresh. That would be three requests. So one scan has the time as a further key,
+and the broker divides its groups among the parts. A message that carries three scans was not built, since the holder would still open its runs three times.
+
+**The sliding start.** Margins replace prefetching. Any late event used to void a margin for good. Now an edge is made from the margin at the margin's own version, and catches up like any partial.
+
+## What it costs
+
+All figures are from one machine whose 32 cores had 70 to 120 threads waiting, so they are high, and waits mean little. The crates on the path had opt-level 3. Both paths ran in the same binary.
+
+`scripts/time-live-shards` refreshes 1,500 panels of 60 tenants under row filters, after 12 s of 8,000 events a second, without mirrors. Every answer was checked. These are medians of three rounds, in µs of CPU.
+The two paths ran one after the other, once each.
+
+| Partitions; ingesters | Path | In all | Best; worst round | Broker | Ingesters | Servers |
+|---|---|--:|--:|--:|--:|--:|
+| 16; 1 | Tails | 854 | 667; 862 | 548 | 292 | 3 |
+| 16; 1 | Live shards | 781 | 627; 820 | 505 | 14 | 252 |
+| 1,000; 4 | Tails | 6,805 | 1,274; 7,108 | 2,151 | 4,414 | 88 |
+| 1,000; 4 | Live shards | **776** | -270; 984 | 476 | -11 | 284 |
+
+What the idle cluster takes in the next second is subtracted, and a seal in that second makes a round too low, or even negative. **The ratio is 1.0, where the aim was 1.3. The aim of 0.6 ms is missed** on this machine.
+Two thirds are the broker's, and were not profiled. Sixteen ingesters were not run.
+
+With a running stream of which 1% is late, 40 partitions on four ingesters, and 400 refreshes a second under row filters (`baton bench run`), the two paths ran once, side by side:
+
+| | Tails, without mirrors | Live shards |
+|---|--:|--:|
+| Cores, with the stream: broker; ingesters; servers | 0.35; 0.47; 0.03 | 0.26; 0.23; 0.12 |
+| Median; p99 in ms | 99; 523 | 24; 165 |
+| Windows that were partly read again, of 18,000 refreshes | 59 | 361 |
+
+**An admin's refresh is dearer without its family.** `scripts/time-refreshes` with 40 partitions, 20,000 events and 1,000 refreshes a second gave 414 µs with families in one run, and 474, 560 and 562 with live shards.
+Its median wait rose from 2 ms to between 14 and 45, since it now asks a node, and on that machine threads queued four to six times as long as they ran. No piece was declined in the run whose metrics were read.
+
+## How it was tested
+
+`testing/sim/src/live_scripts.rs` requires one request for a tenant's refresh, with late events in all parts, and that its bytes grow by at most a tenth when the stream grows tenfold. Another script pauses, cuts off and kills holders.
+Ten bugs were planted, for the holder's three rules, its spans, the choice of shards, the fallback, deletions, late events and margins. Each was caught within three seeds. They were compiled into one build, each behind a variable,
+and `scripts/plant-bugs` has the same edits. That a slice needs its listed checksum has only a unit test, since no ingester gives two slices one id. One short audit with `--live-shards`, estimates and erasures passed.
+
+At 52d47476, seed 538001 missed a deadline of 2 s, 15 s after its faults. It has 24 partitions, cold rows and two servers, of which one still had read-throughs that timed out. The query waited 1.7 s before its first request,
+probably for its window's lock, and then read small files. That looks like [the late answers](fresh-seeds.md#late-answers-and-events) of other such seeds, but it was not proved, and nothing was changed for it.
+Without prefetching, a refresh meets slow files itself, so live shards may make it likelier.
+
+## What is left
+
+- **With late events, first openings and margins still ask all ingesters,** since every tail then has rows of old time, and a live piece is never added to segments. Without mirrors that is dearer than it was. It ends when shards seal themselves.
+- **There is no digest.** An estimate reads the tails as before. A panel that names no tenant reads all rows since its last refresh, in all shards.
+- When a window's anchor moves, or a query is overtaken by a later one for the same window, it reads a part again while its client waits.
+- A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
+- A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.
+- Long queries and partitioned group-bys read no live piece, since they cannot plan again.
