@@ -128,6 +128,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [one-audit](one-audit.md) | Two checks of real processes become one: a table of every fault and rule, and where each went |
 | [simulation](simulation.md), [independent-check](independent-check.md), [audit](audit.md), [separate-machines](separate-machines.md) | Four ways of trying to break the promises |
 | [benchmark-of-a-portal](benchmark-of-a-portal.md) | Judging answers that name no offsets, with tenants, joins and repeats together |
+| [production-mix](production-mix.md) | A load that is hard to flatter, judging any history in minutes, a cheaper feeder, and nodes that time their own phases |
 | [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
 | [promise-checks](promise-checks.md) | Every promise held against running nodes: the runs, their failures and the verdicts |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened, and whether each is restored or is as strict |

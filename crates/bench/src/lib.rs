@@ -100,7 +100,7 @@ enum Command {
         #[command(flatten)]
         saved: SavedArgs,
         /// After this long, begin only on answers of which no other of their kind has been checked
-        #[arg(long, default_value = "4m")]
+        #[arg(long, default_value = "3m")]
         within: Span,
     },
 }
