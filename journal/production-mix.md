@@ -4,7 +4,7 @@
 opened every dashboard before it measured, and sent each tenant to one broker. Its checker went through every event for every answer, so 23 answers over a billion events
 took over two minutes on 8 cores, while 46 machines stood idle. Its feeders took 3 to 8 cores for a million events a second, and limited the runs. And the phases of a query were known only from 2% of the traces.
 
-Every figure here comes from one EPYC machine of 32 virtual cores, at a load average of 60 to 230 from other work. So CPU times are on the high side, and waits say nothing about Baton.
+Every figure here comes from one EPYC machine of 32 virtual cores, at a load average of 44 to 230 from other work. So CPU times are on the high side, and waits say little about Baton.
 
 ## The load
 
@@ -42,7 +42,7 @@ A test compares all this with a plain replay of the records, for every panel, on
 | 100 billion events of history and a billion streamed, one answer of each kind | 230 | 1,317 s |
 
 Allowing for their sizes, the table of tenants halved the time. The last line is under three minutes on 8 cores, by division: it ran on four threads, which got 2.4 cores, for nine minutes.
-It times the first run's answers against a ledger that was scaled up, so it shows only the cost. **No cluster has yet been judged on more than one cycle.**
+It times the first run's answers against a ledger that was scaled up, so it shows only the cost. **No cluster has yet been judged on more than one cycle of that length.** With the stream's cycle cut to 30,021 events in its ledger, 582 answers over five cycles were right.
 
 **The cycle flatters a little.** Beyond 520 million events no new combination of values appears, so a summary by day has fewer groups than real events would give, and the smallest tenant has about 450 different events.
 Raw files are shorter than a cycle, so they compress no better. A longer cycle costs the judge in proportion. Most of its time is in the staff's and analysts' queries, which it could answer in one shared pass.
@@ -63,7 +63,7 @@ That also let it share the built-in log's loop of retries. A test kills Kafka un
 
 Each run sent a million events a second for 4 or 8 s into 40 partitions of one real Kafka, by `baton bench plan --events-per-s 1000000 --late 0.01` and `time baton bench feed --change-every 0s`.
 librdkafka fell 5 to 11 s behind, which may have raised its cost. The change also unrolled the writing of JSON, whose gain was not measured apart. LZ4 is now 53% of the time, and the JSON about 30%.
-So the aim of two cores is met by CPU time. Pinned to two of these busy cores, the feeder got less than one of them, and fell behind. It has not run on two quiet ones.
+So the aim of two cores is met by CPU time. Pinned to two of these busy cores, twice, the feeder got about one of them, took 1.5 and 1.8 µs an event, and fell 6 s behind in 10. It has not run on two quiet ones.
 
 ## The phases
 
@@ -84,4 +84,17 @@ Two drivers asked 300 queries a second, and analysts 16 with `--estimate-rows 1e
 
 **Both are far outside the limits, and they cannot be compared,** since both were starved of cores and they differ in build and size. They show that the answers stay right in overload.
 In both, ingesters took 1.1 cores, nearly half of all, for a small stream. In the second, nodes served seven scan requests for each query, at 0.32 ms of CPU each, and a query's last request
-waited 296 ms on average although a scan spent 10 ms on its node. Where the rest went is not known. On a quiet machine, `scripts/soak BATON 300 production` runs a like load.
+waited 296 ms on average although a scan spent 10 ms on its node. Where the rest went is not known.
+
+A smaller run came when the load average had fallen to 44: `scripts/soak BATON 20 production`, on the second build. It has 3 million events of history, 20,000 a second in 40 partitions, 400 queries a second and 20 of analysts.
+It ended before tuning had chosen anything, and was within every limit, on 2.3 cores or 6.0 ms of CPU a query. None of its 694 judged answers was wrong, and 4% of the refreshes were empty.
+
+| ms | Median | p99 | Limit |
+|---|--:|--:|--:|
+| Refreshes | 8.7 | 33 | 100 |
+| Those of the ten largest tenants | 9.3 | 37 | 100 |
+| Whole pages | 12 | 42 | 100 |
+| First openings | 9.7 | 44 | 1,000 |
+| Tenants' ad hoc queries | 7.5 | 33 | 1,000 |
+| Analysts, all of whose answers were exact | 8.9 | 60 | 1,000 |
+| An event's becoming visible | 800 | 1,310 | 15,000 |
