@@ -21,8 +21,10 @@ that, so no sequence of stamps can drop a true event. What is left is when to fo
    So every copy that reached Kafka in time has been compared, also after an outage and by a reader that never catches up.
 3. The last checkpoint's highest stamp must also be over `within` away from the file's. That keeps the ids for a mirror that sends its last batch again after an outage.
    It also covers an end that Kafka's client had buffered before a stall.
-4. Rule 2 forgets nothing of a backlog before its end. A week at 600,000 events/s is 360 billion ids, and each million is a file that the catalog lists. So a file also goes
-   once the last million ids are *all* stamped over `within` after it, and not in the future. Wrong stamps can only delay that, unless a million come in a row.
+
+**A wrong guess.** Rule 2 forgets nothing of a backlog before its end. A week at 600,000 events/s is 360 billion ids, and each million is a file that the catalog lists. So bf82d1ae also let a file go
+once the last million ids were *all* stamped over `within` after it, and took that to be safe. An independent check broke it within minutes: a backfill sends hours of stamps in seconds, and its retry
+12 s later counted twice (`keys_million_later_ids_let_timely_copy_through`). Stamps say nothing of arrival, at any count. That rule is gone, and a backlog keeps its ids.
 
 A checkpoint reads only those spilled files whose stamps can match its own, so a backlog that outgrows the memory no longer reads all of them each second.
 
@@ -31,8 +33,7 @@ These options were only reasoned about:
 | Option | Why not |
 |---|---|
 | Count only the time that the reader spends at the log's end, and ignore stamps | In a backlog all ids are of one moment, so an id that recurs a day later is dropped |
-| Forget by the stamps alone, with rule 4 | That is a pure function of the log, so even very late copies would get the same verdict live and in a backlog. But a thin partition would keep erased people's ids for years, and one producer that is always late would stop all forgetting |
-| Forget once a million later ids, not in a row, are a window later | A producer with half the records and a clock that is ahead would shorten the window to two million ids |
+| Forget by the stamps alone | That is a pure function of the log, so even very late copies would get the same verdict live and in a backlog. But a thin partition would keep erased people's ids for years, and one producer that is always late would stop all forgetting |
 | Forget by the wall clock at the commit | A reader that comes back after an hour would forget the ids whose copies it has yet to read |
 | Keep the measured time only in the leader's memory | Each restart would begin it anew, so a window longer than a process's life would never end |
 
@@ -41,7 +42,8 @@ These options were only reasoned about:
 - A copy that is stamped more than `within` away from its original counts, even if it arrives a second later. 0.4.1 dropped most of those. `LogAppendTime` gives that back.
 - A copy with its first stamp that arrives more than `within` late is dropped in a backlog, and may be stored live.
 - Stamps that are out of order make more runs of times. That adds up to three bytes an id, which the budget does not count. It was not measured.
-- One stamp far in the future holds its file and all later ones to the end of a backlog.
+- A backlog's ids take 16 bytes each in deep storage until its end, and each million takes a line in the catalog. If they outgrow the memory and many stamps are late, most files are read for each checkpoint.
+  No backlog of that size has been timed. With `LogAppendTime` the stamps *are* the times of arrival, so such a topic could forget in a backlog too. That was not built.
 - A partition that gets no further record still keeps its ids. Rule 3 and the promise of erasure contradict each other there.
 
 **The upgrade.** Until the finish, new ingesters write format 10, so that one of 0.4.1 can take over. They keep its frame, in which a record has its own stamp or the

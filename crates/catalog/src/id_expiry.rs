@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) const FAR_AHEAD: Millis = 10 * MINUTE;
 /// Ids are kept for this long beyond `within`, since a record reaches Kafka a little after it has been stamped.
 const DELIVERY_DELAY: Millis = 5 * SECOND;
-/// Measured time forgets nothing of a backlog before its end. There, this many ids in a row show how far the stamps have come.
-const IDS_THAT_SHOW_PROGRESS: u64 = 1_000_000;
 
 /// How far a Kafka partition had been read when a checkpoint was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -77,27 +75,18 @@ impl IdWindow {
         if has_former_ids { raised_to } else { 0 }
     }
 
-    /// How many of the first files may be forgotten at the time `now`.
-    pub(crate) fn forgettable_files(&self, expiry: &IdExpiry, now: Millis) -> usize {
+    /// How many of the first files may be forgotten.
+    pub(crate) fn forgettable_files(&self, expiry: &IdExpiry) -> usize {
         let ReadProgress { complete_to, newest_stamp, .. } = expiry.progress;
-        let lowest_recent_stamp = self.lowest_recent_stamp().min(now);
         let is_forgettable = |file: &&IdFile| {
             let saved = file.saved.unwrap_or(IdsSaved { committed_at: file.at, ..IdsSaved::default() });
             let repeats_have_come = complete_to - saved.last > self.within + DELIVERY_DELAY;
             // A producer may send its last records again after an outage of any length.
             let stamps_have_moved = newest_stamp.abs_diff(file.newest) > self.within.unsigned_abs();
-            let is_passed_in_backlog = lowest_recent_stamp.saturating_sub(file.newest) > self.within;
             let others_have_passed = self.shared.is_none_or(|it| saved.committed_at < it.from);
-            (repeats_have_come && stamps_have_moved || is_passed_in_backlog) && others_have_passed
+            repeats_have_come && stamps_have_moved && others_have_passed
         };
         self.files.iter().take_while(is_forgettable).count()
-    }
-
-    /// The lowest stamp of at least the last [`IDS_THAT_SHOW_PROGRESS`] ids, or 0 if there are fewer.
-    fn lowest_recent_stamp(&self) -> Millis {
-        let has_enough = |file: &IdFile| self.end.ids - file.numbers.start >= IDS_THAT_SHOW_PROGRESS;
-        let recent = self.files.iter().rposition(has_enough).map_or(&[][..], |first| &self.files[first..]);
-        recent.iter().map(|it| it.oldest).min().unwrap_or(0)
     }
 }
 
@@ -142,8 +131,7 @@ mod tests {
                 saved,
             });
         }
-        let expiry = window.expiry.unwrap();
-        window.forgettable_files(&expiry, NOW + expiry.progress.measured)
+        window.forgettable_files(&window.expiry.unwrap())
     }
 
     #[test]
@@ -166,11 +154,8 @@ mod tests {
     }
 
     #[test]
-    fn a_backlog_forgets_once_a_million_ids_in_a_row_are_a_window_later() {
-        let backlog = |ids, lowest| [(1, 0, 9, -DAY..=-DAY), (2, 0, ids, lowest..=-HOUR), (3, 0, 1, -HOUR..=-HOUR)];
-        assert_eq!(forgettable(&backlog(999_999, -DAY + WITHIN + 1), None), 1);
-        assert_eq!(forgettable(&backlog(999_998, -DAY + WITHIN + 1), None), 0);
-        assert_eq!(forgettable(&backlog(999_999, -DAY + WITHIN), None), 0);
+    fn a_backlog_forgets_nothing_however_far_its_stamps_have_come() {
+        assert_eq!(forgettable(&[(1, 0, 9, -DAY..=-DAY), (DAY, 0, 5_000_000, -HOUR..=-HOUR)], None), 0);
     }
 
     #[test]

@@ -222,7 +222,7 @@ impl IdWindow {
 
     pub(crate) fn expire(&mut self, step: &mut Step) {
         let expired = match self.expiry {
-            Some(expiry) => self.forgettable_files(&expiry, step.at),
+            Some(expiry) => self.forgettable_files(&expiry),
             None => self.move_horizon(step),
         };
         step.retired.extend(self.files.drain(..expired).map(|it| it.file));
