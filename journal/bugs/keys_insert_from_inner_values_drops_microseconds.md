@@ -8,6 +8,6 @@
 
 **Fix.** The digits are also traced through a subquery or `WITH` query that is the only source, by `*` or by its list of columns. Refusing every fine literal that is not traced was rejected, since conditions and other columns have such literals too.
 
-**Test.** The script of this name.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** A time that passes a join, a grouping, a second subquery, a `*` beside other items or an inner alias still has only milliseconds.

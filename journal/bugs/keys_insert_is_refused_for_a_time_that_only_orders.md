@@ -8,6 +8,6 @@
 
 **Fix.** The same.
 
-**Test.** The script of this name.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None beyond that.

@@ -6,8 +6,8 @@
 
 **Cause.** Where no twin column could follow a time, every time that went into the value was checked.
 
-**Fix.** Only a series' start and the time that is chosen are checked now. It stays open for `UNNEST` and for expressions with a subquery. Their digits would be stored, and no twin follows them yet, so they are refused.
+**Fix.** These refusals are now [the rule](../fine-times.md), and the guide says so.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None.

@@ -7,9 +7,8 @@ one millisecond for equal. So it was in 0.4.0.
 
 **Cause.** A time that only orders is followed through no grouping.
 
-**Fix.** Open. Following it was built, and [changed the groups' counts](keys_order_changes_the_groups_of_an_insert.md). Refusing it was built too, and
-[met ordinary statements](keys_insert_is_refused_for_a_time_that_only_orders.md).
+**Fix.** Such a statement now fails, by [one rule for all finer digits](../fine-times.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None so far.

@@ -6,8 +6,8 @@
 
 **Cause.** An order was refined by the finer digits only if the version passed that node as a time.
 
-**Fix.** Every sort and window of such a statement is refined now. It stays open for the order of `LATEST_BY`, which scans compute by one number. Refusing finer digits there has not been tried.
+**Fix.** Such a statement now fails, by [one rule for all finer digits](../fine-times.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** Such a statement is refused if it orders by an aggregate of times with finer digits.

@@ -8,6 +8,6 @@
 
 **Fix.** It does now.
 
-**Test.** The script of this name.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None.

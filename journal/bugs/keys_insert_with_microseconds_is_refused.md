@@ -8,6 +8,6 @@
 
 **Fix.** Brackets around a branch do not count as depth. `ORDER`, `GROUP`, `LIMIT`, `OFFSET` and `FETCH` end a list only where they start a clause.
 
-**Test.** The script of this name.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None.

@@ -6,9 +6,8 @@
 
 **Cause.** The interval is rounded down to milliseconds as soon as the sum is planned, so the plan no longer shows its finer digits.
 
-**Fix.** Open. Keeping the digits would break `v + INTERVAL '1 microsecond'` of a stored row: that now ties and wins, and would lose to the row's own hidden digits. Refusing them needs a
-mark on the sum in `Calendar::shift`, which all queries pass. That has not been tried.
+**Fix.** Such a statement now fails, by [one rule for all finer digits](../fine-times.md).
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** None.

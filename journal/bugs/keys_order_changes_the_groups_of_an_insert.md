@@ -9,6 +9,6 @@ below.
 
 **Fix.** A time that only orders is followed only through operators that pass it on unchanged (`passes_freely` in `sql/src/typing/fine_times.rs`).
 
-**Test.** The script of this name.
+**Test.** Its cases are in `keys_computed_time_drops_microseconds`.
 
 **Cost.** Above a grouping or an `UNNEST`, such a time orders by its milliseconds.

@@ -12,7 +12,7 @@ from harness import Cluster, need, promised, run
 
 OLDER, MIDDLE, NEWER = (f"2026-01-01 10:00:00.000{digit}00" for digit in "159")
 WRITTEN = ["TIMESTAMP '{}'", "'{}'::timestamp", "CAST('{}' AS TIMESTAMP)", "'{}+00'::timestamptz"]
-QUERIES = ["VALUES ({}, {}, '{}'), (-1, TIMESTAMP '2026-01-01', 'other')", "SELECT {} AS k, {} AS v, '{}' AS s ORDER BY 1"]
+QUERIES = ["VALUES ({}, {}, '{}'), (-1, TIMESTAMP '2026-01-01', 'other')", "SELECT {} AS k, {} AS v, '{}' AS s"]
 PARSED = ["CAST(w AS TIMESTAMP)", "TRY_CAST(w AS TIMESTAMP)", "TIME_PARSE(w)", "TIME_PARSE(w, 'yyyy-MM-dd HH:mm:ss.SSSSSS')"]
 
 

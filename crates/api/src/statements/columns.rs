@@ -139,7 +139,7 @@ impl Mapping {
         let mut stored = Vec::new();
         for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {
             stored.push((to.stored_name(), convert(values, ColumnType::of_field(field), to, self.zone)?));
-            stored.extend(self.fine_times.beside(&to.name, values, rows)?);
+            stored.extend(self.fine_times.beside(&to.name, values)?);
         }
         for (to, value) in &self.constants {
             stored.push((to.stored_name(), repeated(value, to.kind, rows.num_rows())?));

@@ -1,11 +1,11 @@
 //! Stores the digits below a millisecond of the times that an `INSERT` gives.
 //!
-//! A table with a key ranks its version by them, and refuses them in its key. A column of text has them itself. For a column of
-//! timestamps, the query is planned with [`FinePlaces`].
+//! A table with a key ranks its version by them, and refuses them in its key. Only a column of text has them. A query that is planned
+//! with [`FinePlaces`] gives such a text, or fails where it would drop them.
 
 use super::{columns::filled, invalid};
 use crate::ApiError;
-use arrow_array::{ArrayRef, Int64Array, RecordBatch, cast::AsArray, types::Int64Type};
+use arrow_array::{ArrayRef, Int64Array, cast::AsArray};
 use baton_sql::FinePlaces;
 use baton_types::{
     ColumnType, TableSpec,
@@ -39,26 +39,11 @@ impl FineTimes {
         })
     }
 
-    /// The result without the column that has the version's digits.
-    pub fn own_columns(rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
-        Ok(rows.project(&Vec::from_iter(0..rows.num_columns() - usize::from(carried(rows).is_some())))?)
-    }
-
     /// The hidden column that goes with the `values` of one of the result's columns, if any.
     pub fn beside(
-        &self,
-        name: &str,
-        values: &ArrayRef,
-        rows: &RecordBatch,
-    ) -> Result<Option<(&'static str, ArrayRef)>, ApiError> {
-        let nanos: Int64Array = match (values.as_string_opt::<i32>(), carried(rows)) {
-            _ if !self.counts(name) => return Ok(None),
-            (Some(texts), _) => texts.iter().map(|text| finer_digits(text?)).collect(),
-            (None, Some(carried)) if self.is_version(name) => {
-                carried.iter().map(|nanos| nanos.filter(|it| (1..1_000_000).contains(it))).collect()
-            }
-            _ => return Ok(None),
-        };
+&self, name: &str, values: &ArrayRef) -> Result<Option<(&'static str, ArrayRef)>, ApiError> {
+        let Some(texts) = values.as_string_opt::<i32>().filter(|_| self.counts(name)) else { return Ok(None) };
+        let nanos: Int64Array = texts.iter().map(|text| finer_digits(text?)).collect();
         self.refuse_in_key(name, nanos.iter().flatten().next())?;
         Ok(self.is_version(name).then(|| (RANK_COLUMNS[0], Arc::new(nanos) as ArrayRef)))
     }
@@ -84,9 +69,4 @@ impl FineTimes {
 /// `None` if they are all 0. Such a version may be one that a query gave, since drivers pad it with zeros.
 fn finer_digits(time: &str) -> Option<i64> {
     read_nanos(time).filter(|nanos| *nanos > 0)
-}
-
-fn carried(rows: &RecordBatch) -> Option<&Int64Array> {
-    rows.schema_ref().fields().last().filter(|it| it.name() == FinePlaces::NANOS)?;
-    rows.columns().last()?.as_primitive_opt::<Int64Type>()
 }

@@ -176,7 +176,7 @@ impl Statement<'_> {
         let (names, spec) = (&self.change.columns, &load.table.spec);
         let fine_times = FineTimes::of(spec);
         let (first, rest) = self.open_result(caller, fine_times.places(names, spec)?).await?;
-        let columns = columns::inserted(FineTimes::own_columns(&first)?.schema_ref(), names, spec)?;
+        let columns = columns::inserted(first.schema_ref(), names, spec)?;
         let mapping = Mapping::new(&columns, spec, self.query.time_zone, fine_times)?;
         self.load(load, &mapping, first, rest).await
     }

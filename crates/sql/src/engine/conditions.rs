@@ -3,15 +3,14 @@
 use super::Engine;
 use crate::{
     definitions::widened::judged_as_columns,
-    parse::{self, grammar},
+    parse,
     pushdown::{FormatGuard, format_of},
-    typing::fine_times::wrap_cuts,
+    typing::fine_times::spell_out_cuts,
 };
 use baton_types::{
     QueryError, TableSpec,
     scan::{Expr, Filter},
 };
-use datafusion::sql::sqlparser::ast;
 use std::sync::Arc;
 
 impl Engine {
@@ -55,12 +54,7 @@ impl Engine {
             for_table(table, || {
                 let mut value = parse::expression(text)?;
                 // A key or a version would see its field's finer digits through the cast alone.
-                wrap_cuts(&mut value, |cut| {
-                    grammar::call(
-                        "date_trunc",
-                        [ast::Expr::value(ast::Value::SingleQuotedString("millisecond".into())), cut],
-                    )
-                });
+                spell_out_cuts(&mut value);
                 self.plans.planner.parsed_value(value, table)
             })
         })

@@ -61,6 +61,10 @@ pub const LOCAL_TO_CHAR: &str = "local_to_char";
 pub const INTERVAL_PART: &str = "interval_part";
 /// Refuses the nanoseconds of a time that an `INSERT` cannot keep, and is true if there are none.
 pub const WITHOUT_NANOS: &str = "without_nanos";
+pub const FINER_THAN_MILLIS: &str = "a time or an interval is finer than a millisecond, and this INSERT fills a key or a version; \
+    leave a version as text until it is stored, or cast the text to TIMESTAMP(3) to drop the digits";
+/// The nanoseconds beyond the whole milliseconds, in the text of an interval.
+pub const NANOS_OF_INTERVAL: &str = "nanos_of_interval";
 /// Gives null for a time that no table can hold.
 pub const TRY_MILLIS_TO_TIME: &str = "try_millis_to_timestamp";
 /// Like [`INTERVAL_PART`], but it reads fractions of weeks and years as a literal does.
@@ -170,12 +174,12 @@ pub const FUNCTIONS: &[Definition] = &[
         };
         Ok(Value::Long(nanos.unwrap_or(0)))
     }),
+    define(NANOS_OF_INTERVAL, &[Text], 1..=1, Long, |c| {
+        Ok(Value::Long(intervals::in_words(c.text(0))?.nanoseconds % intervals::NANOS_PER_MILLI))
+    }),
     define(WITHOUT_NANOS, &[Long], 1..=1, Boolean, |c| match c.optional_long(0) {
         None | Some(0) => Ok(Value::Boolean(true)),
-        Some(_) => Err(invalid(
-            "a time is finer than a millisecond: a key keeps only milliseconds, and so does a version that passes an aggregate, \
-             a window or a subquery's value; cast it to TIMESTAMP(3) to drop the digits, or keep them in a string",
-        )),
+        Some(_) => Err(invalid(FINER_THAN_MILLIS)),
     })
     .taking_nulls(),
     define("time_format", &[Timestamp, Text, Text], 1..=3, Text, |c| {

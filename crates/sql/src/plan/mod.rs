@@ -464,7 +464,7 @@ impl Planner {
             }
         }
         if has_fine_times {
-            typing::fine_times::mark_cuts(&mut parsed.query);
+            typing::fine_times::spell_out_cuts(&mut parsed.query);
         }
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
@@ -478,6 +478,9 @@ impl Planner {
             view,
             ..self.names(calendar, Some(snapshot))
         };
+        if has_fine_times {
+            names.expr_planners.insert(0, Arc::new(typing::fine_times::WholeIntervals));
+        }
         let mut tree = parsed.query;
         let logical = loop {
             let relations = Arc::new(Relations::new(naming));
@@ -521,10 +524,16 @@ impl Planner {
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;
         let keeps_longs = dialect.is_inserted && pushdown::corrects_unusual_values();
         let plan = if keeps_longs { typing::stored::keep_longs_whole(plan)? } else { plan };
-        let plan = typing::pass::convert(typing::fine_times::carry(plan, dialect.fine_places)?, dialect)?;
-        let (plan, kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
-        let schema = result_schema(plan.schema(), kinds);
-        let plan = exact::expressions(plan, calendar)?;
+        let plan = typing::pass::convert(plan, dialect)?;
+        let (plan, mut kinds) = typing::lower::lower(plan, calendar, dialect.is_summary)?;
+        let names = plan.schema().clone();
+        let plan = typing::fine_times::check(exact::expressions(plan, calendar)?, dialect.fine_places)?;
+        if let Some(version) = dialect.fine_places.version()
+            && kinds.get(version) == Some(&ColumnType::Timestamp)
+        {
+            kinds[version] = typing::shown_kind(plan.schema().field(version).data_type());
+        }
+        let schema = result_schema(&names, kinds);
         // A summary checks all its decimals or none, so that one plan of a query can match all its parts.
         let is_unchecked = dialect.has_unchecked_decimals || dialect.is_summary && exact::filters_by_decimal(&plan)?;
         Ok((if is_unchecked { exact::with_unchecked_decimals(plan)? } else { plan }, schema))
