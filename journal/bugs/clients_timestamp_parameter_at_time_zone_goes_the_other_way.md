@@ -6,8 +6,8 @@
 
 **Cause.** The operand is a local time only if `TIMESTAMP` is written in it. The parameter's declared type does not count.
 
-**Fix.** Open. Turning it round was built and dropped: the reference of 0.4.0 promises that parameters are instants, so programs that follow it would silently get other answers.
+**Fix.** In a query that converts zones, a `timestamp` parameter is given to the planner as its text, and so is its literal. [The rule](../literals.md) has the reasons.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
 **Cost.** None so far.

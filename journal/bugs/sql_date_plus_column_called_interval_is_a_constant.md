@@ -6,8 +6,8 @@
 
 **Cause.** After a sum, the form is taken for an interval, since only that suits a timestamp. But a date suits both readings.
 
-**Fix.** Open. Refusing the form everywhere also refused `t + INTERVAL -1` in stored summaries, and was undone. The check would need the operand's type.
+**Fix.** `INTERVAL -1` without a unit is refused beside such a column, wherever it stands. [The rule](../literals.md) has the reasons.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
 **Cost.** None so far.

@@ -6,8 +6,8 @@
 
 **Cause.** [In place](sql_greatest_of_quoted_numbers_is_text.md), the arguments are cast when the result meets a number. A subquery is planned before its uses.
 
-**Fix.** Open. Refusing to read such a column as a number was tried and undone, since it [also refused stored views and right answers](upgrade_view_with_least_of_quoted_numbers_is_refused.md).
+**Fix.** It is refused. [The rule](../literals.md) has the reasons.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None so far.

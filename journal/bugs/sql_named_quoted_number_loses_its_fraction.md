@@ -6,8 +6,8 @@
 
 **Cause.** Probably `keep_fraction` in `sql/src/typing/literals.rs`, which does not see what a subquery's column holds, so that it is read as a stored string is.
 
-**Fix.** Open. None was tried. A change must keep the meaning of stored views, which [a like one](upgrade_view_with_least_of_quoted_numbers_is_refused.md) did not.
+**Fix.** It is refused. [The rule](../literals.md) has the reasons.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None so far.

@@ -6,8 +6,8 @@
 
 **Cause.** That table gets a constant `__time`, which both sides then have.
 
-**Fix.** Open. Refusing the join was tried and undone: an `INSERT` [can give that column real times](sql_natural_join_on_inserted_times_is_refused.md), and the table's definition does not show it. For the same reason it cannot be left out of the keys.
+**Fix.** It is refused if only one side's `__time` is declared as a constant. [The rule](../literals.md) has the reasons.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
 
 **Cost.** None so far.

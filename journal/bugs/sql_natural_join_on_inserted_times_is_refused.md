@@ -8,6 +8,6 @@
 
 **Fix.** The check is undone, so [its bug](sql_natural_join_goes_by_an_added_time.md) is open again.
 
-**Test.** The script of this name.
+**Test.** Its cases are in `sql_natural_join_goes_by_an_added_time`.
 
 **Cost.** That bug.

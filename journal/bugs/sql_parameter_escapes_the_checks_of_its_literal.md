@@ -6,8 +6,8 @@
 
 **Cause.** `postgres_forms` in `sql/src/parse/slips.rs` runs before parameters are filled in, and knows only bare literals, not even those between `$$`.
 
-**Fix.** Open. None was tried. A cached plan does not know its parameters, so the check would have to run where they are bound.
+**Fix.** Parameters are written in before any check. [The rule](../literals.md) has the reasons.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
 
 **Cost.** None so far.

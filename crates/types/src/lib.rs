@@ -60,7 +60,7 @@ pub use table::{Column, Keep, Span, SpecError, TableSpec};
 pub use time::{Grain, Interval, Intervals, Level, Millis};
 pub use tuning::{ChoiceId, ChoiceNote, Rejection, TuningNotes};
 pub use value::Value;
-pub use view::ViewSpec;
+pub use view::{ViewDialect, ViewSpec};
 pub use zone::{Transition, Zone, ZoneRules};
 
 /// The event-time column. Every file has it, and every table but some with a key.

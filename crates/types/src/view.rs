@@ -1,6 +1,9 @@
 //! A view: a query that has a name.
 
-use crate::{Column, format::Since0_4_1};
+use crate::{
+    Column,
+    format::{Since0_4_1, Since0_5},
+};
 use arrow_schema::Schema;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +21,19 @@ pub struct ViewSpec {
     /// this in, and one that is not listed is read as it is now.
     #[serde(with = "Since0_4_1")]
     pub known_columns: BTreeMap<String, Vec<Column>>,
+    #[serde(with = "Since0_5")]
+    pub dialect: ViewDialect,
+}
+
+/// What a view's text meant when it was made, and so means to every reader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewDialect {
+    /// It was made before format 11.
+    #[default]
+    Of0_4,
+    Baton,
+    /// It was made over PostgreSQL's protocol.
+    Postgres,
 }
 
 impl ViewSpec {

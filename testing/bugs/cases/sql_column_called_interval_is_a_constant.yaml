@@ -23,6 +23,8 @@
     SELECT 0.5 + interval - 1 FROM t: [[59.5]]
     SELECT CAST("interval" + interval - 1 AS BIGINT) FROM t: [[119]]
     SELECT CAST('1' + interval - 1 AS BIGINT) FROM t: [[60]]
+  refused:
+    - SELECT __time + INTERVAL -1 FROM t
   right:
-    SELECT __time + INTERVAL -1 FROM t: [["2025-12-31T23:59:59.000Z"]]
+    SELECT __time + INTERVAL '-1' SECOND FROM t: [["2025-12-31T23:59:59.000Z"]]
     SELECT __time + "interval" FROM (SELECT __time, INTERVAL -'1 day' AS "interval" FROM u) q: [["2025-12-31T00:00:00.000Z"]]

@@ -16,3 +16,10 @@
 - with: {parameters: ["2.5"]}
   right_or_refused:
     WITH p AS (SELECT ? AS rate) SELECT id * rate FROM t, p: [[7.5]]
+- right_or_refused:
+    SELECT id * v FROM t, (VALUES ('2.5')) q (v): [[7.5]]
+    SELECT id * (SELECT '2.5') FROM t: [[7.5]]
+    SELECT id + MAX(v) FROM t, (SELECT '2' AS v UNION ALL SELECT '10') q GROUP BY id: [[13]]
+  right:
+    SELECT id * v, id * w, id > v FROM t, (SELECT '2' AS v, CAST('2.5' AS DOUBLE) AS w) q: [[6, 7.5, true]]
+    SELECT 1.0 * v, id > v FROM t, (SELECT '2.5' AS v) q: [[2.5, true]]

@@ -20,3 +20,15 @@
 - with: {parameters: [3]}
   right_or_refused:
     SELECT CAST(CEIL(EXTRACT(MONTH FROM __time) / ?) AS BIGINT) FROM t: [[1]]
+- for:
+    value query:
+      - [3, "SELECT COUNT(*) FROM t WHERE ROUND(EXTRACT(MONTH FROM __time) / ?) = 0"]
+      - [3, "SELECT CEIL(EXTRACT(MONTH FROM __time) / CAST(? AS INTEGER)) FROM t"]
+      - ["3", "SELECT CEIL(EXTRACT(MONTH FROM __time) / (? + 0)) FROM t"]
+      - [month, "SELECT COUNT(*) FROM t WHERE CEIL(DATE_PART(?, __time) / 3) = 0"]
+      - ['\1', "SELECT COUNT(*) FROM t WHERE REGEXP_REPLACE(s, '(5)', ?) = 'a1b'"]
+      - ['\1', "SELECT REGEXP_REPLACE(s, '(5)', 'x' || ?) FROM t"]
+      - [1, 'SELECT interval - ? FROM (SELECT 5 AS "interval") q']
+      - [24, "SELECT __time - INTERVAL ? * 7 HOUR FROM t"]
+  with: {parameters: [<value>]}
+  refused: [<query>]

@@ -7,7 +7,7 @@ Right: the rows of the join on the columns that were selected, or an error. Two 
 """
 from _drivers_kit import ONE_OF_EACH
 from _sql import control, right_or_refused
-from harness import Cluster, run
+from harness import Cluster, promised, run
 
 
 def main():
@@ -25,6 +25,12 @@ def main():
                      "events NATURAL JOIN (SELECT * FROM names) n", "names NATURAL JOIN ages NATURAL JOIN events"]:
             right_or_refused(c, f"SELECT id, name FROM {rows}", [[1, "ann"]])
         right_or_refused(c, "SELECT id, name FROM events NATURAL LEFT JOIN names", [[1, "ann"], [2, None]])
+        # The table's definition does not show that it has got real times, so the join is refused all the same.
+        c.rows("CREATE TABLE scores AS SELECT id, id AS score FROM events WHERE id < 0")
+        c.rows("INSERT INTO scores (__time, id, score) SELECT __time, id, id * 10 FROM events")
+        control(c, "SELECT id, score FROM events JOIN scores USING (__time, id)", [[1, 10], [2, 20]])
+        status, reply = c.sql("SELECT id, score FROM events NATURAL JOIN scores")
+        promised(status == 400 and "write USING" in reply["message"], f"the join on inserted times got {status} {reply}")
 
 
 run(main)

@@ -94,6 +94,18 @@ impl Argument {
         }
     }
 
+    /// For a `timestamp` in a query that converts zones. As its text it is a `TIMESTAMP '...'`, and so a local time there.
+    pub fn into_clock(self) -> Self {
+        match self {
+            Self::One(Parameter::Clock(_, text)) => Self::One(Parameter::FineTime(text)),
+            // The session's zone is UTC, or the time would have come with its text.
+            Self::One(Parameter::Timestamp(time)) if let Some(time) = DateTime::from_timestamp_millis(time) => {
+                Self::One(Parameter::FineTime(time.naive_utc().to_string()))
+            }
+            other => other,
+        }
+    }
+
     /// A placeholder argument of the given type, with which a query can be described before it has arguments.
     pub fn example(kind: Option<Type>) -> Self {
         match kind {

@@ -40,8 +40,7 @@ impl FineTimes {
     }
 
     /// The hidden column that goes with the `values` of one of the result's columns, if any.
-    pub fn beside(
-&self, name: &str, values: &ArrayRef) -> Result<Option<(&'static str, ArrayRef)>, ApiError> {
+    pub fn beside(&self, name: &str, values: &ArrayRef) -> Result<Option<(&'static str, ArrayRef)>, ApiError> {
         let Some(texts) = values.as_string_opt::<i32>().filter(|_| self.counts(name)) else { return Ok(None) };
         let nanos: Int64Array = texts.iter().map(|text| finer_digits(text?)).collect();
         self.refuse_in_key(name, nanos.iter().flatten().next())?;

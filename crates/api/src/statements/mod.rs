@@ -20,7 +20,7 @@ use crate::{
 use baton_broker::{QueryOptions, Stale};
 use baton_catalog::{Op, QueryOp, Receipt, Relation, RelationOp, Right};
 use baton_sql::Parameter;
-use baton_types::{Version, ViewSpec};
+use baton_types::{Format, Version, ViewDialect, ViewSpec};
 use std::{pin::pin, sync::Arc, time::Duration};
 use syntax::Kind;
 use tokio::time::{Instant, timeout};
@@ -111,7 +111,7 @@ impl Statement<'_> {
             _ => caller.require_admin()?,
         }
         match (action, caller.catalog.relation(name)) {
-            (&Action::CreateView { may_replace }, _) => self.create_view(may_replace).await,
+            (&Action::CreateView { may_replace }, _) => self.create_view(may_replace, caller.catalog.format).await,
             (Action::CreateTable { if_absent: true }, Some(_)) => Ok(nothing_done(format!("{name} exists"))),
             (Action::CreateTable { .. }, _) => self.create_table(caller).await,
             (Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. }, None) => {
@@ -142,7 +142,7 @@ impl Statement<'_> {
         }
     }
 
-    async fn create_view(&self, may_replace: bool) -> Result<Prepared, ApiError> {
+    async fn create_view(&self, may_replace: bool, format: Format) -> Result<Prepared, ApiError> {
         let Self { service, change: Change { name, columns: names, .. }, query, .. } = self;
         let sql = if names.is_empty() {
             query.text.to_owned()
@@ -163,6 +163,7 @@ impl Statement<'_> {
             columns,
             reads: description.reads,
             known_columns: Default::default(),
+            dialect: if format < Format::V0_5 { ViewDialect::Of0_4 } else { ViewDialect::Baton },
         });
         Ok(RelationOp::CreateView { view, may_replace }.into())
     }

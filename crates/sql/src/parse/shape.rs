@@ -172,7 +172,7 @@ enum PreviousToken {
     /// A function whose first argument is a time to be read if it is a string and a template follows.
     TemplateTimeParser,
     InInterval,
-    /// A word after which the planner looks into a string: whether one of several results spells a number, or at a path.
+    /// A word after which the planner looks at a literal: whether one of several results spells a number, at a path, or for a slip.
     Inspector,
     /// The word `TIMESTAMP` or `DATE`, which started here.
     Timestamp(usize),
@@ -407,7 +407,9 @@ fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) 
         b"TO_TIMESTAMP" | b"TO_DATE" => return PreviousToken::TemplateTimeParser,
         b"TIME_IN_INTERVAL" => return PreviousToken::InInterval,
         b"COALESCE" | b"NVL" | b"IFNULL" | b"NULLIF" | b"GREATEST" | b"LEAST" | b"THEN" | b"ELSE" | b"JSON_VALUE"
-        | b"JSON_QUERY" | b"JSON_QUERY_ARRAY" | b"JSON_KEYS" => return PreviousToken::Inspector,
+        | b"JSON_QUERY" | b"JSON_QUERY_ARRAY" | b"JSON_KEYS" | b"REGEXP_REPLACE" | b"CEIL" | b"CEILING" | b"ROUND" => {
+            return PreviousToken::Inspector;
+        }
         b"TIMESTAMP" => return PreviousToken::Timestamp(start),
         b"DATE" => return PreviousToken::Date(start),
         b"WHERE" => *in_where = after != PreviousToken::Open, // not an aggregate's FILTER (WHERE ...)

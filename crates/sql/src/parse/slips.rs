@@ -29,7 +29,7 @@ pub fn check(tree: &impl Visit) -> Result<()> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum PostgresForm {
     /// `CEIL` or `ROUND` of a field of a time that is divided by a whole number.
-    RoundedQuotient { field: String, divisor: i64 },
+    RoundedQuotient { field: String, divisor: String },
     /// A replacement that has `\1` for a group.
     Replacement(String),
 }
@@ -41,9 +41,13 @@ pub fn postgres_forms(tree: &mut impl VisitMut) -> BTreeSet<PostgresForm> {
             Expr::Ceil { expr, .. } => quotient_of_field(expr),
             Expr::Function(call) => match (&*name_of(call), &mut rewrite::arguments(call)[..]) {
                 ("round", [value, ..]) => quotient_of_field(value),
-                ("regexp_replace", [_, _, replacement]) => text(replacement)
-                    .filter(|it| has_only_postgres_groups(it))
-                    .map(|it| PostgresForm::Replacement(it.into())),
+                ("regexp_replace", [_, _, replacement]) => {
+                    let with_group = |part: &Expr| match text(part).filter(|it| has_only_postgres_groups(it)) {
+                        Some(text) => ControlFlow::Break(PostgresForm::Replacement(text.into())),
+                        None => ControlFlow::Continue(()),
+                    };
+                    walk::visit_expressions(&**replacement, with_group).break_value()
+                }
                 _ => None,
             },
             _ => None,
@@ -162,26 +166,30 @@ fn quotient_of_field(quotient: &mut Expr) -> Option<PostgresForm> {
         },
         _ => None,
     };
-    let (field, divisor) = (field?.trim_matches('\'').to_ascii_lowercase(), digits(bare(right))?.parse().ok()?);
-    (field != "epoch").then_some(PostgresForm::RoundedQuotient { field, divisor })
+    let (field, divisor) = (field?.trim_matches('\'').to_ascii_lowercase(), bare(right));
+    (field != "epoch" && is_whole(divisor))
+        .then(|| PostgresForm::RoundedQuotient { field, divisor: divisor.to_string() })
 }
 
-/// Whether a text has an interval such as `INTERVAL -1`, which could also be meant as a difference. In `x + INTERVAL -1` it
-/// cannot, since only one of the two readings suits the type of `x`.
+/// Whether the text alone shows that it is a `BIGINT`.
+fn is_whole(number: &Expr) -> bool {
+    match number {
+        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => is_whole(inner),
+        Expr::BinaryOp { left, right, .. } => is_whole(left) && is_whole(right),
+        Expr::Cast { data_type, .. } => rewrite::nearest_type(data_type) == Some("BIGINT"),
+        _ => digits(number).or_else(|| text(number)).is_some_and(|it| it.trim().parse::<i64>().is_ok()),
+    }
+}
+
+/// Whether a text has an interval such as `INTERVAL -1`, which could also be meant as a difference.
 pub fn may_subtract_from_interval(tree: &impl Visit) -> bool {
-    let is_like_difference = |term: &Expr| {
-        matches!(term, Expr::Interval(Interval { value, leading_field: None, .. })
-            if matches!(&**value, Expr::UnaryOp { op: UnaryOperator::Minus, expr } if may_be_count(expr)))
-    };
-    let (mut all, mut added) = (0, 0);
-    _ = walk::visit_expressions(tree, |term| {
-        all += usize::from(is_like_difference(term));
-        if let Expr::BinaryOp { op: BinaryOperator::Plus | BinaryOperator::Minus, right, .. } = term {
-            added += usize::from(is_like_difference(right));
+    let find = |term: &Expr| match term {
+        Expr::Interval(Interval { value, leading_field: None, .. }) if matches!(&**value, Expr::UnaryOp { op: UnaryOperator::Minus, expr } if may_be_count(expr)) => {
+            ControlFlow::Break(())
         }
-        ControlFlow::<()>::Continue(())
-    });
-    all > added
+        _ => ControlFlow::Continue(()),
+    };
+    walk::visit_expressions(tree, find).is_break()
 }
 
 /// Whether the value of an interval is anything but a string that has units.

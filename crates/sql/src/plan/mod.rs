@@ -45,7 +45,7 @@ use crate::{
 };
 use baton_pg_catalog::Type;
 use baton_types::{
-    ColumnType, Millis, Snapshot, TableSpec, ViewSpec, Zone,
+    ColumnType, Millis, Snapshot, TableSpec, ViewDialect, ViewSpec, Zone,
     scan::{self, Filter},
 };
 use datafusion::{
@@ -301,6 +301,7 @@ impl Planner {
             return Err(invalid("a subquery is not allowed here, since this is computed from one row alone"));
         }
         let schema = Arc::new(DFSchema::try_from(typing::planned_schema(&table.arrow_schema()))?);
+        rewrite::fill_in(&mut expression, &[])?;
         if parse::slips::may_subtract_from_interval(&expression) {
             parse::slips::refuse_column_called_interval(&schema)?;
         }
@@ -452,6 +453,7 @@ impl Planner {
                 resolved.map(|it| (it.logical, it.tables))
             })
         };
+        rewrite::fill_in(&mut parsed.query, parameters)?;
         let may_subtract = view.is_none() && parse::slips::may_subtract_from_interval(&parsed.query);
         let mut postgres_forms = BTreeSet::new();
         if view.is_none() {
@@ -483,7 +485,7 @@ impl Planner {
         }
         let mut tree = parsed.query;
         let logical = loop {
-            let relations = Arc::new(Relations::new(naming));
+            let relations = Arc::new(Relations::new(naming, view.is_some()));
             names.relation_planners[0] = relations.clone();
             names.used.take();
             let kept = has_labels.then(|| tree.clone());
@@ -506,6 +508,8 @@ impl Planner {
             })?;
         }
         let logical = crate::optimizer::order_sort_columns(named_json::forget(logical)?)?;
+        let is_of_0_4 = view.is_some_and(|it| it.dialect == ViewDialect::Of0_4);
+        let logical = if is_of_0_4 { typing::named_numbers::keep_as_strings(logical)? } else { logical };
         let joined = crate::rewrite::lookup_calls::plan(first_rows::distinct_on_as_window(logical)?)?;
         let (is_plain, logical) = (is_plain && !joined.transformed, joined.data);
         Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })
@@ -519,6 +523,9 @@ impl Planner {
         let calendar = Calendar { zone, is_druids: dialect.is_druids };
         let plan = untyped::read_beside_json(json_numbers::divide_aliases(plan)?)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, calendar)?)?;
+        if !dialect.is_druids {
+            typing::named_numbers::refuse_misread(&plan)?;
+        }
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();
         let plan = self.analyzer.rules.iter().try_fold(plan, |plan, rule| rule.analyze(plan, options))?;

@@ -4,7 +4,7 @@ use crate::{
     error::{invalid, unsupported},
     optimizer::forget_dependencies,
     parse::walk,
-    resolve::{ambiguous, input_names, scopes::Naming},
+    resolve::{ambiguous, implied_time, input_names, scopes::Naming},
     typing::named_json,
 };
 use datafusion::{
@@ -120,11 +120,7 @@ impl VisitorMut for Bracketer {
         let is_join =
             |from: &TableWithJoins| !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. });
         // In a subquery, an ambiguous name would be looked for in the query around.
-        if self.depth > 0
-            || select.from.len() > 1
-            || select.from.iter().any(is_join)
-            || super::implied_time::is_in(select)
-        {
+        if self.depth > 0 || select.from.len() > 1 || select.from.iter().any(is_join) || implied_time::is_in(select) {
             self.bracket(select);
         }
         ControlFlow::Continue(())
@@ -182,6 +178,8 @@ fn merges_columns(from: &TableWithJoins) -> bool {
 #[derive(Debug, Default)]
 pub struct Relations {
     naming: Naming,
+    /// A view has been checked when it was made, if at all.
+    is_in_view: bool,
     /// Set while a relation is handed back to DataFusion, which first offers it to this planner again.
     is_handing_back: AtomicBool,
     /// The columns and the plan of each relation that has a label.
@@ -189,8 +187,8 @@ pub struct Relations {
 }
 
 impl Relations {
-    pub fn new(naming: Naming) -> Self {
-        Self { naming, ..Self::default() }
+    pub fn new(naming: Naming, is_in_view: bool) -> Self {
+        Self { naming, is_in_view, ..Self::default() }
     }
 
     fn plan_as_usual(
@@ -256,7 +254,7 @@ impl RelationPlanner for Relations {
         let is_whole = label.is_some() || joins.is_none();
         if let Some(label) = label {
             let columns = match joins {
-                Some(joins) => merged_columns(&joins.relation, &joins.joins, &plan)?,
+                Some(joins) => merged_columns(&joins.relation, &joins.joins, &plan, self.is_in_view)?,
                 None => unmerged_columns(&plan),
             };
             self.seen.lock().unwrap().insert(label, (columns, plan.clone()));
@@ -295,18 +293,23 @@ fn forget_merged_columns(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// The columns of `plan`, which joins `first` with `joins`, in the standard's order: those that a join merges come
 /// first.
-fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) -> Result<Vec<Merged>> {
+fn merged_columns(
+    first: &TableFactor,
+    joins: &[ast::Join],
+    plan: &LogicalPlan,
+    is_in_view: bool,
+) -> Result<Vec<Merged>> {
     let Some((last, earlier)) = joins.split_last() else {
         return match first {
             TableFactor::NestedJoin { table_with_joins: it, alias: None } => {
-                merged_columns(&it.relation, &it.joins, plan)
+                merged_columns(&it.relation, &it.joins, plan, is_in_view)
             }
             _ => Ok(unmerged_columns(plan)),
         };
     };
     let LogicalPlan::Join(join) = plan else { return Err(unsupported("this join cannot have USING or NATURAL")) };
-    let mut left = merged_columns(first, earlier, &join.left)?;
-    let mut right = merged_columns(&last.relation, &[], &join.right)?;
+    let mut left = merged_columns(first, earlier, &join.left, is_in_view)?;
+    let mut right = merged_columns(&last.relation, &[], &join.right, is_in_view)?;
     let place =
         |side: &[Merged], key: &Expr| side.iter().position(|it| it.iter().any(|it| key.try_as_col() == Some(it)));
     let mut keys = if join.join_constraint == JoinConstraint::Using { join.on.clone() } else { Vec::new() };
@@ -322,6 +325,15 @@ fn merged_columns(first: &TableFactor, joins: &[ast::Join], plan: &LogicalPlan) 
             if let Some(name) = own.iter().filter_map(|it| ambiguous::lost_name(&it[0].name)).find(is_shared) {
                 return Err(ambiguous::error(name));
             }
+        }
+        let is_fixed = |rows: &LogicalPlan, key: &Expr| {
+            implied_time::is_fixed_time(rows, &implied_time::places_in(rows, &Vec::from_iter(key.try_as_col())))
+        };
+        // The definition does not show whether an `INSERT` has given such a table real times.
+        if !is_in_view && keys.iter().any(|(left, right)| is_fixed(&join.left, left) != is_fixed(&join.right, right)) {
+            return Err(invalid(
+                "this NATURAL JOIN would also go by __time, which one of its tables declares as a constant; write USING (...)",
+            ));
         }
         keys.sort_by_key(|(key, _)| place(&left, key));
     }

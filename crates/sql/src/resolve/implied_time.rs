@@ -10,16 +10,16 @@ use crate::{
         input_names::{is_of, reference},
     },
 };
-use baton_types::{TIME, shaping::Formula};
+use baton_types::{TIME, TableSpec};
 use datafusion::{
     common::Column,
     error::{DataFusionError, Result},
-    logical_expr::{Distinct, LogicalPlan},
+    logical_expr::{Distinct, LogicalPlan, TableScan},
     sql::sqlparser::ast::{
         Expr, FunctionArgumentClause, FunctionArguments, Query, Select, TableWithJoins, Visit, VisitMut, VisitorMut,
     },
 };
-use std::ops::ControlFlow;
+use std::{ops::ControlFlow, sync::Arc};
 
 /// Whether the time of a table counts although a subquery does not select it. A call that could mean it is then refused.
 #[derive(Clone, Copy)]
@@ -62,18 +62,34 @@ pub fn is_in(select: &Select) -> bool {
         || walk::visit_expressions(&select.qualify, find).is_break()
 }
 
+/// Whether a table's `__time` is declared as a constant, as `CREATE TABLE AS` declares one that its query lacks.
+fn has_fixed_time(table: &TableSpec) -> bool {
+    table.formulas.iter().any(|it| it.column.as_deref() == Some(TIME) && it.operands().is_empty())
+}
+
+fn table_of(scan: &TableScan) -> Option<Arc<TableSpec>> {
+    if let SourceKind::Table(table) = &PlanSource::of(scan)?.origin { Some(table.clone()) } else { None }
+}
+
 /// Whether any of these columns is computed from single rows of a table whose rows have times of their own.
 fn has_own_time(rows: &LogicalPlan, places: &Places) -> bool {
     match rows {
         _ if places.is_empty() => false,
-        LogicalPlan::TableScan(scan) => {
-            let Some(source) = PlanSource::of(scan) else { return false };
-            let SourceKind::Table(table) = &source.origin else { return false };
-            let is_fixed = |it: &Formula| it.column.as_deref() == Some(TIME) && it.operands().is_empty();
-            table.has_time() && !table.formulas.iter().any(is_fixed)
-        }
+        LogicalPlan::TableScan(scan) => table_of(scan).is_some_and(|it| it.has_time() && !has_fixed_time(&it)),
         _ if is_grouping(rows) => false,
         _ => rows.inputs().into_iter().any(|input| has_own_time(input, &sources_in(input, rows, places))),
+    }
+}
+
+/// Whether any of these columns is computed from a table's constant `__time`.
+pub fn is_fixed_time(rows: &LogicalPlan, places: &Places) -> bool {
+    match rows {
+        _ if places.is_empty() => false,
+        LogicalPlan::TableScan(scan) => {
+            places.iter().any(|place| rows.schema().field(*place).name() == TIME)
+                && table_of(scan).is_some_and(|it| has_fixed_time(&it))
+        }
+        _ => rows.inputs().into_iter().any(|input| is_fixed_time(input, &sources_in(input, rows, places))),
     }
 }
 
@@ -97,7 +113,7 @@ fn joins_other_time(rows: &LogicalPlan, values: &Places, time: &Places) -> bool 
     shared.iter().any(|(side, values, time)| joins_other_time(side, values, time))
 }
 
-fn places_in(rows: &LogicalPlan, columns: &[&Column]) -> Places {
+pub fn places_in(rows: &LogicalPlan, columns: &[&Column]) -> Places {
     columns.iter().filter_map(|it| rows.schema().maybe_index_of_column(it)).collect()
 }
 

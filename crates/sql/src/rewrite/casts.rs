@@ -13,21 +13,32 @@ use datafusion::{
     sql::sqlparser::ast::{CastKind, DataType, Expr},
 };
 
+/// The first word of a type, in capitals.
+fn type_name(kind: &DataType) -> String {
+    kind.to_string().split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase()
+}
+
+/// There are six types that a value can be cast to, and every other is read as the nearest.
+pub fn nearest_type(kind: &DataType) -> Option<&'static str> {
+    Some(match type_name(kind).as_str() {
+        "TINYINT" | "SMALLINT" | "INT" | "INTEGER" | "BIGINT" | "INT2" | "INT4" | "INT8" | "LONG" => "BIGINT",
+        "FLOAT" | "FLOAT4" | "FLOAT8" | "REAL" | "DOUBLE" | "DECIMAL" | "NUMERIC" => "DOUBLE",
+        "CHAR" | "CHARACTER" | "VARCHAR" | "TEXT" | "STRING" => "VARCHAR",
+        "BOOLEAN" | "BOOL" => "BOOLEAN",
+        "TIMESTAMP" | "TIMESTAMPTZ" => "TIMESTAMP(3)",
+        "DATE" => "DATE",
+        _ => return None,
+    })
+}
+
 impl Rewriter<'_> {
-    /// There are six types, and every other is read as the nearest.
     pub(super) fn cast(&mut self, kind: CastKind, value: Expr, to: DataType) -> Result<Expr> {
-        let written = to.to_string();
-        let name = written.split(['(', ' ']).next().unwrap_or_default().to_ascii_uppercase();
+        let (written, name) = (to.to_string(), type_name(&to));
         let nearest = match name.as_str() {
-            "TINYINT" | "SMALLINT" | "INT" | "INTEGER" | "BIGINT" | "INT2" | "INT4" | "INT8" | "LONG" => "BIGINT",
-            "FLOAT" | "FLOAT4" | "FLOAT8" | "REAL" | "DOUBLE" | "DECIMAL" | "NUMERIC" => "DOUBLE",
-            "CHAR" | "CHARACTER" | "VARCHAR" | "TEXT" | "STRING" => "VARCHAR",
-            "BOOLEAN" | "BOOL" => "BOOLEAN",
             "TIMESTAMP" | "TIMESTAMPTZ" if value == string("epoch".into()) => {
                 return self.literal(&Parameter::Timestamp(0));
             }
-            "TIMESTAMP" | "TIMESTAMPTZ" => "TIMESTAMP(3)",
-            "DATE" => "DATE",
+            _ if let Some(nearest) = nearest_type(&to) => nearest,
             // In `'1'::INTERVAL DAY` the parser takes the unit for an alias.
             "INTERVAL" if text(&value).is_some_and(|it| it.trim().parse::<f64>().is_ok()) => {
                 return Err(invalid("an interval needs a unit; write it like INTERVAL '2' HOUR"));

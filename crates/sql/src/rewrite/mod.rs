@@ -20,6 +20,7 @@ mod tuples;
 mod zones;
 
 pub use calls::{call_pi, function_behind};
+pub use casts::nearest_type;
 pub use output::REPEATED;
 
 use crate::{
@@ -59,13 +60,16 @@ pub enum Now {
     Refused,
 }
 
-/// Rewrites `tree` in place. Known parameters become literals, and the current time becomes what `now` says.
+/// Makes plain literals of the known parameters and of strings between `$$`. Nothing may check or rewrite a tree before this, or
+/// a parameter would not mean what its literal means.
+pub fn fill_in(tree: &mut impl VisitMut, parameters: &[Argument]) -> Result<()> {
+    let mut rewriter = Rewriter { parameters, now: Now::Refused, calendar: Calendar::UTC, depth: 0, copied: 0 };
+    walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr))).break_value().map_or(Ok(()), Err)
+}
+
+/// Rewrites a tree that has been [filled in](fill_in). The current time becomes what `now` says.
 pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calendar: Calendar) -> Result<()> {
     let mut rewriter = Rewriter { parameters, now, calendar, depth: 0, copied: 0 };
-    // These come first, so that all later steps treat them as the plain literals of the same values.
-    walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr)))
-        .break_value()
-        .map_or(Ok(()), Err)?;
     series::apply(tree)?;
     nested::syntax::apply(tree, if calendar.is_druids { Dialect::DRUID } else { Dialect::BATON })?;
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)

@@ -24,6 +24,7 @@ pub mod literals;
 pub mod local_times;
 pub mod lower;
 pub mod named_json;
+pub mod named_numbers;
 pub mod nested;
 pub mod operands;
 pub mod parameters;
@@ -44,7 +45,7 @@ use baton_types::Zone;
 use datafusion::{
     common::tree_node::{Transformed, TreeNode},
     error::Result,
-    logical_expr::{Expr, LogicalPlan, expr_rewriter::NamePreserver},
+    logical_expr::{Expr, LogicalPlan, expr_rewriter::NamePreserver, lit},
 };
 
 /// How a query counts days.
@@ -71,6 +72,16 @@ impl Calendar {
 /// The text of a string literal.
 pub fn spelled(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
+}
+
+pub fn labelled(expr: Expr, label: &str) -> Expr {
+    functions::library_call(functions::NAMED, vec![expr, lit(label)])
+}
+
+/// What `expr` has inside, if it was [`labelled`] so.
+pub fn under_label<'a>(expr: &'a Expr, label: &str) -> Option<&'a Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    (call.name() == functions::NAMED && spelled(call.args.get(1)?) == Some(label)).then(|| &call.args[0])
 }
 
 /// Whether `expr` is a literal, or a placeholder for one.

@@ -5,11 +5,11 @@ use super::{
     literals::read_as_numbers,
     map_keeping_names,
     pass::{self, Scope},
-    spelled,
     strings::Converter,
     subtypes::Subtype,
+    under_label,
 };
-use crate::{functions::NAMED, parse::bounds};
+use crate::parse::bounds;
 use datafusion::{
     common::tree_node::{Transformed, TransformedResult, TreeNode},
     error::Result,
@@ -22,17 +22,14 @@ use datafusion::{
 };
 use std::{mem, sync::Arc};
 
-/// The label with which [`NAMED`] marks the text of such a parameter.
+/// The label with which [`crate::functions::NAMED`] marks the text of such a parameter.
 pub const UNTYPED: &str = "without a type";
-
-fn is_marked(term: &Expr) -> bool {
-    matches!(term, Expr::ScalarFunction(call) if call.name() == NAMED && call.args.get(1).and_then(spelled) == Some(UNTYPED))
-}
 
 impl Scope<'_> {
     /// Whether such a parameter has any part in it.
     pub fn has_untyped(self, expr: &Expr) -> bool {
-        expr.exists(|it| Ok(is_marked(it) || self.look_up(it).is_some_and(|it| it.has_untyped))).unwrap_or(false)
+        expr.exists(|it| Ok(under_label(it, UNTYPED).is_some() || self.look_up(it).is_some_and(|it| it.has_untyped)))
+            .unwrap_or(false)
     }
 
     /// Whether a number that is ordered against it is compared as a number, and a string as a string.
@@ -86,7 +83,7 @@ impl Scope<'_> {
 /// Makes numbers of such parameters where they are ordered against JSON. The plan's types must not be resolved yet.
 pub fn read_beside_json(plan: LogicalPlan) -> Result<LogicalPlan> {
     let mut has_any = false;
-    bounds::for_each_term(&plan, |term| has_any |= is_marked(term))?;
+    bounds::for_each_term(&plan, |term| has_any |= under_label(term, UNTYPED).is_some())?;
     if !has_any {
         return Ok(plan);
     }

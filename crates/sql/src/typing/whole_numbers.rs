@@ -17,7 +17,7 @@ use crate::{
 use datafusion::{
     arrow::datatypes::DataType,
     common::DFSchema,
-    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast, lit},
+    logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast, cast},
 };
 use std::{mem, sync::Arc};
 
@@ -29,7 +29,7 @@ fn wrap(expr: &mut Expr, function: &str) {
 }
 
 pub fn marked(expr: Expr) -> Expr {
-    functions::library_call(NAMED, vec![expr, lit(READ_DOUBLE)])
+    super::labelled(expr, READ_DOUBLE)
 }
 
 /// The string that `double` reads, unless the query wrote that cast.

@@ -496,9 +496,11 @@ impl Session {
             Err(_) if statement.words.contains(&place) && !values::is_binary(&bind.parameter_format_codes, place) => {
                 Argument::read(bytes.as_deref(), Type::TEXT, false, zone)
             }
-            Ok(read) if converts_zones && statement.types.get(place) == Some(&Some(Type::TIMESTAMPTZ)) => {
-                Ok(read.into_instant())
-            }
+            Ok(read) if converts_zones => Ok(match statement.types.get(place).copied().flatten() {
+                Some(Type::TIMESTAMPTZ) => read.into_instant(),
+                Some(Type::TIMESTAMP) => read.into_clock(),
+                _ => read,
+            }),
             read => read,
         };
         let bytes = bind.parameters.iter().flatten().map(|it| it.len()).sum();
