@@ -131,6 +131,9 @@ pub struct Dialect {
     /// Where it has times whose digits below a millisecond count.
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub fine_places: FinePlaces,
+    /// Whether a `SUM` of longs and `EXTRACT` give [PostgreSQL's numbers](typing::numerics). It counts from format 11 on.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub is_postgres: bool,
 }
 
 impl Dialect {
@@ -142,8 +145,15 @@ impl Dialect {
         is_inserted: false,
         has_names_of_0_4: false,
         fine_places: FinePlaces::NONE,
+        is_postgres: false,
     };
     pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
+    pub const POSTGRES: Self = Self { is_postgres: true, ..Self::BATON };
+
+    /// Until an upgrade is finished, a server may not know the newer dialect, and a view could not keep it.
+    fn under(self, format: baton_types::Format) -> Self {
+        Self { is_postgres: self.is_postgres && format >= baton_types::Format::V0_5, ..self }
+    }
 }
 
 impl Default for Options {
@@ -195,7 +205,8 @@ impl<'a> Statement<'a> {
     /// The query's zone goes by the rules of a cluster with this format.
     fn new(sql: &'a str, parameters: &'a [Parameter], options: Options, format: baton_types::Format) -> Self {
         let time_zone = options.time_zone.and_then(Zone::unless_utc).map(|it| it.under(ZoneRules::of(format)));
-        Self { sql: sql.into(), parameters: parameters.into(), options: Options { time_zone, ..options } }
+        let options = Options { time_zone, dialect: options.dialect.under(format), ..options };
+        Self { sql: sql.into(), parameters: parameters.into(), options }
     }
 
     fn borrowed(&self) -> Statement<'_> {

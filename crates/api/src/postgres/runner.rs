@@ -18,7 +18,7 @@ use arrow_array::RecordBatch;
 use baton_broker::{Answer, AsOf, QueryOptions, Stale};
 use baton_pg_catalog::Type;
 use baton_sql::{
-    Description, Parameter, Rows,
+    Description, Dialect, Parameter, Rows,
     pg_catalog::{Findings, Question, parameter_type, type_of},
 };
 use baton_types::in_flight::Reservation;
@@ -86,6 +86,7 @@ impl Runner {
     pub fn query<'a>(&'a self, sql: &'a str) -> Query<'a> {
         let (Client { credential, label, .. }, settings) = (&self.client, &self.settings.current);
         let mut query = Query { label: Some(label), time_zone: settings.zone, ..Query::new(credential, sql) };
+        query.dialect = Dialect::POSTGRES;
         query.estimate_rows = settings.estimate_rows;
         query.options.max_lag = settings.max_lag;
         query.options.allow_stale = settings.allow_stale;
@@ -172,7 +173,7 @@ impl Runner {
             },
             None => {
                 let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| parameter_type(it.element()))).collect();
-                let describe = |snapshot| self.service.engine.describe(&text, &kinds, snapshot);
+                let describe = |snapshot| self.service.engine.describe(&text, &kinds, Dialect::POSTGRES, snapshot);
                 self.service.run(&self.query(&text), describe).await?.value
             }
         };

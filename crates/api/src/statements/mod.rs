@@ -147,12 +147,16 @@ impl Statement<'_> {
         let sql = if names.is_empty() {
             query.text.to_owned()
         } else {
-            let own = service.run(query, |snapshot| service.engine.describe(query.text, &[], snapshot)).await?.value;
+            let own = service
+                .run(query, |snapshot| service.engine.describe(query.text, &[], query.dialect, snapshot))
+                .await?
+                .value;
             let columns = columns::of_result(&own.schema, names)?;
             let quoted: Vec<_> = columns.iter().map(|it| format!("\"{}\"", it.name.replace('"', "\"\""))).collect();
             format!("SELECT * FROM (\n{}\n) AS renamed ({})", query.text, quoted.join(", "))
         };
-        let description = service.run(query, |snapshot| service.engine.describe(&sql, &[], snapshot)).await?.value;
+        let description =
+            service.run(query, |snapshot| service.engine.describe(&sql, &[], query.dialect, snapshot)).await?.value;
         if !description.parameters.is_empty() {
             return Err(invalid("a view cannot have parameters; write their values"));
         }
@@ -163,7 +167,11 @@ impl Statement<'_> {
             columns,
             reads: description.reads,
             known_columns: Default::default(),
-            dialect: if format < Format::V0_5 { ViewDialect::Of0_4 } else { ViewDialect::Baton },
+            dialect: match query.dialect.is_postgres {
+                _ if format < Format::V0_5 => ViewDialect::Of0_4,
+                true => ViewDialect::Postgres,
+                false => ViewDialect::Baton,
+            },
         });
         Ok(RelationOp::CreateView { view, may_replace }.into())
     }

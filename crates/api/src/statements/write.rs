@@ -187,7 +187,7 @@ impl Statement<'_> {
         let query = Query::new(self.query.by, self.query.text);
         let intervals = match self
             .service
-            .run(&query, |snapshot| self.service.engine.describe(query.text, &kinds, snapshot))
+            .run(&query, |snapshot| self.service.engine.describe(query.text, &kinds, self.query.dialect, snapshot))
             .await
         {
             Ok(answer) => answer.value.places.intervals,

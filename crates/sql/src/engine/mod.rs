@@ -267,18 +267,20 @@ impl Engine {
         &self,
         sql: &str,
         known: &[Option<ColumnType>],
+        dialect: crate::Dialect,
         snapshot: Arc<dyn Snapshot>,
     ) -> Result<Description, QueryError> {
         if let Some(processes) = &self.processes {
-            let key = self.rehearsed.key(Purpose::Describe, sql, &[], Options::default(), &*snapshot);
+            let key =
+                self.rehearsed.key(Purpose::Describe, sql, &[], Options { dialect, ..Options::default() }, &*snapshot);
             if !self.rehearsed.contains(key) {
-                let (description, took) = processes.describe(sql, known, &snapshot).await?;
+                let (description, took) = processes.describe(sql, known, dialect, &snapshot).await?;
                 self.rehearsed.record(key, took);
                 return Ok(description);
             }
         }
         let (plans, sql, known) = (self.plans.clone(), sql.to_owned(), known.to_vec());
-        self.workers.plan(move || plans.planner.describe(sql, &known, &*snapshot)).await
+        self.workers.plan(move || plans.planner.describe(sql, &known, dialect, &*snapshot)).await
     }
 
     /// Answers a query on the emulated PostgreSQL catalog. Returns `None` if the query is not about that catalog.

@@ -4,7 +4,10 @@
 //! Only a ratio of two totals is treated as a whole, since there the spans would be far too wide.
 
 use super::{estimator::Evidence, span::Span};
-use crate::functions::{CHECKED, canonical};
+use crate::functions::{
+    CHECKED, canonical,
+    numeric::{NONZERO, ROUNDED_RATIO},
+};
 use baton_types::scan::Operator;
 use datafusion::{
     arrow::{
@@ -111,6 +114,8 @@ impl Translator<'_> {
         use logical_expr::Operator::{Divide, Modulo};
         let guard = |mut term: Expr| {
             let divisor = match &mut term {
+                Expr::ScalarFunction(call) if call.name() == NONZERO => call.args.first_mut(),
+                Expr::ScalarFunction(call) if call.name() == ROUNDED_RATIO => call.args.get_mut(2),
                 Expr::BinaryExpr(BinaryExpr { op: Divide | Modulo, right, .. }) => Some(&mut **right),
                 Expr::ScalarFunction(call) if matches!(call.name(), "divide" | "remainder") => call.args.last_mut(),
                 _ => None,
@@ -172,7 +177,12 @@ impl Translator<'_> {
 
     fn call(&self, call: &ScalarFunction, formula: &mut Formula) -> Option<Node> {
         Some(match (call.name(), &call.args[..]) {
-            (canonical::NAME, [value]) | ("nullif", [value, _]) => self.node(value, formula)?,
+            (canonical::NAME | NONZERO, [value]) | ("nullif", [value, _]) => self.node(value, formula)?,
+            (ROUNDED_RATIO, [long, factor, divisor, _]) => {
+                let ratio = self.arithmetic(long, Operator::Divide, divisor, formula)?;
+                let product = Node::Arithmetic(ratio.into(), Operator::Multiply, self.node(factor, formula)?.into());
+                Node::Rounded(1.0, product.into())
+            }
             ("abs", [value]) => Node::Abs(self.node(value, formula)?.into()),
             ("round" | "trunc", [value]) => Node::Rounded(1.0, self.node(value, formula)?.into()),
             ("round" | "trunc", [value, Expr::Literal(digits, _)]) => {

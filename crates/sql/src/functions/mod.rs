@@ -15,7 +15,7 @@ pub mod json;
 pub mod kernel;
 pub mod moments;
 pub mod moving;
-mod numeric;
+pub mod numeric;
 pub mod ordered_set;
 pub mod percentile;
 pub mod postgres_match;

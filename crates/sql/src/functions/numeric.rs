@@ -25,6 +25,11 @@ pub const CHECKED: [(Sql, &str, Operator); 5] = [
     (Sql::Modulo, "remainder", Operator::Remainder),
 ];
 
+/// Passes on a divisor, and fails if it is zero.
+pub const NONZERO: &str = "nonzero_divisor";
+/// A long times a second and divided by a third, made whole as the [function](super::WHOLE) does that the fourth argument names.
+pub const ROUNDED_RATIO: &str = "rounded_ratio";
+
 const fn binary(name: &'static str, body: fn(&Call) -> Result<Value>) -> Definition {
     define(name, &[Long, Long], 2..=2, Long, body)
 }
@@ -39,6 +44,11 @@ pub const FUNCTIONS: &[Definition] = &[
     binary("multiply", |c| checked(c, "*", i64::checked_mul)),
     binary("divide", |c| checked(c, "/", i64::checked_div)),
     binary("remainder", |c| checked(c, "%", |a, b| (b != 0).then(|| a.wrapping_rem(b)))),
+    define(NONZERO, &[Double], 1..=1, Double, |c| match c.double(0) {
+        0.0 => Err(invalid("division by zero")),
+        divisor => Ok(Value::Double(divisor)),
+    }),
+    define(ROUNDED_RATIO, &[Long, Long, Long, String], 4..=4, Long, rounded_ratio),
     binary("bitwise_and", |c| Ok(Value::Long(c.long(0) & c.long(1)))),
     binary("bitwise_or", |c| Ok(Value::Long(c.long(0) | c.long(1)))),
     binary("bitwise_xor", |c| Ok(Value::Long(c.long(0) ^ c.long(1)))),
@@ -59,6 +69,21 @@ pub const FUNCTIONS: &[Definition] = &[
     readable("human_readable_decimal_byte_format", |c| scaled(c, 1000.0, "B", " B")),
     readable("human_readable_decimal_format", |c| scaled(c, 1000.0, "", "")),
 ];
+
+fn rounded_ratio(call: &Call) -> Result<Value> {
+    let [long, factor, divisor] = [0, 1, 2].map(|place| i128::from(call.long(place)));
+    let (dividend, divisor) = (long * factor * divisor.signum(), divisor.abs());
+    let whole = dividend.checked_div(divisor).ok_or_else(|| invalid("division by zero"))?;
+    let rest = dividend % divisor;
+    let goes_outwards = match call.text(3) {
+        "floor" => rest < 0,
+        "ceil" => rest > 0,
+        "round" => 2 * rest.abs() >= divisor,
+        _ => false,
+    };
+    let rounded = i64::try_from(whole + if goes_outwards { rest.signum() } else { 0 });
+    rounded.map(Value::Long).map_err(|_| invalid(format!("{dividend} / {divisor} overflows a 64-bit integer")))
+}
 
 /// The quotient of two logarithms can miss a whole number by a little, so a power of the base is recognised.
 fn logarithm(base: f64, number: f64) -> f64 {

@@ -407,7 +407,8 @@ fn keyword(word: &str, start: usize, after: PreviousToken, in_where: &mut bool) 
         b"TO_TIMESTAMP" | b"TO_DATE" => return PreviousToken::TemplateTimeParser,
         b"TIME_IN_INTERVAL" => return PreviousToken::InInterval,
         b"COALESCE" | b"NVL" | b"IFNULL" | b"NULLIF" | b"GREATEST" | b"LEAST" | b"THEN" | b"ELSE" | b"JSON_VALUE"
-        | b"JSON_QUERY" | b"JSON_QUERY_ARRAY" | b"JSON_KEYS" | b"REGEXP_REPLACE" | b"CEIL" | b"CEILING" | b"ROUND" => {
+        | b"JSON_QUERY" | b"JSON_QUERY_ARRAY" | b"JSON_KEYS" | b"REGEXP_REPLACE" | b"CEIL" | b"CEILING" | b"ROUND"
+        | b"DATE_PART" => {
             return PreviousToken::Inspector;
         }
         b"TIMESTAMP" => return PreviousToken::Timestamp(start),

@@ -41,7 +41,7 @@ use crate::{
         direct::{self, DirectPlan},
         partitioned::gate,
     },
-    typing::{self, Calendar, comparisons, json_numbers, literals, named_json, nested, parameters, untyped},
+    typing::{self, Calendar, comparisons, json_numbers, literals, nested, notes, parameters, untyped},
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -235,7 +235,14 @@ impl Planner {
 
     /// Finds the types of a query's parameters and result. The query is resolved twice: first to infer the parameter
     /// types that are not `known`, and then with those types to get the result's.
-    pub fn describe(&self, text: String, known: &[Option<ColumnType>], snapshot: &dyn Snapshot) -> Result<Description> {
+    pub fn describe(
+        &self,
+        text: String,
+        known: &[Option<ColumnType>],
+        dialect: Dialect,
+        snapshot: &dyn Snapshot,
+    ) -> Result<Description> {
+        let dialect = Dialect { is_postgres: dialect.is_postgres, ..Dialect::BATON }.under(snapshot.format());
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
@@ -245,7 +252,7 @@ impl Planner {
             zone: None,
             allows_estimate: false,
             row_limit: None,
-            dialect: Dialect::BATON,
+            dialect,
             join_rewrites: true,
         };
         let logical = self.resolve(&query, Some(0), snapshot)?.logical;
@@ -276,7 +283,7 @@ impl Planner {
         let intervals =
             fields.filter(|(_, it)| typing::Type::of(it.data_type()).is_interval()).map(|(place, _)| place).collect();
         let schema = match resolved.mode {
-            Mode::Run => self.analyze(resolved.logical, None, Dialect::BATON)?.1,
+            Mode::Run => self.analyze(resolved.logical, None, dialect)?.1,
             Mode::Explain | Mode::ExplainAnalyze => crate::plan::explain::schema(),
         };
         Ok(Description {
@@ -363,10 +370,12 @@ impl Planner {
     fn names<'a>(&'a self, calendar: Calendar, snapshot: Option<&'a dyn Snapshot>) -> NameResolver<'a> {
         let (library, options) = (&self.library, self.state.config_options());
         let relation_planners = [Arc::new(Relations::default()) as _, Arc::new(DruidRelations) as _];
+        let operands: Arc<dyn datafusion::logical_expr::planner::ExprPlanner> =
+            if calendar.is_postgres { Arc::new(typing::numerics::Postgres(calendar)) } else { Arc::new(calendar) };
         NameResolver {
             library,
             options,
-            expr_planners: [Arc::new(calendar) as _].into_iter().chain(library.planners.iter().cloned()).collect(),
+            expr_planners: [operands].into_iter().chain(library.planners.iter().cloned()).collect(),
             relation_planners,
             zone: calendar.zone,
             snapshot,
@@ -403,7 +412,8 @@ impl Planner {
         let kinds = given.chain(parsed.lifted.iter().copied().chain([ColumnType::Timestamp]).map(Some));
         let slots: Vec<_> =
             kinds.map(|kind| kind.map(|kind| Arc::new(Field::new("", typing::planned_type(kind), true)))).collect();
-        let calendar = Calendar { zone: query.zone, is_druids: query.dialect.is_druids };
+        let calendar =
+            Calendar { zone: query.zone, is_druids: query.dialect.is_druids, is_postgres: query.dialect.is_postgres };
         let (mode, lists_columns) = (parsed.mode, parsed.lists_columns);
         let now = now.map_or(Now::Slot(slots.len()), Now::Known);
         let naming = if query.dialect.has_names_of_0_4 { Naming::Lenient } else { Naming::Strict };
@@ -441,6 +451,8 @@ impl Planner {
         scope: &Scope,
     ) -> Result<ResolvedText> {
         let &Scope { snapshot, calendar, now, ref slots, ref views, has_fine_times, is_summary } = scope;
+        let is_postgres = view.map_or(calendar.is_postgres, |it| it.dialect == ViewDialect::Postgres);
+        let calendar = Calendar { is_postgres, ..calendar };
         let plan_view = |view| {
             views.plan(view, |view| {
                 let resolve = |naming| {
@@ -463,6 +475,7 @@ impl Planner {
                 rewrite::timeseries::order_by_time(&mut parsed.query);
             } else if !is_summary {
                 postgres_forms = parse::slips::postgres_forms(&mut parsed.query);
+                postgres_forms.retain(|it| !is_postgres || matches!(it, parse::slips::PostgresForm::Replacement(_)));
             }
         }
         if has_fine_times {
@@ -470,6 +483,7 @@ impl Planner {
         }
         rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
         let is_plain = parse::is_plain(&parsed.query);
+        let notes_numerics = is_postgres && rewrite::may_round(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);
         with_names::keep_apart(&mut parsed.query);
         scopes::apply(&mut parsed.query, naming);
@@ -485,7 +499,7 @@ impl Planner {
         }
         let mut tree = parsed.query;
         let logical = loop {
-            let relations = Arc::new(Relations::new(naming, view.is_some()));
+            let relations = Arc::new(Relations::new(naming, view.is_some(), notes_numerics));
             names.relation_planners[0] = relations.clone();
             names.used.take();
             let kept = has_labels.then(|| tree.clone());
@@ -507,7 +521,7 @@ impl Planner {
                 parse::slips::refuse_column_called_interval(node.schema()).map(|()| TreeNodeRecursion::Continue)
             })?;
         }
-        let logical = crate::optimizer::order_sort_columns(named_json::forget(logical)?)?;
+        let logical = crate::optimizer::order_sort_columns(notes::forget(logical, notes_numerics)?)?;
         let is_of_0_4 = view.is_some_and(|it| it.dialect == ViewDialect::Of0_4);
         let logical = if is_of_0_4 { typing::named_numbers::keep_as_strings(logical)? } else { logical };
         let joined = crate::rewrite::lookup_calls::plan(first_rows::distinct_on_as_window(logical)?)?;
@@ -520,8 +534,8 @@ impl Planner {
         bounds::check_plan(&plan)?;
         pitfalls::refuse_ranges(&plan)?;
         literals::refuse_quoted_numbers(&plan)?;
-        let calendar = Calendar { zone, is_druids: dialect.is_druids };
-        let plan = untyped::read_beside_json(json_numbers::divide_aliases(plan)?)?;
+        let calendar = Calendar { zone, is_druids: dialect.is_druids, ..Calendar::UTC };
+        let plan = untyped::read_beside_json(json_numbers::divide_aliases(typing::ratios::make_exact(plan)?)?)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, calendar)?)?;
         if !dialect.is_druids {
             typing::named_numbers::refuse_misread(&plan)?;

@@ -5,7 +5,7 @@ use crate::{
     optimizer::forget_dependencies,
     parse::walk,
     resolve::{ambiguous, implied_time, input_names, scopes::Naming},
-    typing::named_json,
+    typing::notes,
 };
 use datafusion::{
     common::{
@@ -180,6 +180,7 @@ pub struct Relations {
     naming: Naming,
     /// A view has been checked when it was made, if at all.
     is_in_view: bool,
+    notes_numerics: bool,
     /// Set while a relation is handed back to DataFusion, which first offers it to this planner again.
     is_handing_back: AtomicBool,
     /// The columns and the plan of each relation that has a label.
@@ -187,8 +188,8 @@ pub struct Relations {
 }
 
 impl Relations {
-    pub fn new(naming: Naming, is_in_view: bool) -> Self {
-        Self { naming, is_in_view, ..Self::default() }
+    pub fn new(naming: Naming, is_in_view: bool, notes_numerics: bool) -> Self {
+        Self { naming, is_in_view, notes_numerics, ..Self::default() }
     }
 
     fn plan_as_usual(
@@ -260,7 +261,7 @@ impl RelationPlanner for Relations {
             self.seen.lock().unwrap().insert(label, (columns, plan.clone()));
         }
         let plan = if is_whole { forget_merged_columns(plan)? } else { plan };
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(named_json::note(plan)?, None))))
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(notes::note(plan, self.notes_numerics)?, None))))
     }
 }
 

@@ -6,7 +6,7 @@ use crate::{
     error::{invalid, unsupported},
     functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP},
     parse::{grammar, walk},
-    typing::nested,
+    typing::{nested, numerics::NUMERIC},
 };
 use datafusion::{
     error::Result,
@@ -34,7 +34,6 @@ const MACROS: &[Macro] = &[
     ),
     (&["string_as_double"], &[1], "$1 * 1.0"),
     (&["time_in_interval"], &[2], "$1 >= interval_start($2) AND $1 < interval_end($2)"),
-    (&["date_part"], &[2], "time_extract($2, $1)"),
     (&["nvl", "ifnull"], &[2], "coalesce($1, $2)"),
     (&["safe_divide"], &[2], "CASE WHEN $2 <> 0 THEN $1 / $2 END"),
     (&["mod"], &[2], "$1 % $2"),
@@ -184,6 +183,11 @@ impl Rewriter<'_> {
                 let only_null = nested::syntax::array(vec![Expr::value(ast::Value::Null)]);
                 let form = format!("{name}($1, $2) OR $1 IS NULL AND {name}($3, $2)");
                 return self.expand(&form, [take(values), take(sought), only_null]);
+            }
+            ("date_part", [field, time]) => return self.extract(take(time), take(field)),
+            ("div", [dividend, divisor]) if self.calendar.is_postgres => {
+                let form = format!("named(named(CAST($1 / $2 AS BIGINT), 'CAST BIGINT'), '{NUMERIC}')");
+                return self.expand(&form, [take(dividend), take(divisor)]);
             }
             ("date", [time]) => return self.cast(CastKind::Cast, take(time), DataType::Date),
             ("timestampadd" | "timestampdiff", [first, ..]) => {

@@ -7,6 +7,7 @@ use crate::{
     functions::conversion::{FIT_DECIMAL, TRY_FIT_DECIMAL},
     parse::grammar,
     pushdown::corrects_unusual_values,
+    typing::numerics,
 };
 use datafusion::{
     error::Result,
@@ -61,8 +62,13 @@ impl Rewriter<'_> {
         };
         let cast = if matches!(kind, CastKind::TryCast | CastKind::SafeCast) { "TRY_CAST" } else { "CAST" };
         let has_zone = name == "TIMESTAMPTZ" || written.ends_with("WITH TIME ZONE");
+        let labelled = match (nearest, name.as_str()) {
+            ("BIGINT", "BIGINT" | "INT8" | "LONG") if self.calendar.is_postgres => numerics::INT8,
+            ("BIGINT", _) if self.calendar.is_postgres => numerics::INT4,
+            _ => nearest,
+        };
         let form = format!(
-            "named({cast}($1 AS {nearest}), '{cast} {nearest}{}')",
+            "named({cast}($1 AS {nearest}), '{cast} {labelled}{}')",
             if has_zone { " WITH TIME ZONE" } else { "" }
         );
         let sizes = written

@@ -32,7 +32,7 @@ use crate::{
         Calendar,
         decimals::{self, Neighbours},
         local_times::WRITTEN_AS,
-        nested,
+        nested, numerics,
         untyped::UNTYPED,
     },
 };
@@ -73,6 +73,17 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calend
     series::apply(tree)?;
     nested::syntax::apply(tree, if calendar.is_druids { Dialect::DRUID } else { Dialect::BATON })?;
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
+}
+
+/// Whether a rewritten tree divides, or casts to an integer. Nothing else tells a `numeric` from a long.
+pub fn may_round(tree: &impl ast::Visit) -> bool {
+    let find = |term: &Expr| match term {
+        Expr::BinaryOp { op: BinaryOperator::Divide, .. } | Expr::Cast { data_type: DataType::BigInt(_), .. } => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    };
+    walk::visit_expressions(tree, find).is_break()
 }
 
 struct Rewriter<'a> {
@@ -211,7 +222,7 @@ impl Rewriter<'_> {
             },
             Expr::TypedString(typed) => self.cast(CastKind::Cast, Expr::Value(typed.value), typed.data_type),
             Expr::Cast { kind, expr, data_type, format: None } => self.cast(kind, *expr, data_type),
-            Expr::Extract { field, expr, .. } => self.expand("time_extract($1, $2)", [*expr, unit(&field)]),
+            Expr::Extract { field, expr, .. } => self.extract(*expr, unit(&field)),
             Expr::Floor { expr, field: CeilFloorKind::DateTimeField(field) } if field != DateTimeField::NoDateTime => {
                 self.expand("date_trunc($1, $2)", [unit(&field), *expr])
             }
@@ -279,6 +290,20 @@ impl Rewriter<'_> {
                 Ok(if needs_types { grammar::call(TYPED_CASE, [other]) } else { other })
             }
         }
+    }
+
+    /// `EXTRACT` and `DATE_PART`.
+    fn extract(&mut self, time: Expr, field: Expr) -> Result<Expr> {
+        let label = match text(&field) {
+            // The query is being described.
+            _ if !self.calendar.is_postgres || matches!(field, Expr::Value(_)) && !is_string(&field) => None,
+            Some(name) => Some(string(format!("{}{}", numerics::FIELD, name.to_ascii_lowercase()))),
+            None => {
+                return Err(invalid("the field of DATE_PART must be written out; TIME_EXTRACT takes a computed one"));
+            }
+        };
+        let own = grammar::call("time_extract", [time, field]);
+        Ok(label.into_iter().fold(own, |own, label| grammar::call(NAMED, [own, label])))
     }
 
     /// DataFusion knows `GROUP BY 1`, but not `GROUP BY ROLLUP (1)`.

@@ -29,12 +29,12 @@ use datafusion::{
 use std::mem;
 
 /// A date or a midnight as it is kept: the time of its midnight in UTC.
-fn in_utc(day: Expr) -> Expr {
+pub(super) fn in_utc(day: Expr) -> Expr {
     retyped(cast(day, Midnight.arrow()), Time)
 }
 
 /// The length by which a call counts or cuts time in the query's zone, if it is written out.
-fn length_in(function: &str, arguments: &[Expr]) -> Option<Length> {
+pub(super) fn length_in(function: &str, arguments: &[Expr]) -> Option<Length> {
     match (function, arguments) {
         ("date_trunc" | "date_ceil", [unit, _]) | ("timestampadd" | "timestampdiff", [unit, _, _]) => {
             Length::unit(spelled(unit)?).ok()

@@ -1,4 +1,4 @@
-//! Arithmetic on `JSON_VALUE`, whether it is written in place or [named](super::named_json).
+//! Arithmetic on `JSON_VALUE`, whether it is written in place or [named](super::notes).
 //!
 //! A bare `JSON_VALUE` is read as a double, and so is a choice of one in a product. In other arithmetic with a long, a choice or a name
 //! is a long, which keeps all digits of an id. Only its quotients are doubles, except in a place that needs a long.

@@ -5,7 +5,7 @@
 //!
 //! 1. DataFusion needs each expression's type as soon as it is planned. So [`operands`] chooses then what an operator or a call
 //!    means for the types of its operands, with [`dates`], [`intervals`] and [`strings`]. [`comparisons`] does so for `IN` and its like.
-//!    [`named_json`] tells it which columns of a subquery come from a `JSON_VALUE`.
+//!    [`notes`] tells it which columns of a subquery come from a `JSON_VALUE`. Over PostgreSQL's protocol, [`numerics`] comes first.
 //! 2. DataFusion's analyzer puts a cast wherever two types meet.
 //! 3. The typing [`pass`] carries the [`subtypes`] that Arrow has no type for, such as a JSON scalar, and converts by those.
 //! 4. [`lower`] leaves only the stored types. What a cast means is in one table, [`casts`].
@@ -23,12 +23,14 @@ mod json_scalars;
 pub mod literals;
 pub mod local_times;
 pub mod lower;
-pub mod named_json;
 pub mod named_numbers;
 pub mod nested;
+pub mod notes;
+pub mod numerics;
 pub mod operands;
 pub mod parameters;
 pub mod pass;
+pub mod ratios;
 mod series;
 pub mod stored;
 pub mod strings;
@@ -54,10 +56,12 @@ pub struct Calendar {
     pub zone: Option<Zone>,
     /// In Druid, a date is a time like any other, and an interval's day has 24 hours.
     pub is_druids: bool,
+    /// See [`crate::Dialect::is_postgres`].
+    pub is_postgres: bool,
 }
 
 impl Calendar {
-    pub const UTC: Self = Self { zone: None, is_druids: false };
+    pub const UTC: Self = Self { zone: None, is_druids: false, is_postgres: false };
 
     /// Whether a day may have another length than 24 hours.
     pub fn has_uneven_days(self) -> bool {

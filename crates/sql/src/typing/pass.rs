@@ -1,7 +1,7 @@
 //! The typing pass. It goes through a plan once, from the leaves up, and tells each node what is known of the columns that it reads.
 
 use super::{
-    Type, json_scalars, map_keeping_names, named_json,
+    Type, json_scalars, map_keeping_names, notes,
     subtypes::{self, Facts, Subtype},
     whole_numbers,
 };
@@ -48,7 +48,7 @@ pub struct Scope<'a> {
 }
 
 impl<'a> Scope<'a> {
-    /// For an expression that is not in a plan yet. Only the [notes](named_json) tell anything of its columns.
+    /// For an expression that is not in a plan yet. Only the [notes](notes) tell anything of its columns.
     pub fn of_schema(schema: &'a DFSchema) -> Self {
         Self { schema, inputs: &[], outer: &[], subqueries: &[], knows_names: true }
     }
@@ -70,10 +70,10 @@ impl<'a> Scope<'a> {
                 Facts::default()
             }
             Expr::Column(column) => find(column, self.inputs.iter())
-                .or_else(|| Some(named_json::facts_of(self.schema.field(self.schema.maybe_index_of_column(column)?))))
+                .or_else(|| Some(notes::facts_of(self.schema.field(self.schema.maybe_index_of_column(column)?))))
                 .unwrap_or_default(),
             Expr::OuterReferenceColumn(field, column) => {
-                find(column, self.outer.iter().rev()).unwrap_or_else(|| named_json::facts_of(field))
+                find(column, self.outer.iter().rev()).unwrap_or_else(|| notes::facts_of(field))
             }
             Expr::ScalarSubquery(subquery) => self.selected_by(subquery),
             _ => return None,
@@ -82,7 +82,7 @@ impl<'a> Scope<'a> {
 
     pub fn selected_by(self, subquery: &Subquery) -> Facts {
         let found = self.subqueries.iter().find(|(plan, _)| Arc::ptr_eq(plan, &subquery.subquery));
-        found.map_or_else(|| named_json::facts_of_subquery(&subquery.subquery), |(_, facts)| *facts)
+        found.map_or_else(|| notes::facts_of_subquery(&subquery.subquery), |(_, facts)| *facts)
     }
 
     /// What is known of each column of the node whose scope this is.

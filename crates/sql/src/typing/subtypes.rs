@@ -1,7 +1,9 @@
 //! What Arrow's types cannot say of a value: that a string is a JSON scalar or a number in quotes, or that a double stands in for a
 //! long. The typing [`pass`](super::pass) knows it for columns, and this module derives it for expressions.
 
-use super::{Type, element_of, is_spelled_out, named_numbers::Misreading, pass::Scope, spelled, untyped::UNTYPED};
+use super::{
+    Type, element_of, is_spelled_out, named_numbers::Misreading, numerics, pass::Scope, spelled, untyped::UNTYPED,
+};
 use crate::{
     functions::{NAMED, conversion::*, json::SCALAR_OF_SORT_KEY},
     typing::nested::{
@@ -35,6 +37,8 @@ pub struct Facts {
     is_other_double: bool,
     /// See [`Scope::has_untyped`].
     pub has_untyped: bool,
+    /// See [`Scope::postgres_kind`]. A table's column has none, and goes by its type.
+    pub postgres: Option<numerics::Kind>,
     /// See [`Scope::misreading`].
     pub misreading: Option<Misreading>,
     /// See [`Scope::open_parameter`].
@@ -56,6 +60,7 @@ impl Facts {
             is_json_quotient: left.is_json_quotient && right.is_json_quotient,
             is_other_double: left.is_other_double || right.is_other_double,
             has_untyped: left.has_untyped || right.has_untyped,
+            postgres: left.postgres.zip(right.postgres).map(|(left, right)| left | right),
             misreading: left.misreading.max(right.misreading),
             is_sum: left.is_sum || right.is_sum,
             is_from_date: left.is_from_date && right.is_from_date,
@@ -178,6 +183,7 @@ impl Scope<'_> {
             is_json_quotient: is_json_number && self.is_json_quotient(expr),
             is_other_double: !is_json_number && Type::of_expr(expr, self.schema) == Type::Double,
             has_untyped: self.has_untyped(expr),
+            postgres: Some(self.postgres_kind(expr)),
             misreading: self.misreading(expr),
             is_from_date: self.is_from_date(expr),
             open_parameter: self.open_parameter(expr),

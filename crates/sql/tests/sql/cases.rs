@@ -1,6 +1,6 @@
 //! Runs the files in `cases/`: a query, a line `----`, what it gives, and an empty line.
 //!
-//! A line `# zone NAME` sets the time zone for its query, `# druid` the dialect, and `# names` shows the columns' names and types.
+//! A line `# zone NAME` sets the time zone for its query, `# druid` or `# postgres` the dialect, and `# names` shows the columns' names and types.
 //! `UPDATE=1 cargo test --release --workspace --test sql cases` rewrites what is expected; read the difference as you would read code.
 
 use crate::fixture::{Fixture, lines};
@@ -18,7 +18,8 @@ async fn answer(file: &Path, case: &str, sql: &str, options: Options) -> String 
     let time_zone = case.lines().find_map(|line| parse_zone(line.strip_prefix("# zone ")?).unwrap());
     let fixture =
         if file.ends_with("nested.txt") || file.ends_with("types.txt") { Fixture::nested() } else { Fixture::sample() };
-    let dialect = if case.lines().any(|line| line == "# druid") { Dialect::DRUID } else { Dialect::BATON };
+    let dialects = [("# druid", Dialect::DRUID), ("# postgres", Dialect::POSTGRES)];
+    let dialect = dialects.iter().find(|it| case.lines().any(|line| line == it.0)).map_or(Dialect::BATON, |it| it.1);
     match fixture.run(sql, &[], Options { time_zone, dialect, ..options }).await {
         Ok(rows) => {
             let names: Vec<_> =

@@ -58,7 +58,7 @@ async fn describes_without_running() {
     ];
     for (sql, columns, parameters) in cases {
         let fixture = Fixture::sample();
-        let description = ENGINE.describe(sql, &[], fixture.clone()).await.unwrap();
+        let description = ENGINE.describe(sql, &[], Dialect::BATON, fixture.clone()).await.unwrap();
         let types: Vec<_> = description.schema.fields().iter().map(|field| field.data_type().clone()).collect();
         assert_eq!(types, columns.iter().map(|kind| kind.arrow()).collect::<Vec<_>>(), "{sql}");
         let parameters: Vec<_> = parameters.iter().map(|it| it.map(baton_sql::pg_catalog::postgres_type)).collect();

@@ -228,9 +228,10 @@ impl Pool {
         &self,
         sql: &str,
         known: &[Option<ColumnType>],
+        dialect: crate::Dialect,
         snapshot: &Arc<dyn Snapshot>,
     ) -> Result<(Description, Duration), QueryError> {
-        match self.perform(Task::Describe(sql.into(), known.into()), &[], Some(snapshot)).await? {
+        match self.perform(Task::Describe(sql.into(), known.into(), dialect), &[], Some(snapshot)).await? {
             (Outcome::Described(parameters, long_quantities, places, reads, took), Some(Rows { schema, .. })) => {
                 Ok((Description { schema, parameters, long_quantities, places, reads }, took))
             }

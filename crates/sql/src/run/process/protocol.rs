@@ -54,7 +54,7 @@ pub enum Task<'a> {
     /// The flag is [`crate::run::partitioned::gate::Known::is_exact`].
     Outline(Statement<'a>, crate::plan::Attempt, bool),
     PlanStream(Statement<'a>),
-    Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>),
+    Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>, crate::Dialect),
     Filter(Cow<'a, str>, Arc<TableSpec>),
     RowFilter(Cow<'a, str>, Arc<TableSpec>),
     Value(Cow<'a, str>, Arc<TableSpec>),

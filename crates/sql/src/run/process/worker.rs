@@ -160,8 +160,8 @@ async fn perform(
             )
         }
         Task::PlanStream(statement) => (Outcome::PlannedStream(engine.stream_plan(&statement, &snapshot).await?), None),
-        Task::Describe(sql, known) => {
-            let description = engine.describe(&sql, &known, snapshot).await?;
+        Task::Describe(sql, known, dialect) => {
+            let description = engine.describe(&sql, &known, dialect, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());
             (
                 Outcome::Described(

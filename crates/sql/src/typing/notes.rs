@@ -1,11 +1,11 @@
-//! Tells the uses of a subquery's, a `WITH` query's or a view's column that it comes from a `JSON_VALUE`.
+//! Tells the uses of a subquery's, a `WITH` query's or a view's column that it comes from a `JSON_VALUE`, and what number it is to PostgreSQL.
 //!
 //! An operator is typed as soon as it is planned, from nothing but the schema of its input. So each relation after `FROM` gets a
 //! [`Note`] in the metadata of such a column, which DataFusion hands on to joins and to correlated subqueries. The notes are
 //! [taken out](forget) once the names are resolved.
 
 use super::{
-    Type, pass,
+    Type, numerics, pass,
     subtypes::{self, Facts, Subtype},
 };
 use crate::{parse::bounds, pushdown::has_functions_of_0_4_1};
@@ -24,6 +24,14 @@ use datafusion::{
 use std::sync::Arc;
 
 const KEY: &str = "baton.from_json";
+const POSTGRES_KEY: &str = "baton.to_postgres";
+
+/// The notes of one column.
+#[derive(Clone, Copy, Default)]
+struct Notes {
+    json: Option<Note>,
+    postgres: Option<numerics::Kind>,
+}
 
 /// What a column is to the expressions that read it.
 #[derive(Clone, Copy)]
@@ -79,13 +87,14 @@ impl Note {
 
 /// What a column's note says.
 pub fn facts_of(column: &Field) -> Facts {
-    Note::facts(Note::of_field(column), column)
+    let postgres = column.metadata().get(POSTGRES_KEY).and_then(|it| it.parse().ok()).map(numerics::Kind);
+    Facts { postgres, ..Note::facts(Note::of_field(column), column) }
 }
 
 /// What a note would say of the value of a scalar subquery.
 pub fn facts_of_subquery(rows: &LogicalPlan) -> Facts {
-    match (notes(rows).as_deref(), rows.schema().fields().first()) {
-        (Ok([note, ..]), Some(column)) => Note::facts(*note, column),
+    match (notes(rows, false).as_deref(), rows.schema().fields().first()) {
+        (Ok([note, ..]), Some(column)) => Note::facts(note.json, column),
         _ => Facts::default(),
     }
 }
@@ -99,24 +108,28 @@ fn reads_json(plan: &LogicalPlan) -> Result<bool> {
     Ok(found)
 }
 
-/// The note of each column, or nothing if no column can have one.
-fn notes(rows: &LogicalPlan) -> Result<Vec<Option<Note>>> {
-    if !has_functions_of_0_4_1() || !reads_json(rows)? {
+/// The notes of each column, or nothing if no column can have any.
+fn notes(rows: &LogicalPlan, for_postgres: bool) -> Result<Vec<Notes>> {
+    if !(for_postgres || has_functions_of_0_4_1() && reads_json(rows)?) {
         return Ok(Vec::new());
     }
-    Ok(pass::facts_of_columns(rows)?.iter().map(Note::of_facts).collect())
+    let notes = |facts: &Facts| Notes {
+        json: Note::of_facts(facts),
+        postgres: facts.postgres.filter(|it| for_postgres && it.needs_note()),
+    };
+    Ok(pass::facts_of_columns(rows)?.iter().map(notes).collect())
 }
 
 /// Gives the columns of a relation their notes.
-pub fn note(mut relation: LogicalPlan) -> Result<LogicalPlan> {
-    let notes = notes(&relation)?;
+pub fn note(mut relation: LogicalPlan, for_postgres: bool) -> Result<LogicalPlan> {
+    let notes = notes(&relation, for_postgres)?;
     if !notes.is_empty() {
         write(&mut relation, &notes)?;
     }
     Ok(relation)
 }
 
-fn write(node: &mut LogicalPlan, notes: &[Option<Note>]) -> Result<()> {
+fn write(node: &mut LogicalPlan, notes: &[Notes]) -> Result<()> {
     if let Some(schema) = own_schema(node) {
         *schema = with_notes(schema, notes)?;
     }
@@ -134,8 +147,8 @@ fn write(node: &mut LogicalPlan, notes: &[Option<Note>]) -> Result<()> {
 }
 
 /// Takes all notes out of a plan. The later steps compare fields with their metadata.
-pub fn forget(plan: LogicalPlan) -> Result<LogicalPlan> {
-    if !reads_json(&plan)? {
+pub fn forget(plan: LogicalPlan, for_postgres: bool) -> Result<LogicalPlan> {
+    if !for_postgres && !reads_json(&plan)? {
         return Ok(plan);
     }
     let in_node = |mut node: LogicalPlan| {
@@ -157,7 +170,7 @@ pub fn forget(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn forget_in_term(term: &mut Expr) {
     match term {
         Expr::OuterReferenceColumn(field, _) | Expr::Placeholder(Placeholder { field: Some(field), .. }) => {
-            *field = with_note(field, None)
+            *field = with_note(field, Notes::default())
         }
         Expr::ScalarSubquery(subquery)
         | Expr::Exists(Exists { subquery, .. })
@@ -169,17 +182,19 @@ fn forget_in_term(term: &mut Expr) {
     }
 }
 
-fn with_note(field: &FieldRef, note: Option<Note>) -> FieldRef {
+fn with_note(field: &FieldRef, notes: Notes) -> FieldRef {
     let mut metadata = field.metadata().clone();
     metadata.remove(KEY);
-    metadata.extend(note.map(|it| (KEY.to_owned(), it.name().to_owned())));
+    metadata.remove(POSTGRES_KEY);
+    metadata.extend(notes.json.map(|it| (KEY.to_owned(), it.name().to_owned())));
+    metadata.extend(notes.postgres.map(|it| (POSTGRES_KEY.to_owned(), it.0.to_string())));
     Arc::new(Field::clone(field).with_metadata(metadata))
 }
 
 /// The columns beyond `notes` get none.
-fn with_notes(schema: &DFSchema, notes: &[Option<Note>]) -> Result<DFSchemaRef> {
+fn with_notes(schema: &DFSchema, notes: &[Notes]) -> Result<DFSchemaRef> {
     let tables = schema.iter().map(|(table, _)| table.cloned()).collect();
-    let noted = |(place, field)| with_note(field, notes.get(place).copied().flatten());
+    let noted = |(place, field)| with_note(field, notes.get(place).copied().unwrap_or_default());
     let mut columns = schema.as_arrow().clone();
     columns.fields = schema.fields().iter().enumerate().map(noted).collect();
     let noted = DFSchema::from_field_specific_qualified_schema(tables, &Arc::new(columns))?;
