@@ -60,6 +60,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [functions](functions.md) | Scalar functions where the data is, once for each value |
 | [sql-types](sql-types.md) | Dates, intervals and JSON scalars as types; calendar days; pinned expressions |
 | [fine-times](fine-times.md), [literals](literals.md) | Rules in place of guesses: digits below a millisecond in an `INSERT`; parameters, numbers in quotes, and the wrong answers that have no rule |
+| [postgres-numbers](postgres-numbers.md), [json-scalars](json-scalars.md) | Quotients of sums and of `EXTRACT` as PostgreSQL has them; one order for `JSON_VALUE`, and why its arithmetic stays |
 | [pushdown](pushdown.md), [plan-cache](plan-cache.md) | From SQL to scans, and how not to plan twice |
 | [arrays-and-json](arrays-and-json.md) | Arrays and JSON as canonical text, and frequent paths as columns; 0d8a2ca casts longs to strings in the scan instead of storing both |
 | [joins](joins.md) | Aggregating below a join, keys as filters, and small joins without a worker process |

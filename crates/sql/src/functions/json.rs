@@ -45,6 +45,10 @@ pub const SCALAR_EQUALITY_KEY: &str = "json_scalar_equality_key";
 pub const SCALAR_SORT_KEY: &str = "json_scalar_sort_key";
 /// The reverse of [`SCALAR_SORT_KEY`].
 pub const SCALAR_OF_SORT_KEY: &str = "json_scalar_of_sort_key";
+/// Gives -1, 0 or 1 as its first string is less than its second, equal or greater. Two numbers go by their values.
+pub const SCALAR_COMPARISON: &str = "json_scalar_comparison";
+/// Passes on a scalar that can only be ordered as text, unless it is a number.
+pub const SCALAR_UNLESS_NUMBER: &str = "json_scalar_unless_number";
 
 fn parse(text: &str) -> Result<Option<String>, json::Mismatch> {
     let canonical = |text: &str| json::canonical(text.as_bytes(), ColumnType::Json);
@@ -113,68 +117,77 @@ fn time_text(call: &Call) -> Result<Value> {
     Ok(Value::String(text.into()))
 }
 
-pub const FUNCTIONS: &[Definition] =
-    &[
-        define(json::VALUE_FUNCTION, &[Text, Text], 2..=2, Text, |c| {
-            Ok(found(c)?.and_then(json::scalar_text).map_or(Value::Null, |text| Value::String(text.into_owned())))
-        }),
-        define(TIME_TEXT, &[Text], 1..=1, Text, time_text),
-        define(CHECKED_PATH, &[Text, Text], 1..=2, Text, checked_path),
-        define("json_query", &[Text, Text], 2..=2, Text, |c| Ok(unless_null(found(c)?))),
-        define("json_query_array", &[Text, Text], 2..=2, Text, |c| match found(c)? {
-            Some(other) if other != json::NULL && json::elements(other).is_none() => array([other]),
-            array => Ok(unless_null(array)),
-        }),
-        define("json_keys", &[Text, Text], 2..=2, Text, keys),
-        define("json_paths", &[Text], 1..=1, Text, |c| {
-            let mut paths = Vec::new();
-            list_paths(c.text(0), &mut Path::default(), &mut paths, &mut 0)?;
-            array(paths)
-        }),
-        // The arguments of `json_object` alternate between a member's name and the canonical text of its value.
-        define("json_object", &[Text], 0..=usize::MAX, Text, object),
-        define("json_merge", &[Text], 1..=usize::MAX, Text, merge_all),
-        define(PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).map_err(|it| invalid(it.to_string()))?)),
-        define(TRY_PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).unwrap_or(None))),
-        define(SCALAR_EQUALITY_KEY, &[Text], 1..=1, Text, |c| Ok(Value::String(scalar_equality_key(c.text(0))))),
-        define(SCALAR_SORT_KEY, &[Text], 1..=1, Text, |c| {
-            Ok(Value::String(format!("{} {}", number_sort_key(c.text(0)).as_deref().unwrap_or("3"), c.text(0))))
-        }),
-        define(SCALAR_OF_SORT_KEY, &[Text], 1..=1, Text, |c| {
-            Ok(Value::String(c.text(0).split_once(' ').unwrap_or_default().1.into()))
-        }),
-        // These two round long numbers. They are what 0.4.0 has stored.
-        define("parse_json", &[Text], 1..=1, Text, |c| {
-            stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
-        }),
-        define("try_parse_json", &[Text], 1..=1, Text, |c| {
-            stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).unwrap_or(None))
-        }),
-        define(json::SORT_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::sort_key(c.text(0))))),
-        define(json::EQUALITY_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::equality_key(c.text(0))))),
-        define("string_to_json", &[Text], 1..=1, Text, |c| stored(Some(quoted(c.text(0))))),
-        define("double_to_json", &[Double], 1..=1, Text, |c| {
-            stored(Some(json::of_scalar(&Value::Double(c.double(0)))))
-        }),
-        // These take what JSON_VALUE gives, and make null of what does not convert.
-        define(json::LONG_FUNCTION, &[Text], 1..=1, Long, |c| {
-            Ok(json::to_long(c.text(0)).map_or(Value::Null, Value::Long))
-        }),
-        define(json::DOUBLE_FUNCTION, &[Text], 1..=1, Double, |c| {
-            Ok(json::to_double(c.text(0)).map_or(Value::Null, Value::Double))
-        }),
-        define(json::BOOLEAN_DIGIT_FUNCTION, &[Text], 1..=1, Text, |c| {
-            let digits = match c.text(0) {
-                "true" => "1",
-                "false" => "0",
-                other => other,
-            };
-            Ok(Value::String(digits.into()))
-        }),
-        define("as_boolean", &[Text], 1..=1, Boolean, |c| {
-            Ok(json::to_boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
-        }),
-    ];
+pub const FUNCTIONS: &[Definition] = &[
+    define(json::VALUE_FUNCTION, &[Text, Text], 2..=2, Text, |c| {
+        Ok(found(c)?.and_then(json::scalar_text).map_or(Value::Null, |text| Value::String(text.into_owned())))
+    }),
+    define(TIME_TEXT, &[Text], 1..=1, Text, time_text),
+    define(CHECKED_PATH, &[Text, Text], 1..=2, Text, checked_path),
+    define("json_query", &[Text, Text], 2..=2, Text, |c| Ok(unless_null(found(c)?))),
+    define("json_query_array", &[Text, Text], 2..=2, Text, |c| match found(c)? {
+        Some(other) if other != json::NULL && json::elements(other).is_none() => array([other]),
+        array => Ok(unless_null(array)),
+    }),
+    define("json_keys", &[Text, Text], 2..=2, Text, keys),
+    define("json_paths", &[Text], 1..=1, Text, |c| {
+        let mut paths = Vec::new();
+        list_paths(c.text(0), &mut Path::default(), &mut paths, &mut 0)?;
+        array(paths)
+    }),
+    // The arguments of `json_object` alternate between a member's name and the canonical text of its value.
+    define("json_object", &[Text], 0..=usize::MAX, Text, object),
+    define("json_merge", &[Text], 1..=usize::MAX, Text, merge_all),
+    define(PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).map_err(|it| invalid(it.to_string()))?)),
+    define(TRY_PARSE, &[Text], 1..=1, Text, |c| stored(parse(c.text(0)).unwrap_or(None))),
+    define(SCALAR_EQUALITY_KEY, &[Text], 1..=1, Text, |c| Ok(Value::String(scalar_equality_key(c.text(0))))),
+    define(SCALAR_SORT_KEY, &[Text], 1..=1, Text, |c| {
+        Ok(Value::String(format!("{} {}", number_sort_key(c.text(0)).as_deref().unwrap_or("3"), c.text(0))))
+    }),
+    define(SCALAR_OF_SORT_KEY, &[Text], 1..=1, Text, |c| {
+        Ok(Value::String(c.text(0).split_once(' ').unwrap_or_default().1.into()))
+    }),
+    define(SCALAR_COMPARISON, &[Text, Text], 2..=2, Long, |c| {
+        let keys = number_sort_key(c.text(0)).and_then(|left| Some((left, number_sort_key(c.text(1))?)));
+        Ok(Value::Long(keys.map_or_else(|| c.text(0).cmp(c.text(1)), |(left, right)| left.cmp(&right)) as i64))
+    }),
+    define(SCALAR_UNLESS_NUMBER, &[Text], 1..=1, Text, |c| match number_sort_key(c.text(0)) {
+        Some(_) => Err(invalid("with DISTINCT, an aggregate orders a JSON_VALUE's numbers only if it has RETURNING")),
+        None => Ok(Value::String(c.text(0).into())),
+    }),
+    // These two round long numbers. They are what 0.4.0 has stored.
+    define("parse_json", &[Text], 1..=1, Text, |c| {
+        stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).map_err(|it| invalid(it.to_string()))?)
+    }),
+    define("try_parse_json", &[Text], 1..=1, Text, |c| {
+        stored(json::canonical(c.text(0).as_bytes(), ColumnType::Json).unwrap_or(None))
+    }),
+    define(json::SORT_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::sort_key(c.text(0))))),
+    define(json::EQUALITY_KEY_FUNCTION, &[Text], 1..=1, Text, |c| Ok(Value::String(json::equality_key(c.text(0))))),
+    define("string_to_json", &[Text], 1..=1, Text, |c| stored(Some(quoted(c.text(0))))),
+    define("double_to_json", &[Double], 1..=1, Text, |c| stored(Some(json::of_scalar(&Value::Double(c.double(0)))))),
+    // These take what JSON_VALUE gives, and make null of what does not convert.
+    define(
+        json::LONG_FUNCTION,
+        &[Text],
+        1..=1,
+        Long,
+        |c| Ok(json::to_long(c.text(0)).map_or(Value::Null, Value::Long)),
+    ),
+    define(json::DOUBLE_FUNCTION, &[Text], 1..=1, Double, |c| {
+        Ok(json::to_double(c.text(0)).map_or(Value::Null, Value::Double))
+    }),
+    define(json::BOOLEAN_DIGIT_FUNCTION, &[Text], 1..=1, Text, |c| {
+        let digits = match c.text(0) {
+            "true" => "1",
+            "false" => "0",
+            other => other,
+        };
+        Ok(Value::String(digits.into()))
+    }),
+    define("as_boolean", &[Text], 1..=1, Boolean, |c| {
+        Ok(json::to_boolean(c.text(0)).map_or(Value::Null, Value::Boolean))
+    }),
+];
 
 pub fn unless_null(text: Option<&str>) -> Value {
     text.filter(|text| *text != json::NULL).map_or(Value::Null, |text| Value::String(text.into()))

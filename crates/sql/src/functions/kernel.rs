@@ -35,7 +35,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double \
     ascii md5 octet_length sha256 to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path \
     url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key json_scalar_of_sort_key \
-    try_fit_decimal try_millis_to_timestamp";
+    json_scalar_comparison try_fit_decimal try_millis_to_timestamp";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;

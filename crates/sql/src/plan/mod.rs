@@ -41,7 +41,10 @@ use crate::{
         direct::{self, DirectPlan},
         partitioned::gate,
     },
-    typing::{self, Calendar, comparisons, json_numbers, literals, nested, notes, parameters, untyped},
+    typing::{
+        self, Calendar, comparisons, json_numbers, json_order, literals, named_numbers, nested, notes, parameters,
+        untyped,
+    },
 };
 use baton_pg_catalog::Type;
 use baton_types::{
@@ -522,10 +525,15 @@ impl Planner {
             })?;
         }
         let logical = crate::optimizer::order_sort_columns(notes::forget(logical, notes_numerics)?)?;
-        let is_of_0_4 = view.is_some_and(|it| it.dialect == ViewDialect::Of0_4);
-        let logical = if is_of_0_4 { typing::named_numbers::keep_as_strings(logical)? } else { logical };
         let joined = crate::rewrite::lookup_calls::plan(first_rows::distinct_on_as_window(logical)?)?;
         let (is_plain, logical) = (is_plain && !joined.transformed, joined.data);
+        let logical = match view.map(|it| it.dialect) {
+            None => logical,
+            Some(ViewDialect::Of0_4) => {
+                json_order::label_view(named_numbers::keep_as_strings(logical)?, json_order::AS_TEXT)?
+            }
+            Some(ViewDialect::Baton | ViewDialect::Postgres) => json_order::label_view(logical, json_order::BY_VALUE)?,
+        };
         Ok(ResolvedText { is_plain, logical, tables: names.used.take(), named: names.named.take() })
     }
 
@@ -538,7 +546,7 @@ impl Planner {
         let plan = untyped::read_beside_json(json_numbers::divide_aliases(typing::ratios::make_exact(plan)?)?)?;
         let plan = subqueries::move_below_aggregates(comparisons::apply(nested::unnest::plan(plan)?, calendar)?)?;
         if !dialect.is_druids {
-            typing::named_numbers::refuse_misread(&plan)?;
+            named_numbers::refuse_misread(&plan)?;
         }
         // The analyzer's own check of the result would refuse subqueries that we can turn into joins.
         let options = self.state.config_options();

@@ -22,8 +22,8 @@ pub use distinct::DistinctCount;
 pub use open_times::OpenTimesGuard;
 pub use translate::Translator;
 pub use upgrade::{
-    FormatGuard, SummariesGuard, corrects_unusual_values, format_of, has_functions_of_0_4_1, quantile_precision,
-    zone_rules,
+    FormatGuard, SummariesGuard, corrects_unusual_values, format_of, has_functions_of_0_4_1, has_functions_of_0_5,
+    quantile_precision, zone_rules,
 };
 
 use crate::{

@@ -56,6 +56,11 @@ pub fn has_functions_of_0_4_1() -> bool {
     TARGET.get() >= Format::V0_4_1
 }
 
+/// The same, for the functions with which 0.5 orders JSON scalars.
+pub fn has_functions_of_0_5() -> bool {
+    TARGET.get() >= Format::V0_5
+}
+
 /// [`has_functions_of_0_4_1`], for the functions that change the result only for unusual values. Rolled-up days are read without them.
 pub fn corrects_unusual_values() -> bool {
     has_functions_of_0_4_1() && !READS_SUMMARIES_OF_0_4.get()

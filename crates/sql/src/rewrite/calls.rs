@@ -56,7 +56,8 @@ const MACROS: &[Macro] = &[
         &[3],
         "named(CAST(CASE WHEN $1 + $2 + $3 IS NOT NULL THEN string_format('%04d-%02d-%02d', $1, $2, $3) END AS DATE), 'CAST DATE')",
     ),
-    (&["any_value"], &[1, 2, 3], "min($1)"),
+    // Any order will do, so it is the one that summaries have. The label is `json_order::AS_TEXT`.
+    (&["any_value"], &[1, 2, 3], "min(named($1, 'ordered as text'))"),
     (&["variance"], &[1], "var_samp($1)"),
     (&["listagg", "string_agg"], &[1], "string_agg($1, '')"),
     (&["listagg", "string_agg"], &[3], "string_agg($1, $2)"),

@@ -138,7 +138,7 @@ pub fn check(plan: LogicalPlan, places: FinePlaces) -> Result<LogicalPlan> {
         LogicalPlan::Values(mut rows) => {
             let is_text = rows.values.iter().any(reads_version);
             for (place, value) in rows.values.iter_mut().flat_map(|row| row.iter_mut().enumerate()) {
-                *value = as_stored(place, mem::take(value), is_text)?;
+                *value = as_stored(place, mem::take(value).unalias(), is_text)?;
             }
             if is_text { LogicalPlanBuilder::values(rows.values)?.build() } else { Ok(LogicalPlan::Values(rows)) }
         }

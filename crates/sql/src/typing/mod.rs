@@ -19,6 +19,7 @@ pub mod fine_times;
 pub mod frames;
 pub mod intervals;
 pub mod json_numbers;
+pub mod json_order;
 mod json_scalars;
 pub mod literals;
 pub mod local_times;

@@ -87,8 +87,9 @@ impl Note {
 
 /// What a column's note says.
 pub fn facts_of(column: &Field) -> Facts {
-    let postgres = column.metadata().get(POSTGRES_KEY).and_then(|it| it.parse().ok()).map(numerics::Kind);
-    Facts { postgres, ..Note::facts(Note::of_field(column), column) }
+    let mut facts = Note::facts(Note::of_field(column), column);
+    facts.postgres = column.metadata().get(POSTGRES_KEY).and_then(|it| it.parse().ok()).map(numerics::Kind);
+    facts
 }
 
 /// What a note would say of the value of a scalar subquery.

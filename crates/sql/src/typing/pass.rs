@@ -1,7 +1,7 @@
 //! The typing pass. It goes through a plan once, from the leaves up, and tells each node what is known of the columns that it reads.
 
 use super::{
-    Type, json_scalars, map_keeping_names, notes,
+    Type, json_order, json_scalars, map_keeping_names, notes,
     subtypes::{self, Facts, Subtype},
     whole_numbers,
 };
@@ -9,6 +9,7 @@ use crate::{
     Dialect,
     functions::{self, NAMED},
     parse::bounds,
+    pushdown::has_functions_of_0_5,
     typing::nested::typed::read_scalar,
 };
 use baton_types::{
@@ -158,15 +159,10 @@ fn walk_within(node: LogicalPlan, outer: &[Columns], visit: &mut Visit) -> Resul
 /// Makes the conversions that go by a [`Subtype`], in a plan whose types are resolved. The totals that a summary keeps are not shown,
 /// and so are not checked.
 pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
-    let mut reads_text = false;
-    bounds::for_each_term(&plan, |term| {
-        reads_text |= subtypes::follows_json_path(term)
-            || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating());
-    })?;
-    if !reads_text {
+    if !reads_text(&plan)? {
         return Ok(plan);
     }
-    walk(plan, &mut |node, scope| {
+    let converted = walk(plan, &mut |node, scope| {
         let shows_totals = matches!(node, LogicalPlan::Projection(_)) && !dialect.is_summary;
         let guard = |term| Ok(Transformed::yes(whole_numbers::guard_term(term, scope, shows_totals)));
         let read = |term| Ok(Transformed::yes(read_json_scalar(term, scope)));
@@ -178,7 +174,18 @@ pub fn convert(plan: LogicalPlan, dialect: Dialect) -> Result<LogicalPlan> {
         };
         let mut convert = |expr: Expr| expr.transform_up(guard)?.data.transform_up(compare)?.data.transform_down(read);
         map_keeping_names(node, &mut convert).data()
-    })
+    })?;
+    if dialect.is_druids || !has_functions_of_0_5() { Ok(converted) } else { json_order::apply(converted) }
+}
+
+/// Whether a plan has a JSON path, or reads a string as a double.
+pub fn reads_text(plan: &LogicalPlan) -> Result<bool> {
+    let mut found = false;
+    bounds::for_each_term(plan, |term| {
+        found |= subtypes::follows_json_path(term)
+            || matches!(term, Expr::TryCast(it) if it.field.data_type().is_floating());
+    })?;
+    Ok(found)
 }
 
 /// If `term` reads a JSON scalar as a number or a boolean, makes it do so by JSON's rules.

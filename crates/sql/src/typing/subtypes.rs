@@ -281,6 +281,7 @@ impl Scope<'_> {
             {
                 Subtype::QuotedDouble
             }
+            (NAMED, [_, label]) if spelled(label) == Some(super::json_order::KEYED) => Subtype::JsonScalar,
             // A cast that the query writes names a type.
             (NAMED, [cast @ Expr::Cast(_), ..]) => self.subtype(cast).max(Subtype::Fallback),
             (_, [first, ..]) if PICKING.contains(&name) || ["nullif", NAMED].contains(&name) => self.subtype(first),
