@@ -21,9 +21,11 @@ The class is every value that is a `BIGINT` here and no integer there: a `SUM` o
 - **`SUM(CASE WHEN won THEN 1 ELSE 0 END) / COUNT(*)` is 0 there,** since a sum of `integer`s is a `bigint`. So each number has a few flags for its type in PostgreSQL. The notes that
   carry `JSON_VALUE` through subqueries carry these too. Only a text that divides or casts pays for them.
 - **Doubles put some times into the wrong bucket.** 1767225600.6 / 0.2 is a little less than a whole number. So a chain of constants around a long becomes one ratio, and is divided once.
-  `FLOOR` of that is computed on longs.
+  `FLOOR` of that is computed on longs. The first version did so only in place, and the comparison found the wrong buckets again above a subquery or a `MAX`. So a flag
+  says which doubles are seconds, and those become their milliseconds again.
 - **`FLOOR(EXTRACT(MINUTE FROM t) / 5) * INTERVAL '5 minutes'` must go on working,** and an interval takes only a long. So `FLOOR` of such a quotient is a long again.
 - **Grafana's buckets must still find summaries.** Where the other dialects have a form with the same value, the ratio is written in that form, as for `FLOOR(EXTRACT(EPOCH FROM t) / 60)`.
+- **A condition on `EXTRACT(EPOCH FROM __time)` must still limit what is read.** So one that has a constant bound becomes a comparison of times.
 - **A view records its dialect,** so it gives every reader the same rows. That field needs format 11, and a server of 0.4.1 could not plan the new forms. So the dialect begins at the finish of the upgrade.
 
 ## Still different

@@ -2,8 +2,14 @@
 
 import datetime
 import json
+import re
 
 import psycopg
+
+# Over PostgreSQL's protocol these have PostgreSQL's numbers, with which testing/bugs/repro/clients_postgres_numbers_differ.py compares them.
+OTHER_FIELD = re.compile(r"\b(EXTRACT|DATE_PART)\s*\(\s*'?(EPOCH|SECOND|MILLISECOND|DOW)", re.IGNORECASE)
+NUMERIC = re.compile(r"\b(SUM|EXTRACT|DATE_PART|FLOOR|CEIL|CEILING|ROUND|TRUNC|TRUNCATE|DIV)\s*\(", re.IGNORECASE)
+ROUNDING = re.compile(r"/|\bSAFE_DIVIDE\b", re.IGNORECASE)
 
 
 def as_in_json(value: object) -> object:
@@ -14,16 +20,26 @@ def as_in_json(value: object) -> object:
     return value
 
 
-def prepared(cluster, query, _direct: dict) -> dict | None:
-    """The second execution of a named statement, over PostgreSQL's protocol. Its parameters are `$1` and so on, never `?`."""
-    options = query.options
+def prepared(cluster, query, direct: dict) -> dict | None:
+    """The second execution of a named statement, over PostgreSQL's protocol. Its parameters are `$1` and so on, never `?`.
+
+    A query that may mean something else there is read through a view, which keeps the meaning that it has over HTTP.
+    """
+    options, text = query.options, query.ours
     if options.get("token") or options.get("estimate") or "?" in query.ours:
         return None
+    if OTHER_FIELD.search(text) or (NUMERIC.search(text) and ROUNDING.search(text)):
+        if options.get("parameters"):
+            return None
+        names = ", ".join(f"c{it}" for it in range(len(direct["columns"])))
+        if "code" in (reply := cluster.ask(f"CREATE OR REPLACE VIEW over_http ({names}) AS {text}")):
+            return reply
+        text = "SELECT * FROM over_http"
     try:
         with psycopg.connect(cluster.pg_url, user="admin", password=cluster.token, autocommit=True, cursor_factory=psycopg.RawCursor) as session:
             session.execute(f"SET TIME ZONE '{options.get('time_zone', 'UTC')}'")
             for _ in range(2):
-                rows = session.execute(query.ours, options.get("parameters"), prepare=True).fetchall()
+                rows = session.execute(text, options.get("parameters"), prepare=True).fetchall()
             return {"rows": as_in_json(rows)}
     except psycopg.Error as error:
         return {"code": "too_large" if error.sqlstate == "54000" else error.sqlstate, "message": str(error)}

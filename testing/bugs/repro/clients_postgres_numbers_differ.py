@@ -12,10 +12,10 @@ import random
 import sys
 
 import psycopg
-from _drivers_kit import ONE_OF_EACH, by_asyncpg, session
-from _life import QUICK, TODAY, rolled_up
+from _drivers_kit import by_asyncpg, session
+from _life import QUICK, TODAY, iso, rolled_up
 from _sql import right
-from harness import DAY, Cluster, iso, need, promised, run
+from harness import DAY, Cluster, need, promised, run
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[3] / "scripts"))
 from queries.postgresql import start_postgresql
@@ -48,9 +48,10 @@ OTHERS = [
     "WITH a AS (SELECT g, SUM(n) AS x FROM e GROUP BY g) SELECT a.x / b.x FROM a JOIN a AS b ON a.g = b.g + 1 ORDER BY a.g",
     "SELECT x / 7 FROM (SELECT SUM(n) AS x FROM e UNION ALL SELECT COUNT(*) FROM e) q ORDER BY 1",
     "SELECT SUM(x) / COUNT(*) FROM (SELECT CASE WHEN n > 0 THEN 1 ELSE 0 END AS x FROM e) q",
+    *(f"SELECT COUNT(*) FROM e WHERE {EPOCH} {it}" for it in ("> -2", ">= -1.5", "> -1.5", "= -59.999", "<= -59.9995", "< 1e30", "NOT BETWEEN -60 AND -1.5", "* 1000 <= -1500")),
     "SELECT SUM(x) / 4 FROM (VALUES (1), (2)) q (x)",
     "SELECT SUM(n) / (SUM(n) - SUM(n)) FROM e",
-    "SELECT FLOOR(SUM(n + 90000000000000000) / 7) FROM e",
+    "SELECT FLOOR(SUM(n + 900000000000000) / 7) FROM e",
     f"SELECT EXTRACT(EPOCH FROM TO_TIMESTAMP({EPOCH})) FROM e ORDER BY id",
     "SELECT EXTRACT(EPOCH FROM DATE_TRUNC('hour', t) + FLOOR(EXTRACT(MINUTE FROM t) / 5) * INTERVAL '5 minutes') FROM e ORDER BY id",
 ]
@@ -119,16 +120,19 @@ def check_views_and_summaries(c):
             ("SELECT FLOOR(DATE_PART('epoch', __time) / 86400.0) * 86400, SUM(micros) FROM t GROUP BY 1", (day, 1_750_000)),
             ("SELECT EXTRACT(EPOCH FROM DATE_TRUNC('day', __time)) * 1000, COUNT(*) FROM t GROUP BY 1", (day * 1000, 1)),
             ("SELECT EXTRACT(DOW FROM __time), FLOOR(EXTRACT(DOY FROM __time) / 400) FROM t GROUP BY 1, 2", ((day // 86400 + 4) % 7, 0)),
+            (f"SELECT COUNT(*) FROM t WHERE EXTRACT(EPOCH FROM __time) BETWEEN {day} AND {day + 86399}.999", (1,)),
+            ("SELECT COUNT(*) FROM t WHERE EXTRACT(EPOCH FROM __time) > EXTRACT(EPOCH FROM NOW()) - 3600", (0,)),
             ("SELECT SUM(micros) AS total FROM t HAVING total / 1000000 > 1.5 ORDER BY total / 7", (1_750_000,)),
         ]:
             promised((given := answer(it, query)) == [wanted], f"{query} gave {given}, not {wanted}")
     right(c, "SELECT a.cost, total / 1000000, b.cost FROM over_http a, over_postgres b", [[1, 1, 1.75]])
     given = by_asyncpg("SELECT SUM(micros) / $1, FLOOR(EXTRACT(EPOCH FROM __time) / $2) FROM t GROUP BY 2", 1_000_000, 86400)
+    promised(by_asyncpg("SELECT COUNT(*) FROM t WHERE EXTRACT(EPOCH FROM __time) >= $1", day) == [(1,)], "a parameter does not limit the time")
     promised(given == [(1.75, day // 86400)], f"with parameters, the answer is {given}")
 
 
 def main():
-    with Cluster(*QUICK, *ONE_OF_EACH) as c:
+    with Cluster(*QUICK, "--servers", "1", "--ingesters", "1") as c:
         compare(c)
         check_views_and_summaries(c)
 

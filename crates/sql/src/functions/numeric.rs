@@ -4,8 +4,8 @@
 use super::scalar::{Call, Definition, define};
 use crate::error::invalid;
 use baton_types::{
-    ColumnType::{Double, Long, String},
-    Value,
+    ColumnType::{Double, Long, String, Timestamp},
+    Interval, Value,
     scan::Operator,
 };
 use datafusion::{
@@ -29,6 +29,12 @@ pub const CHECKED: [(Sql, &str, Operator); 5] = [
 pub const NONZERO: &str = "nonzero_divisor";
 /// A long times a second and divided by a third, made whole as the [function](super::WHOLE) does that the fourth argument names.
 pub const ROUNDED_RATIO: &str = "rounded_ratio";
+/// The milliseconds that a count of seconds stands for.
+pub const WHOLE_MILLIS: &str = "whole_millis";
+/// The time that is a count times a unit of milliseconds after 1970, rounded by `floor` or `ceil`. Beyond all times it is the nearest.
+pub const TIME_OF_COUNT: &str = "time_of_count";
+
+const BY_ZERO: &str = "division by zero; SAFE_DIVIDE gives null instead";
 
 const fn binary(name: &'static str, body: fn(&Call) -> Result<Value>) -> Definition {
     define(name, &[Long, Long], 2..=2, Long, body)
@@ -45,8 +51,23 @@ pub const FUNCTIONS: &[Definition] = &[
     binary("divide", |c| checked(c, "/", i64::checked_div)),
     binary("remainder", |c| checked(c, "%", |a, b| (b != 0).then(|| a.wrapping_rem(b)))),
     define(NONZERO, &[Double], 1..=1, Double, |c| match c.double(0) {
-        0.0 => Err(invalid("division by zero")),
+        0.0 => Err(invalid(BY_ZERO)),
         divisor => Ok(Value::Double(divisor)),
+    }),
+    define(WHOLE_MILLIS, &[Double], 1..=1, Long, |c| match (c.double(0) * 1e3).round() {
+        millis if millis.abs() < i64::MAX as f64 => Ok(Value::Long(millis as i64)),
+        _ => Err(invalid(format!("{} seconds overflow a 64-bit count of milliseconds", c.double(0)))),
+    }),
+    define(TIME_OF_COUNT, &[Double, Double, String], 3..=3, Timestamp, |c| {
+        let millis = c.double(0) * c.double(1);
+        let whole = match c.text(2) {
+            _ if millis.is_nan() => f64::INFINITY,
+            // A smaller fraction is only the error of the product.
+            _ if (millis - millis.round()).abs() <= 2.0 * f64::EPSILON * millis.abs() => millis.round(),
+            "floor" => millis.floor(),
+            _ => millis.ceil(),
+        };
+        Ok(Value::Long((whole as i64).clamp(Interval::ALL.from - 1, Interval::ALL.to)))
     }),
     define(ROUNDED_RATIO, &[Long, Long, Long, String], 4..=4, Long, rounded_ratio),
     binary("bitwise_and", |c| Ok(Value::Long(c.long(0) & c.long(1)))),
@@ -73,7 +94,7 @@ pub const FUNCTIONS: &[Definition] = &[
 fn rounded_ratio(call: &Call) -> Result<Value> {
     let [long, factor, divisor] = [0, 1, 2].map(|place| i128::from(call.long(place)));
     let (dividend, divisor) = (long * factor * divisor.signum(), divisor.abs());
-    let whole = dividend.checked_div(divisor).ok_or_else(|| invalid("division by zero"))?;
+    let whole = dividend.checked_div(divisor).ok_or_else(|| invalid(BY_ZERO))?;
     let rest = dividend % divisor;
     let goes_outwards = match call.text(3) {
         "floor" => rest < 0,
@@ -113,7 +134,7 @@ fn width_bucket(call: &Call) -> Result<Value> {
 fn checked(call: &Call, sign: &str, operation: fn(i64, i64) -> Option<i64>) -> Result<Value> {
     let (left, right) = (call.long(0), call.long(1));
     operation(left, right).map(Value::Long).ok_or_else(|| match right {
-        0 => invalid("division by zero; SAFE_DIVIDE gives null instead"),
+        0 => invalid(BY_ZERO),
         _ => invalid(format!("{left} {sign} {right} overflows a 64-bit integer; cast to DOUBLE first")),
     })
 }

@@ -27,6 +27,8 @@ use std::{mem, ops::BitOr};
 pub const NUMERIC: &str = "a numeric";
 /// The label of a [`quotient`].
 pub const QUOTIENT: &str = "a numeric quotient";
+/// The label of a [`quotient`] that is the seconds of a time or an interval.
+const SECONDS: &str = "seconds";
 /// The label of a quotient of longs of which neither is known to be a `numeric`.
 pub const WHOLE_QUOTIENT: &str = "a whole quotient";
 /// How the label of an `EXTRACT` begins. The name of its field follows.
@@ -52,6 +54,10 @@ impl Kind {
     const DECIMAL: Self = Self(4);
     /// A `double precision`, or no number. The other flags then do not count.
     const FLOAT: Self = Self(8);
+    /// It is computed from seconds, which have three places.
+    const SECONDS: Self = Self(16);
+    /// It may have more places than that, or be far larger than any time.
+    const SCALED: Self = Self(32);
 
     fn has(self, flag: Self) -> bool {
         self.0 & flag.0 != 0
@@ -64,6 +70,16 @@ impl Kind {
     /// Whether it is a `numeric` that would be a long in the other dialects.
     fn stands_for_long(self) -> bool {
         self.is_numeric() && !self.has(Self::DECIMAL)
+    }
+
+    /// Whether it is a double that stands for whole milliseconds.
+    pub fn has_whole_millis(self) -> bool {
+        self.stands_for_long() && self.has(Self::SECONDS) && !self.has(Self::SCALED)
+    }
+
+    /// For a product or a total.
+    fn scaled(self) -> Self {
+        if self.has(Self::SECONDS) { self | Self::SCALED } else { self }
     }
 
     /// Whether a column's type alone would not tell it.
@@ -92,12 +108,13 @@ impl Scope<'_> {
             (NAMED, [value, label]) => match spelled(label).unwrap_or_default() {
                 NUMERIC => of(value) | Kind::NUMERIC,
                 label if label.ends_with(INT4) => Kind::NARROW,
-                QUOTIENT => Kind::NUMERIC,
+                QUOTIENT => Kind::NUMERIC | Kind::SCALED,
+                SECONDS => Kind::NUMERIC | Kind::SECONDS,
                 _ => of(value),
             },
             ("sum", [value]) => match of(value) {
                 Kind::NARROW => Kind::WIDE,
-                kind => kind | Kind::NUMERIC,
+                kind => kind.scaled() | Kind::NUMERIC,
             },
             ("avg", [value]) => of(value) | Kind::DECIMAL,
             (_, [value, ..]) if WHOLE.contains(&name) => match of(value) {
@@ -124,6 +141,7 @@ impl Scope<'_> {
             Expr::Alias(it) => of(&it.expr),
             Expr::Negative(it) => of(it),
             Expr::Cast(it) if Type::of_expr(&it.expr, self.schema) == Type::DayCount => Kind::NARROW,
+            Expr::BinaryExpr(it) if it.op == Operator::Multiply => (of(&it.left) | of(&it.right)).scaled(),
             Expr::BinaryExpr(it) if it.op.is_numerical_operators() => of(&it.left) | of(&it.right),
             _ if let Some(kind) = subtypes::choices(expr).into_iter().map(of).reduce(BitOr::bitor) => kind,
             Expr::ScalarFunction(call) => of_call(call.name(), &call.args),
@@ -194,16 +212,17 @@ fn field(name: &str, own: Expr, schema: &DFSchema) -> Expr {
             ["second", "millisecond"].map(|it| Calendar::UTC.call("time_extract", vec![time.clone(), lit(it)]));
         seconds * lit(SECOND) + millis
     };
+    let seconds = |millis| labelled(quotient(millis, lit(SECOND)), SECONDS);
     match (name, own) {
         ("epoch", Expr::ScalarFunction(mut extract)) => {
             let time = extract.args.swap_remove(0);
             // A date has no zone there, so its seconds are those of its midnight in UTC.
             let time = if Type::of_expr(&time, schema).is_day() { dates::in_utc(time) } else { time };
-            quotient(call("timestamp_to_millis", time), lit(SECOND))
+            seconds(call("timestamp_to_millis", time))
         }
-        ("second", Expr::ScalarFunction(extract)) => quotient(millis_of_minute(&extract.args[0]), lit(SECOND)),
+        ("second", Expr::ScalarFunction(extract)) => seconds(millis_of_minute(&extract.args[0])),
         // This is a part of the difference of two times.
-        ("second" | "seconds", Expr::BinaryExpr(it)) => quotient(*it.left, *it.right),
+        ("second" | "seconds", Expr::BinaryExpr(it)) => seconds(*it.left),
         ("millisecond", Expr::ScalarFunction(extract)) => labelled(millis_of_minute(&extract.args[0]), NUMERIC),
         ("dow", own) => labelled(own % lit(7_i64), NUMERIC),
         (_, own) => labelled(own, NUMERIC),

@@ -5,25 +5,31 @@
 //! been matched with those of its `GROUP BY`.
 
 use super::{
-    Calendar, Type, dates, map_keeping_names,
+    Calendar, Type,
+    comparisons::is_constant,
+    dates, map_keeping_names,
     numerics::{QUOTIENT, WHOLE_QUOTIENT, quotient},
-    pass, spelled,
+    pass::{self, Scope},
+    spelled,
     strings::call,
     under_label,
 };
 use crate::{
     error::invalid,
-    functions::{NAMED, WHOLE, numeric::ROUNDED_RATIO},
+    functions::{
+        NAMED, WHOLE,
+        numeric::{ROUNDED_RATIO, TIME_OF_COUNT, WHOLE_MILLIS},
+    },
     parse::bounds,
 };
 use baton_types::time::{DAY, SECOND};
 use datafusion::{
     common::{
-        DFSchema, ScalarValue,
+        ScalarValue,
         tree_node::{Transformed, TransformedResult, TreeNode},
     },
     error::Result,
-    logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, cast, lit},
+    logical_expr::{Between, BinaryExpr, Expr, LogicalPlan, Operator, binary_expr, cast, lit},
 };
 
 /// A long times `factor`, divided by `divisor`, which is positive.
@@ -50,8 +56,14 @@ fn without_labels(expr: &Expr) -> &Expr {
     argument_of(expr, NAMED).filter(|_| under_label(expr, QUOTIENT).is_none()).map_or(expr, without_labels)
 }
 
-fn has_quotient(expr: &Expr) -> bool {
-    expr.exists(|it| Ok(under_label(it, QUOTIENT).is_some())).unwrap_or(false)
+/// Whether `expr` names seconds that a subquery or an aggregate has computed.
+fn names_seconds(expr: &Expr, scope: Scope) -> bool {
+    scope.look_up(expr).and_then(|it| it.postgres).is_some_and(|it| it.has_whole_millis())
+        && Type::of_expr(expr, scope.schema) == Type::Double
+}
+
+fn has_quotient(expr: &Expr, scope: Scope) -> bool {
+    expr.exists(|it| Ok(under_label(it, QUOTIENT).is_some() || names_seconds(it, scope))).unwrap_or(false)
 }
 
 fn common_divisor(left: i64, right: i64) -> i64 {
@@ -86,8 +98,8 @@ impl Ratio {
         Self { long, factor: 1, divisor: 1 }
     }
 
-    fn of(expr: &Expr, schema: &DFSchema) -> Option<Self> {
-        let (expr, of) = (without_labels(expr), |operand| Self::of(operand, schema));
+    fn of(expr: &Expr, scope: Scope) -> Option<Self> {
+        let (expr, of) = (without_labels(expr), |operand| Self::of(operand, scope));
         let over = |dividend, divisor| decimal(divisor).and_then(|(digits, power)| of(dividend)?.times(power, digits));
         match expr {
             _ if let Some((digits, power)) = decimal(expr) => Self::of_long(lit(digits)).times(1, power),
@@ -99,8 +111,9 @@ impl Ratio {
                 Some(Self::of_long(seconds_of(time.clone())))
             }
             _ if let Some((dividend, divisor)) = operands(expr) => over(dividend, divisor),
-            _ if Type::of_expr(expr, schema) == Type::Long => Some(Self::of_long(expr.clone())),
-            Expr::ScalarFunction(_) => whole(expr, schema).map(Self::of_long),
+            _ if Type::of_expr(expr, scope.schema) == Type::Long => Some(Self::of_long(expr.clone())),
+            _ if names_seconds(expr, scope) => Self::of_long(call(WHOLE_MILLIS, expr.clone())).times(1, SECOND),
+            Expr::ScalarFunction(_) => whole(expr, scope).map(Self::of_long),
             Expr::Negative(inner) => of(inner)?.times(-1, 1),
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, decimal(left), decimal(right)) {
                 (Operator::Divide, ..) => over(left, right),
@@ -124,7 +137,9 @@ impl Ratio {
     fn combine(self, op: Operator, other: Self) -> Option<Self> {
         fn is_of_times(long: &Expr) -> bool {
             match long {
-                Expr::ScalarFunction(call) => matches!(call.name(), "timestamp_to_millis" | "time_extract"),
+                Expr::ScalarFunction(call) => {
+                    matches!(call.name(), "timestamp_to_millis" | "time_extract" | WHOLE_MILLIS)
+                }
                 Expr::BinaryExpr(it) => is_of_times(&it.left) && is_of_times(&it.right),
                 _ => decimal(long).is_some_and(|(digits, _)| digits.abs() <= 1 << 42),
             }
@@ -171,15 +186,15 @@ impl Ratio {
 }
 
 /// The long that `expr` equals, if it calls one of [`WHOLE`] with a quotient of longs.
-fn whole(expr: &Expr, schema: &DFSchema) -> Option<Expr> {
+fn whole(expr: &Expr, scope: Scope) -> Option<Expr> {
     let Expr::ScalarFunction(call) = without_labels(expr) else { return None };
     let [value] = &call.args[..] else { return None };
-    (WHOLE.contains(&call.name()) && has_quotient(value)).then(|| rounded(value, call.name(), schema))?
+    (WHOLE.contains(&call.name()) && has_quotient(value, scope)).then(|| rounded(value, call.name(), scope))?
 }
 
-fn rounded(value: &Expr, how: &str, schema: &DFSchema) -> Option<Expr> {
-    Ratio::of(value, schema).map(|it| it.rounded(how)).or_else(|| {
-        let is_long = |it| Type::of_expr(it, schema) == Type::Long;
+fn rounded(value: &Expr, how: &str, scope: Scope) -> Option<Expr> {
+    Ratio::of(value, scope).map(|it| it.rounded(how)).or_else(|| {
+        let is_long = |it| Type::of_expr(it, scope.schema) == Type::Long;
         let (dividend, divisor) = operands(without_labels(value)).filter(|it| is_long(it.0) && is_long(it.1))?;
         Some(match how {
             "trunc" => dividend.clone() / divisor.clone(),
@@ -188,16 +203,48 @@ fn rounded(value: &Expr, how: &str, schema: &DFSchema) -> Option<Expr> {
     })
 }
 
+/// Compares the seconds of a time with a constant as times, so that the condition still limits what is read.
+fn compare(seconds: &Expr, op: Operator, bound: &Expr, scope: Scope) -> Option<Expr> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+    let is_double = Type::of_expr(seconds, scope.schema) == Type::Double;
+    (is_double && has_quotient(seconds, scope) && is_constant(bound) && !is_constant(seconds)).then_some(())?;
+    let (ratio, kind) = (Ratio::of(seconds, scope)?, Type::of_expr(bound, scope.schema));
+    let Some(time) = argument_of(&ratio.long, "timestamp_to_millis").filter(|_| ratio.factor > 0).cloned() else {
+        return (ratio.divisor == 1 && kind == Type::Long).then(|| binary_expr(ratio.product(), op, bound.clone()));
+    };
+    let (count, unit) = match Ratio::of(bound, scope) {
+        Some(it) => (it.long, it.factor as f64 / it.divisor as f64),
+        None => (kind == Type::Double).then(|| (bound.clone(), 1.0))?,
+    };
+    let edge = |how: &str| {
+        let unit = lit(unit * ratio.divisor as f64 / ratio.factor as f64);
+        Calendar::UTC.call(TIME_OF_COUNT, vec![cast(count.clone(), Type::Double.arrow()), unit, lit(how)])
+    };
+    Some(match op {
+        GtEq | Lt => binary_expr(time, op, edge("ceil")),
+        LtEq | Gt => binary_expr(time, op, edge("floor")),
+        Eq => time.between(edge("ceil"), edge("floor")),
+        _ => return None,
+    })
+}
+
 /// The exact form of a term that has a quotient, if there is one.
-fn exact(term: &Expr, schema: &DFSchema) -> Option<Expr> {
+fn exact(term: &Expr, scope: Scope) -> Option<Expr> {
     match term {
-        Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Long && has_quotient(term) => {
-            rounded(&it.expr, "trunc", schema)
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.supports_propagation() => {
+            compare(left, *op, right, scope).or_else(|| compare(right, op.swap()?, left, scope))
+        }
+        Expr::Between(Between { expr, negated, low, high }) => {
+            let inside = compare(expr, Operator::GtEq, low, scope)?.and(compare(expr, Operator::LtEq, high, scope)?);
+            Some(if *negated { !inside } else { inside })
+        }
+        Expr::Cast(it) if Type::of(it.field.data_type()) == Type::Long && has_quotient(term, scope) => {
+            rounded(&it.expr, "trunc", scope)
         }
         Expr::ScalarFunction(_) | Expr::BinaryExpr(_) | Expr::Negative(_)
-            if has_quotient(term) && Type::of_expr(term, schema) == Type::Double =>
+            if has_quotient(term, scope) && Type::of_expr(term, scope.schema) == Type::Double =>
         {
-            Ratio::of(term, schema).map(Ratio::double)
+            Ratio::of(term, scope).map(Ratio::double)
         }
         _ => None,
     }
@@ -224,7 +271,7 @@ pub fn make_exact(plan: LogicalPlan) -> Result<LogicalPlan> {
             },
             _ => Ok(Transformed::no(term)),
         };
-        let rewrite = |term: Expr| Ok(exact(&term, scope.schema).map_or(Transformed::no(term), Transformed::yes));
+        let rewrite = |term: Expr| Ok(exact(&term, scope).map_or(Transformed::no(term), Transformed::yes));
         map_keeping_names(node, &mut |expr| {
             expr.transform_up(divide_alias)?.transform_data(|it| it.transform_down(rewrite))
         })

@@ -74,8 +74,9 @@ def windows(zone):
     return [
         # Grafana's $__timeFilter and $__unixEpochFilter, and its variables $__from and $__to.
         f"__time BETWEEN '{FROM:%FT%T}Z' AND '{last:%FT%T}.999Z'",
-        f"extract(epoch from __time) >= {FROM.timestamp():.0f} AND extract(epoch from __time) <= {int(last.timestamp())}",
+        f"extract(epoch from __time) >= {FROM.timestamp():.0f} AND extract(epoch from __time) <= {last.timestamp()}",
         f"extract(epoch from __time) * 1000 BETWEEN {FROM.timestamp() * 1000:.0f} AND {last.timestamp() * 1000:.0f}",
+        f"extract(epoch from __time) >= {FROM.timestamp():.0f} AND extract(epoch from __time) < {TO.timestamp():.0f}",
         # Superset's.
         f"__time >= TO_TIMESTAMP('{first:%F %T.%f}', {template}) AND __time < TO_TIMESTAMP('{end:%F %T.%f}', {template})",
         # Metabase's.
