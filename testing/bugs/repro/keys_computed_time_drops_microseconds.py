@@ -43,6 +43,7 @@ REFUSED = [
     f"VALUES (@, TIMESTAMP '{SECOND}' + INTERVAL '0.^' SECOND, '~')",
     f"VALUES (@, TIMESTAMP '{SECOND}' + (INTERVAL '0' DAY + '^ microseconds'), '~')",
     f"SELECT @, __time + CAST(RIGHT(w, 6) || ' microseconds' AS INTERVAL), '~' {STAGED}",
+    f"VALUES (@, TIME_SHIFT(TIMESTAMP '{SECOND}', 'PT0.^S', 1), '~')",
     "VALUES (@, TIMESTAMPADD(HOUR, 1, TIMESTAMP '#'), '~')",
     "VALUES (@, TIMESTAMP '#' AT TIME ZONE 'Europe/Berlin', '~')",
     "VALUES (@, TIMESTAMPTZ '#+00' AT TIME ZONE 'Europe/Berlin', '~')",

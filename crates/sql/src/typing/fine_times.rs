@@ -95,6 +95,14 @@ impl ExprPlanner for WholeIntervals {
     fn plan_scalar(&self, mut raw: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
         match (raw.func.name(), &mut raw.args[..]) {
             (TYPED_CASE, [value]) => require_whole(intervals::spelled(value))?,
+            ("time_shift", [_, period, ..]) => {
+                // Only the seconds of a period, which come last, can have a fraction that fine.
+                let digits =
+                    functions::call("regexp_extract", None, vec![period.clone(), lit(r"\.\d{3}0*([1-9])"), lit(1_i64)]);
+                if spelled(period).is_none_or(|it| it.contains('.')) {
+                    *period = unless_finer(mem::take(period), cast(digits, Type::Long.arrow()));
+                }
+            }
             (INTERVAL_PART, [text]) if Type::of_expr(text, schema) == Type::Text => {
                 let nanos = functions::call(NANOS_OF_INTERVAL, None, vec![text.clone()]);
                 *text = unless_finer(mem::take(text), nanos);

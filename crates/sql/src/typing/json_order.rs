@@ -11,6 +11,7 @@ use crate::{
         self,
         json::{SCALAR_COMPARISON, SCALAR_OF_SORT_KEY, SCALAR_SORT_KEY, SCALAR_UNLESS_NUMBER},
     },
+    parse::bounds,
     pushdown::project_as,
 };
 use datafusion::{
@@ -19,7 +20,7 @@ use datafusion::{
     logical_expr::{
         Between, BinaryExpr, Expr, LogicalPlan,
         Operator::{self, Gt, GtEq, Lt, LtEq},
-        binary_expr,
+        Subquery, binary_expr,
         expr::SetComparison,
         lit,
     },
@@ -117,6 +118,13 @@ impl Scope<'_> {
         self.is_ordered_by_value(left) && is_plain(right) || is_plain(left) && self.is_ordered_by_value(right)
     }
 
+    /// Whether a query is being described, and the subquery gives a parameter. That is a number if its value spells one.
+    fn selects_parameter(self, subquery: &Subquery) -> Result<bool> {
+        let mut has_any = false;
+        bounds::for_each_term(&subquery.subquery, |term| has_any |= matches!(term, Expr::Placeholder(_)))?;
+        Ok(has_any && self.selected_by(subquery).subtype == Subtype::Fallback)
+    }
+
     fn compare_with_string(self, left: Expr, op: Operator, right: Expr) -> Expr {
         match self.may_compare_numbers(&left, &right) {
             true => binary_expr(functions::call(SCALAR_COMPARISON, None, vec![left, right]), op, lit(0_i64)),
@@ -147,7 +155,8 @@ impl Scope<'_> {
             }
             Expr::SetComparison(SetComparison { ref expr, op: Lt | LtEq | Gt | GtEq, ref subquery, .. })
                 if under_label(expr, AS_TEXT).is_none()
-                    && self.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone())) =>
+                    && self.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone()))
+                    && !self.selects_parameter(subquery)? =>
             {
                 return Err(invalid("ANY and ALL order a JSON_VALUE against strings only with RETURNING VARCHAR"));
             }
