@@ -28,7 +28,7 @@ pub const NUMERIC: &str = "a numeric";
 /// The label of a [`quotient`].
 pub const QUOTIENT: &str = "a numeric quotient";
 /// The label of a [`quotient`] that is the seconds of a time or an interval.
-const SECONDS: &str = "seconds";
+pub const SECONDS: &str = "seconds";
 /// The label of a quotient of longs of which neither is known to be a `numeric`.
 pub const WHOLE_QUOTIENT: &str = "a whole quotient";
 /// How the label of an `EXTRACT` begins. The name of its field follows.

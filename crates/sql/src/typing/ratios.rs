@@ -8,7 +8,7 @@ use super::{
     Calendar, Type,
     comparisons::is_constant,
     dates, map_keeping_names,
-    numerics::{QUOTIENT, WHOLE_QUOTIENT, quotient},
+    numerics::{QUOTIENT, SECONDS, WHOLE_QUOTIENT, quotient},
     pass::{self, Scope},
     spelled,
     strings::call,
@@ -244,7 +244,9 @@ fn exact(term: &Expr, scope: Scope) -> Option<Expr> {
         Expr::ScalarFunction(_) | Expr::BinaryExpr(_) | Expr::Negative(_)
             if has_quotient(term, scope) && Type::of_expr(term, scope.schema) == Type::Double =>
         {
-            Ratio::of(term, scope).map(Ratio::double)
+            let double = Ratio::of(term, scope)?.double();
+            // The nodes above must still know what it is.
+            Some(if scope.postgres_kind(term).has_whole_millis() { super::labelled(double, SECONDS) } else { double })
         }
         _ => None,
     }
