@@ -66,14 +66,15 @@ def tests(first: str, other: str) -> list[str]:
 def relations(kind: str) -> list[str]:
     """Subqueries whose column `v` is a value of the rule `kind` that has gone through other operators."""
     rows = f"(SELECT id, n, <{kind}> AS v FROM <rows>)"
+    ordered = "<named json number>" if kind == "json number" else "v"
     return [
         rows,
         f"(SELECT DISTINCT <{kind}> AS v FROM <rows>)",
         f"(SELECT <{kind}> AS v FROM <rows> <set operator> SELECT <{kind}> FROM <rows>)",
-        f"(SELECT <extreme>(v) AS v FROM {rows} GROUP BY n)",
-        f"(SELECT <picking window>(v) OVER (PARTITION BY n ORDER BY id) AS v FROM {rows})",
+        f"(SELECT <extreme>({ordered}) AS v FROM {rows} GROUP BY n)",
+        f"(SELECT <picking window>({ordered}) OVER (PARTITION BY n ORDER BY id) AS v FROM {rows})",
         f"(WITH w AS {rows} SELECT COALESCE(a.v, b.v) AS v FROM w a <join> w b ON a.id = b.id + 1)",
-        f"(SELECT (SELECT <extreme>(v) FROM {rows} b WHERE b.n = a.n) AS v FROM <rows> a)",
+        f"(SELECT (SELECT <extreme>({ordered}) FROM {rows} b WHERE b.n = a.n) AS v FROM <rows> a)",
     ]
 
 
@@ -118,6 +119,8 @@ GRAMMAR = {
     "json day": [("JSON_VALUE(j, '$.day')", "(j ->> 'day')"), ("JSON_VALUE(j, '$.days[1]')", "(j ->> '$.days[1]')")],
     "json time": [("JSON_VALUE(j, '$.at')", "(j ->> 'at')"), "<json day>"],
     "json number": [("JSON_VALUE(j, '$.x')", "(j ->> 'x')"), ("JSON_VALUE(j, '$.n')", "(j ->> 'n')")],
+    # DuckDB would order it as text.
+    "named json number": [("v", "v::DOUBLE")],
     "written": ["s", "«'<time text>'»", "<json time>", "COALESCE(<json time>, s)"],
     "date": [
         *["d", "e"] * 4,

@@ -119,12 +119,19 @@ class Queries:
             ours, theirs = self.json_text(NUMBER_PATHS)
             return both("{} > 2", (ours, f"TRY_CAST(replace({theirs}, 'true', '1') AS DOUBLE)"))
 
+        def with_text():
+            value, text = self.json_text(), self.draw.choice([*WORDS, "12", "2.5", "GET"])
+            # Two numbers are ordered by their values.
+            is_ordered = text in ("12", "2.5") and sign[0] in ("<", ">=")
+            form = f"COALESCE(TRY_CAST({{0}} AS DOUBLE) {{1}} {text}, {{0}} {{1}} {{2}})" if is_ordered else "{0} {1} {2}"
+            return both("{} {} {}", value, sign, quoted(text), duckdb_form=form)
+
         return self.one(
             lambda: both("ARRAY_CONTAINS({}, {})", array, self.element(column), duckdb_form="list_contains({}, {})"),
             lambda: both("ARRAY_CONTAINS({}, {})", array, written, duckdb_form="list_has_all({}, {})"),
             lambda: both("ARRAY_OVERLAP({}, {})", array, written, duckdb_form="list_has_any({}, {})"),
             lambda: both("{} = {}", array, written),
-            lambda: both("{} {} {}", self.json_text(), sign, quoted(self.draw.choice([*WORDS, "12", "2.5", "GET"]))),
+            with_text,
             lambda: both("{} {} 2", self.number(), sign),
             lambda: both("{} IS NULL", self.value()),
             lambda: both("born {} DATE '1990-05-17' OR seen < TIMESTAMP '2000-01-01 00:00:00'", sign),
