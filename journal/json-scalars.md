@@ -14,6 +14,9 @@ But `ORDER BY`, `MIN`, `MAX` and a comparison with a string went by its text. So
 Beside a plain string the key alone would be wrong. `JSON_VALUE(j, '$.day') >= '2024'` has a number on its right, and every date would come after it. So there two values are compared as numbers only if both are.
 Two forms cannot take a key, and are refused: an aggregate with `DISTINCT` and `ORDER BY` if it meets a number, and `> ALL` or `> ANY` of plain strings. Druid's route keeps Druid's order of text.
 
+**The cost** has not been timed. Each ordered value gets a key, and groups that are ordered by such a key are sorted in a second stage of their scan, where they were sorted in the first.
+In a cached plan, a comparison with a string is a call, which no index serves.
+
 **What is stored keeps its meaning.** A view from before 0.5 labels what it orders, and those values get no key. A summary of `MAX(JSON_VALUE(...))` has the greatest text, from which the greatest number
 cannot be had. So the finish builds the new summary from the raw rows, and days that were rolled up before are read by `RETURNING VARCHAR`, which compiles to what was stored.
 To fall back to the old summary silently would give one day two answers.

@@ -28,3 +28,5 @@ A stored view is not checked again. One from before 0.5 also keeps its numbers i
 - **`sys.queries` does not list an `INSERT` whose broker has died, until an upgrade from 0.4.0 or earlier is finished.** Format 9 has no place for a load's statement, and to list every open
   load would show other users' work. The only rule is to refuse all such `INSERT`s during the upgrade, which would stop programs whose brokers never die. A cluster of 0.4.1 has
   format 10, so its upgrade does not have the fault.
+
+A restore that [routes the ids of a table from 0.4.0 anew](bugs/upgrade_restore_routes_inherited_table_anew.md) is not among these. Its page names a fix, which has not been tried.
