@@ -69,7 +69,7 @@ and `scripts/plant-bugs` has the same edits. That a slice needs its listed check
 
 At 52d47476, seed 538001 missed a deadline of 2 s, 15 s after its faults. It has 24 partitions, cold rows and two servers, of which one still had read-throughs that timed out. The query waited 1.7 s before its first request,
 probably for its window's lock, and then read small files. That looks like [the late answers](fresh-seeds.md#late-answers-and-events) of other such seeds, but it was not proved, and nothing was changed for it.
-Without prefetching, a refresh meets slow files itself, so live shards may make it likelier.
+Without prefetching, a refresh meets slow files itself, so live shards may make it likelier. At 82eea38f all 144 seeds of that test pass, which proves no fix, since any change gives a seed another run.
 
 ## What is left
 
