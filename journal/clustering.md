@@ -23,16 +23,49 @@ Whole designs are compared in its place: the best without a copy, and the best a
 
 ## Figures
 
-On 30 million rows of `adx`, an analyst's query over all of them reads 2.3 million rows in place of 15.7, and takes the servers 12 ms of CPU time in place of 27.
+All figures are of 30 million rows of `adx` over 73 days, which is as dense as 150 million over a year, in seven files on a RAM disk. Raw rows were sorted by `advertiser, campaign` and had
+an index on `publisher`. Each of the five analysts' templates ran with 60 drawn filters over all the time, one query after another, without the cache. Times are the servers' mean CPU time in ms, on 8 cores
+of an EPYC **at a load of 90 to 125 on 32 threads.** Only `segment`, `scan` and `types` were fully optimised. Repeats differ by a quarter, so trust the rows read more than the times. All layouts gave the same answers.
+
+| Beside the raw rows (19.1 bytes a row) | Bytes a row | Rows read | Top domains | Reach | Campaign by country | Series | Latency | Mean of each run |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Nothing | 0 | 15.7 M | 39 | 19 | 43 | 17 | 18 | 27, 30 |
+| **One copy clustered by ad size, country and publisher** | 12.9 | 2.3 M | 18 | 5.3 | 19 | 9.1 | 6.6 | 13.6, 11.4, 10.9 |
+| The same, before the changes to the loop | 12.9 | 2.3 M | 18 | 5.7 | 21 | 9.3 | 6.6 | 14.1, 12.1, 10.7 |
+| Clustered by event type and device too | 12.9 | 1.9 M | 18 | 5.2 | 22 | 8.4 | 6.4 | 11.9 |
+| Three copies, each sorted by one of those columns | 53.5 | 1.6 M | 20 | 3.8 | 18 | 5.2 | 4.1 | 10.3 |
+
+**One clustered copy gains 2.4 times, and three sorted ones 2.8 for four times the bytes.** Not even one sorted copy of these columns fits the budget beside the dashboards' summaries.
+Both kinds stay, since a sorted copy is the better one for a single column, and serves row filters. Clustering took 0.4 µs of CPU time for each row, with the servers' loading of the file.
+That is paid once, for files that will not be merged again soon. We did not measure it as a share of ingestion.
+
+**The changes to the loop gained about 3%, which is within the noise.** A step now goes on until it has 64 blocks that pruning has left, where it had the three or four among 64. Large tables of codes
+are prefetched, and the sieve tests a bitmap directly. They were measured only together.
+
+**The distance to the C model,** which took 1.6 ms for as many rows read:
+
+- `reach` touches about 10 MB, by the widths of its columns. A quiet core reads that in 1 ms, and its scan took 4.2 on this machine. Checksums were a tenth of the profile, and no other function stood out.
+- A further 1.1 ms goes to the request, the estimate and the waking of eight lanes.
+- The top-Ns spend most of their time after the rows are found. A large one starts to group, gives up, reads a sample, and then reads everything through a sieve. No layout spares that.
+
+**What tuning chose by itself,** after two minutes of 50 queries/s. On `adx` it took the key `advertiser, campaign`, and a copy clustered by `ad_size, country, publisher` that lacks `campaign` and `user_id`, and so serves three
+templates of five. The whole copy takes 0.71 of the budget, and the dashboards' summaries and index want 0.5. At so low a rate nearly every dashboard's query is a first opening, so those count for much.
+On 12 million rows of `shop` it took a copy clustered by `category, channel, country`. Over 56 analysts' queries, asked in turn of that table and of the one that 51b8b753 had tuned, the rows read fell from 7.4 to 1.3 million,
+and the scans' CPU time only from 142 to 118 ms, since a `LIKE` on URLs takes most of it. Twelve were more than a tenth slower, on a machine whose noise was larger than that. 144 checked answers were right.
+
+**Under a stream** of 70,000 events/s and 200 queries/s for 90 s, the streamed files got their copy. The machine was so overloaded that the run says nothing of speed: 1.4% of the queries were shed, and the producer fell
+15.1 s behind. One of 41 checked answers lacked 12 of 18,979 rows, which is about 20 ms of the stream. It groups by a column that the copy lacks, and was right when asked again. We take it that the producer had not yet sent
+those events, but did not prove that.
 
 ## What went wrong
 
 - **The first model never chose the copy.** All CPU time that it could not explain was put down to the rows that a scan selected, which no layout can spare. On a busy machine that
   was most of it. The model now learns how slow finding rows is from the scans that do little else, and allows for noise before it charges the selected rows.
+  It also chose the sort key before the copy. These changes were made together, so we cannot say what each gave.
 - **With twice the budget, tuning sorted `adx` by `os, country`,** and gave the dashboards two indexes. The newest rows have no indexes, which a log without a stream does not show.
   A key now has a handicap of up to 50% for the scans that pick another column than its first. That figure is a judgement.
 - **A sample of 100,000 rows overstates a copy's size,** by its dictionaries and because it has six cuts fewer than a file. The estimate is now relative to a sample of the raw rows, less a bit for each
-  missing cut. It is still about 7% too high on `adx`.
+  missing cut. It is still about 9% too high on `adx`.
 - **A top-N's sample is a few short windows of time,** which in a copy with rounded times hold no row. Each window now starts at the bucket before it.
 - **Longer steps would change the last digits of sums of doubles,** which are promised to stay the same from release to release. Scans that round keep the old steps.
 
@@ -40,7 +73,17 @@ On 30 million rows of `adx`, an analyst's query over all of them reads 2.3 milli
 
 Six or more `LIKE '%word%'` terms of one column in an `OR`, or their negations in an `AND`, become one Aho-Corasick automaton, which runs once over each value of the dictionary.
 Fewer stay apart, since a single word can be sought in a dictionary that is still compressed. That threshold was not measured. Under a row filter the terms stay apart too.
+On a million URLs, 200 terms took 70 ms and 20 terms 52, where DuckDB took 2,332 and 358. In an earlier run, 51b8b753 took about 2 s for the 200.
 
 ## Left to do
 
-- Grouping is now most of a top-N's cost.
+The aims were 30,000 queries/s of `adx`, and single queries four times as fast as the faster peer. Neither has been measured with this design, and a gain of 2.4 times for analysts cannot reach the first.
+
+- **The loop is still one that goes a column at a time.** Testing all conditions of a block in one pass was not built, and a group's key still takes two look-ups.
+- **Grouping is now most of a top-N's cost.** Group on numbers, and spell only the winners. A trial could also give up sooner on skewed keys, whose groups grow as a power of the rows.
+- The newest rows, windows of a day and the ragged ends of longer ones are still read raw. Under a stream, the newest rows are most of what an analyst reads.
+- The planner does not know how busy a value is. It sends a rare publisher to the copy, where the index would be cheaper.
+- A narrow copy is replaced by a wider one only for a gain of 15%, so a choice from a young log tends to stay.
+- A copy that turns out larger than the whole budget is dropped, but is not remembered as rejected.
+- The simulation's files seldom have several blocks, so it covers the upkeep of copies and their rounded times, and the comparisons with DuckDB cover pruning.
+- `traces` and `portal` have not been tried. A dictionary's verdicts on a `LIKE` are still not kept between queries.

@@ -61,7 +61,7 @@ It did nothing for `buyer = ? OR seller = ?`, an eighth of the queries, nor for 
 
 ## Left to do
 
-- Only `=` and `IN` on a column count as picking values. Ranges, prefixes and `OR` get no sort key and no index.
+- Only `=` and `IN` on a column count as picking values. Ranges, prefixes and `OR` get no sort key and no index. Ranges and prefixes can get [a clustered copy](clustering.md).
 - Conditions are taken to be independent, and a query's literals to be as skewed as the rows.
 - Summaries for reports are overrated, since the model does not price the merging of very many groups: on `traces`, one of 61 MB was expected to bring a report from 248 ms to 38, and it took 246.
   The review drops such a summary only after 40 logged scans, which takes minutes for a rare report.
