@@ -119,6 +119,8 @@ class Changer:
         file.write_bytes(b"\n".join(self.table.lines(rows) + [last_line] * bool(last_line)))
         binary = random.choice([cluster.options.baton] + [cluster.options.upgrade_from] * cluster.is_upgrading)
         argv = [binary, "load", self.table.name, file, "--holds", "events", "--url", f"http://{self.rng.choice(cluster.brokers)}:{web.HTTP}"]
+        # The exporters read this table too, and these rows are not theirs.
+        argv += ["--overwrite"] * bool(replace and cluster.options.long_queries and binary == cluster.options.baton and not cluster.is_upgrading)
         try:
             ran = subprocess.run(argv + (["--replace", questions.interval(replace)] if replace else []),
                                  capture_output=True, text=True, timeout=timeout or self.table.load_timeout_seconds, env=cluster.env)

@@ -74,13 +74,18 @@ impl Service {
     }
 }
 
-/// Commits `op`, retrying for up to [`OUTCOME_TIMEOUT`]. If a query's end cannot be committed, its lease lapses, and
-/// the query counts as failed.
+/// If a query's end cannot be committed, its lease lapses, and the query counts as failed.
 pub async fn commit(service: &Service, id: QueryId, op: QueryOp) {
+    _ = propose_with_retries(service, Op::Query(id, op)).await;
+}
+
+/// Proposes an `op` that is safe to repeat until it is committed or refused, for up to [`OUTCOME_TIMEOUT`].
+pub async fn propose_with_retries(service: &Service, op: Op) -> Result<(), CallError> {
     let give_up = Instant::now() + OUTCOME_TIMEOUT;
-    while Instant::now() < give_up {
-        match service.broker.propose(Op::Query(id, op.clone())).await {
-            Ok(_) | Err(CallError::Refused(_)) => return,
+    loop {
+        match service.broker.propose(op.clone()).await {
+            ended @ (Ok(_) | Err(CallError::Refused(_))) => return ended.map(drop),
+            Err(error) if Instant::now() >= give_up => return Err(error),
             Err(_) => sleep(RETRY_INTERVAL).await,
         }
     }

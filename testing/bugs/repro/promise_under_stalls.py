@@ -123,7 +123,7 @@ class Run(Cluster):
                 keys = rng.sample(range(60), 35) + rng.choice([[], [0, 0, 1, 7], [None, None, 2]])
                 rows = [{**row, "k": k, "v": rng.randrange(5)} for k, row in zip(keys, self.rows_for(rng, -1, range(len(keys))))]
                 file = self.file("dim.ndjson", "".join(json.dumps(row) + "\n" for row in rows))
-                while (done := self.cli("load", "dim", file, "--replace", "2025-01-01/2026-01-01", check=False)).returncode == 3 or done.returncode and doubt:
+                while (done := self.cli("load", "dim", file, "--replace", "2025-01-01/2026-01-01", "--overwrite", check=False)).returncode == 3 or done.returncode and doubt:
                     doubt = not time.sleep(1)  # It may have been made, at a version that nobody was told.
                 reply, then = not done.returncode and {"version": int(re.search(r"version (\d+)", done.stdout)[1]), "is_load": True}, {**state, "dim": rows}
             if reply:

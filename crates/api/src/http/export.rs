@@ -115,7 +115,7 @@ async fn note_in_tables(by: &Known, lease: &Lease) -> Result<(), ApiError> {
             // With a key, a later row of any time can take the place of an exported one.
             let time = if table.spec.has_key() { Intervals::all() } else { time };
             let export = Export { user: loads::user_of(by), read_at: lease.catalog.version, time };
-            by.service.broker.propose(Op::Table(id, TableOp::NoteExport(export))).await?;
+            leases::propose_with_retries(&by.service, Op::Table(id, TableOp::NoteExport(export))).await?;
         }
     }
     Ok(())
