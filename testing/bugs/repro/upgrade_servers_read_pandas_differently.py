@@ -5,15 +5,16 @@ The command surveys the files as its own release reads them, so it has no note o
 Promise: CHANGELOG.md: "Fixes of how records are read ... take effect at `baton upgrade finish`"; README, never silently wrong.
 Cause: a fix that read the metadata of pandas did not depend on the cluster's format, and a part's work did not tell a
 server of 0.4.0 that it would read the file otherwise.
-Right: all rows of the load are read as the command has surveyed them, or the load is refused.
+Right: the command refuses the load, whichever servers there are. A table that reads neither field gets all the rows.
 """
 import numpy
 import pandas
 from _connect_kit import SMALL, Bucket, said
 from _upgrade import V0_4, OldCluster
-from harness import BINARY, need, promised, run
+from harness import BINARY, promised, run
 
 FILES, ROWS = 4, 600_000
+TIME = {"type": "timestamp", "from": "ts"}
 
 
 def main():
@@ -24,23 +25,25 @@ def main():
             columns = {"ts": pandas.Timestamp("2026-01-05 10:20"), "month": pandas.Period("2026-01"), "amount": numpy.arange(ROWS)}
             bucket.put(f"sales/{file}.parquet", pandas.DataFrame(columns, index=ids).to_parquet(compression=None))
 
-        def load(table, judge):
-            done = c.cli("load", table, "s3://baton/sales/", check=False)
-            rows = c.sql(f"SELECT month, COUNT(*) FROM {table} GROUP BY 1 ORDER BY 1")[1].get("rows")
-            ids = c.sql(f"SELECT COUNT(id) FROM {table}")[1].get("rows")
-            is_refused = done.returncode == 1 and not rows and judge is promised
-            # The command has inferred either a string and the ids, or a long and no such column.
-            is_as_surveyed = (rows, ids) in (([["2026-01", FILES * ROWS]], [[FILES * ROWS]]), ([[672, FILES * ROWS]], None))
-            judge(is_refused or is_as_surveyed, f"{table} has {rows} and {ids} ids: {said(done)}")
+        def load(table):
+            c.create(f"{table}_both", {"__time": TIME, "month": "string", "id": "long"})
+            for name in table, f"{table}_both":
+                done = c.cli("load", name, "s3://baton/sales/", check=False)
+                rows = c.sql(f"SELECT month, COUNT(*) FROM {name} GROUP BY 1 ORDER BY 1")[1].get("rows")
+                promised(done.returncode == 1 and "pandas" in done.stderr and not rows, f"{name} has {rows}: {said(done)}")
+            c.create(f"{table}_neither", {"__time": TIME, "amount": "long"})
+            done = c.cli("load", f"{table}_neither", "s3://baton/sales/", check=False)
+            rows = c.rows(f"SELECT COUNT(amount) FROM {table}_neither")
+            promised(rows == [[FILES * ROWS]], f"{table}_neither has {rows}: {said(done)}")
 
         c.client = BINARY
         c.switch(BINARY, [it for it in c.nodes if it["role"] != "server"])
-        load("old_servers", promised)
+        load("old_servers")
         c.switch(BINARY, c.role("server")[:1])
-        load("both_kinds", promised)
+        load("both_kinds")
         c.switch(BINARY, c.role("server")[1:])
         c.finish()
-        load("finished", need)
+        load("finished")
 
 
 run(main)
