@@ -14,6 +14,8 @@ One file for each key decision: the problem, the options with their numbers, and
 | [objects-of-a-folder](objects-of-a-folder.md) | Why a load stops when its folder has lost objects, and no longer compares rows |
 | [exports-and-replacements](exports-and-replacements.md) | Why a table remembers its exports, and refuses a replacement that would hide later rows |
 | [unclear-files](unclear-files.md) | Four rules in place of guesses: decimal signs, CSV's header, pandas' metadata, and names of one letter |
+| [unread-fields](unread-fields.md) | How the fields of a stream that no column takes are counted, and what that costs |
+| [console-repeats](console-repeats.md) | Why the console runs no statement while another is in doubt, and ignores second clicks |
 | [loads](loads.md) | A load obeys its table or refuses: units, bare numbers, exports, and names that differ by case |
 | [logs](logs.md) | Kafka, and the built-in log |
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |

@@ -17,6 +17,9 @@ Four kinds of input could each mean two things, and 0.4.1 chose by evidence. Eac
 The price is that a German sheet with `1.250` pieces beside `19,99`, and tab-separated weights with three decimals, need one edit of the table file. 0.4.1 read both rightly.
 The exception for commas is a convention. A file with commas between its cells, thousands like `1.250` and no decimal comma in any column that is read is still misread.
 
+A CSV file with a column of three decimals was saved again in 68 ways, and loaded into a new and a declared table. No number was stored wrongly. Its copies with tabs and with semicolons were refused, by this rule, and
+loaded once one cell of that column was `0.125`.
+
 ## The header of CSV
 
 A record in line 1 is noticed when the time's field is missing. If a folder gives the time, 0.4.1 took the line for a header if the table read any of its cells. But a column from `$` reads all, and a value may equal a name.
