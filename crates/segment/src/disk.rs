@@ -20,6 +20,8 @@ const REQUEST_BYTES: usize = 128 << 10;
 /// A cloud disk can transfer about this much in the time of one request. So a request counts as at least this large, and a
 /// shorter gap between two may be read too.
 const SEEK_BYTES: usize = 64 << 10;
+/// So many separate reads take a cloud disk a tenth of a second. Beyond that, saving requests matters more than saving bytes.
+const MANY_RUNS: usize = 256;
 /// The kernel is asked about at most this much of a file at once.
 const PROBE_BYTES: usize = 2 << 20;
 /// Places that are this close are asked about together, which costs less than another system call.
@@ -133,6 +135,8 @@ pub struct Missing {
     file: Bytes,
     /// Their numbers as pages of memory, ascending.
     runs: Vec<Range<usize>>,
+    /// Likewise for the pages that were asked for along with them, and were in memory.
+    present: Vec<Range<usize>>,
 }
 
 impl Missing {
@@ -147,27 +151,31 @@ impl Missing {
             }
         }
         wanted.sort_unstable_by_key(|pages| pages.start);
-        let mut runs = Vec::<Range<usize>>::new();
+        let (mut runs, mut present) = (Vec::<Range<usize>>::new(), Vec::new());
         for near in wanted.chunk_by(|a, b| b.start <= a.end + PROBE_GAP_BYTES / *PAGE_BYTES) {
             let (first, end) = (near[0].start, near.iter().fold(0, |end, pages| pages.end.max(end)));
             let states = probe(first..end);
-            for page in near.iter().cloned().flatten().filter(|page| states[page - first] & 1 == 0) {
+            for page in near.iter().cloned().flatten() {
+                let runs = if states[page - first] & 1 == 0 { &mut runs } else { &mut present };
                 match runs.last_mut() {
                     Some(last) if page <= last.end => last.end = last.end.max(page + 1),
                     _ => runs.push(page..page + 1),
                 }
             }
         }
-        Self { file: file.clone(), runs }
+        Self { file: file.clone(), runs, present }
     }
 
     pub fn is_empty(&self) -> bool {
         self.runs.is_empty()
     }
 
-    /// The runs, joined across short gaps for as long as that adds no more than half to them.
+    /// The runs, joined across short gaps for as long as that adds no more than half to them, or always if they are many.
     fn joined(&self) -> Vec<Range<usize>> {
         let (mut joined, mut spare_half_pages) = (Vec::<Range<usize>>::new(), 0);
+        if self.runs.len() > MANY_RUNS {
+            spare_half_pages = 2 * pages_of(&self.file).len();
+        }
         for run in &self.runs {
             spare_half_pages += run.len();
             match joined.last_mut() {
@@ -189,6 +197,8 @@ impl Missing {
             self.touch(pages.clone());
             in_flight.fetch_sub(weight(&pages), Relaxed);
         };
+        // Otherwise the pages that are read could evict those that were there, if an earlier reader has released them.
+        self.present.iter().for_each(|pages| self.touch(pages.clone()));
         let mut asked = VecDeque::new();
         for request in self.joined().into_iter().flat_map(|run| pieces(run, REQUEST_BYTES)).take_while(|_| is_wanted())
         {
@@ -203,7 +213,7 @@ impl Missing {
         asked.into_iter().for_each(await_request);
     }
 
-    /// Reads a byte of each page, which waits for that page and maps it.
+    /// Reads a byte of each page, which waits for that page, maps it, and marks it as used.
     fn touch(&self, pages: Range<usize>) {
         for page in pages {
             let byte = &self.file[(page * *PAGE_BYTES).saturating_sub(self.file.as_ptr().addr())];
@@ -224,11 +234,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn short_gaps_are_read_too_but_add_at_most_half() {
-        let joined = |runs: &[Range<usize>]| Missing { file: Bytes::new(), runs: runs.into() }.joined();
+    fn short_gaps_are_read_too_but_add_at_most_half_unless_there_are_many() {
+        let file = Bytes::from(vec![0; 8 * MANY_RUNS * *PAGE_BYTES]);
+        let joined =
+            |runs: &[Range<usize>]| Missing { file: file.clone(), runs: runs.into(), present: Vec::new() }.joined();
         assert_eq!(joined(&[0..4, 5..8, 500..501]), [0..8, 500..501]);
-        let every_fourth: Vec<_> = (0..600).map(|nth| 4 * nth..4 * nth + 1).collect();
-        let read = joined(&every_fourth);
-        assert!(read.len() <= 500 && read.iter().map(Range::len).sum::<usize>() <= 900);
+        let every_fourth = |count| Vec::from_iter((0..count).map(|nth| 4 * nth..4 * nth + 1));
+        let read = joined(&every_fourth(240));
+        assert!(read.len() <= 200 && read.iter().map(Range::len).sum::<usize>() <= 360);
+        assert_eq!(joined(&every_fourth(MANY_RUNS + 1)).len(), 1);
     }
 }

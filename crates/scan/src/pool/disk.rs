@@ -12,8 +12,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The most reader threads for dashboards, and for other queries. They mostly sleep, and start only when they are needed.
-const READERS: usize = 32;
+/// The most reader threads for dashboards, and for other queries. Each keeps many requests in flight, so few fill a disk, and
+/// each costs about 10 MB of the allocator's memory. They start only when they are needed.
+const READERS: usize = 8;
 /// The readers of other queries than dashboards run at the priority of cheap scans.
 const QUERY_NICENESS: i32 = 5;
 /// A scan is refused if other scans' reads would hold it up for longer than this.

@@ -51,7 +51,9 @@ impl Fetcher<'_> {
         if outputs.names_in(section).all(|name| section.is_open(name)) {
             self.fetch_heads(input, section, &outputs);
             let all = selector.bytes_of_caller(&blocks).into_iter().chain(dictionaries());
-            if Missing::among(input.segment.bytes(), all).is_empty() {
+            let missing = Missing::among(input.segment.bytes(), all);
+            if missing.is_empty() {
+                missing.read(self.urgency, self.is_wanted);
                 return Ok(vec![tested]);
             }
         }

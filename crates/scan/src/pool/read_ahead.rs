@@ -28,7 +28,9 @@ use tokio::sync::watch;
 /// A scan fetches about this much ahead of its lanes. One that reads more in all is large, and its pages are evicted first.
 const AHEAD_BYTES: u64 = 32 << 20;
 /// The most inputs of one scan that are fetched at once.
-const INPUTS_AT_ONCE: usize = 8;
+const INPUTS_AT_ONCE: usize = 4;
+/// Lanes are taken to be still reading so many of the inputs that they have asked for last.
+const INPUTS_IN_USE: usize = 8;
 
 /// What to fetch, and how.
 pub(super) struct Request {
@@ -202,7 +204,7 @@ impl ReadAhead {
             let next = if bytes == 0 { self.take_next(&mut state) } else { None };
             state.readers -= usize::from(next.is_none());
             self.go_on(&mut state);
-            let behind = state.asked.saturating_sub(INPUTS_AT_ONCE);
+            let behind = state.asked.saturating_sub(INPUTS_IN_USE);
             let used = state.used_pages(behind);
             drop(state);
             used.iter().for_each(Missing::release);
@@ -215,8 +217,11 @@ impl ReadAhead {
     fn fetch(&self, input: &Input, is_wanted: &dyn Fn() -> bool) -> Result<Option<Vec<Missing>>> {
         let Request { ref scan, step, memory_bytes, may_overrun, only_looks, .. } = self.request;
         let section = input.section()?;
-        if !is_wanted() || section.find_in_memory(ColumnsRead::of_scan(input, scan).names_in(section), self.generation)
-        {
+        let is_in_memory =
+            || section.find_in_memory(ColumnsRead::of_scan(input, scan).names_in(section), self.generation);
+        // A scan that reads from the disk evicts pages, so it fetches the others too, which marks them as used.
+        let has_read = self.state.lock().read_bytes > 0;
+        if !is_wanted() || !has_read && is_in_memory() {
             return Ok(Some(Vec::new()));
         }
         let fetcher =
