@@ -45,7 +45,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
-| [paged-reads](paged-reads.md) | More data than memory: reading and checking only the pages that a scan needs, from a disk or a store. Mapped files against a pool |
+| [paged-reads](paged-reads.md) | More data than memory: reading and checking only the pages that a scan needs, from a disk or a store. Mapped files against a pool (64f3666b has that) |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and scans check what they have read |
 | [row-filters](row-filters.md) | What a user with a row filter wrote runs on copies of that user's own rows |
 | [tenants](tenants.md) | Most of it runs in place instead, and finds its constants among the user's own rows |
