@@ -10,6 +10,8 @@ from _life import *
 
 # Tuning gives the summary up only in a round that sees the replaced file, which stays for the rollback window.
 TUNED = ["--tuning-patience", "0s", "--tuning-interval", "1s", "--tuning-rows", "1", "--summary-rows", "10", "--query-log-retention", "5s", "--rollback-window", "15s"]
+# With a larger budget, tuning makes another choice with the value once it has given the summary up.
+TUNED += ["--tuning-bytes-percent", "50"]
 
 
 def attempt(c, table, is_given_up):
