@@ -43,10 +43,11 @@ def count_after_loss(seal_lag, checkpoints, repeats):
 
 def main():
     start = now_ms() - 300 * MINUTE
-    # The late event keeps its own stamp, so only the first of its copies is within the window.
+    # The late event keeps its own stamp. Each side of the window's edge has its own run, since one copy could be dropped for the other.
     rejected = [(None, start + minutes * MINUTE) for minutes in range(1, 11)]
-    count = count_after_loss("20m", [[(0, start)], rejected, [(1, start)]], [(1, start + 60 * MINUTE), (1, start + 61 * MINUTE)])
-    promised(count == 3, f"after checkpoints without rows, 3 events count as {count}")
+    for minutes, events in (60, 2), (61, 3):
+        count = count_after_loss("20m", [[(0, start)], rejected, [(1, start)]], [(1, start + minutes * MINUTE)])
+        promised(count == events, f"after checkpoints without rows, {events} events count as {count}")
     # All the checkpoints become one, and their ids stay in three files.
     alike = [(id, start) for id in range(7)]
     count = count_after_loss("1s", [[event] for event in alike], alike)

@@ -33,7 +33,7 @@ def main():
         create("filtered", where="id >= 0")
         put(*[(100 + it, it / 100) for it in range(10)])
         put(*[(-it, it / 10) for it in range(2, 50)])
-        put((1, 0.15))  # It is late.
+        put((1, 0.15), (2, 0.15))  # They are late.
         for it in range(20):
             put((200 + it, 5 + it / 100))
         for node in c.role("ingester"):
@@ -43,9 +43,11 @@ def main():
         for node in c.role("ingester"):
             c.restart(node, wipe=True)
         put(*[(1000 + it, 6 + it / 4) for it in range(385)])
-        put((1, 100.1), (1, 100.2))
-        for name, check in zip(tables, [need, promised]):
-            check(status_of(c, name)["duplicates"] == 1, f"{name}: of the copies 99.95 and 100.05 minutes after their original, not just one is dropped, with a window of 100")
+        for id, minutes in (1, 100.1), (2, 100.2):
+            put((id, minutes))
+            for name, check in zip(tables, [need, promised]):
+                dropped = status_of(c, name)["duplicates"]
+                check(dropped == 1, f"{name}: {dropped} rows are dropped once an id has recurred after {minutes - 0.15:.2f} minutes, with a window of 100")
 
 
 run(main)
