@@ -109,7 +109,7 @@ def parse_options():
             ("attackers", 4, "with --hostile: clients that send hostile queries at once"),
             ("event-mb", 700, "with --hostile: the most megabytes of events for one table"),
             ("trials", 15, "with --hostile: queries a round that are sent alone, to see their work stop"),
-            ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
+            ("coordinators", 2, "with three, brokers poll a quorum"), ("ingesters", 3, " "), ("servers", 3, " "), ("brokers", 3, " ")]:
         add(f"--{name}", type=type(default), default=default, help=meaning)
     if {"--short", "--plants"} & set(sys.argv):
         parser.set_defaults(**SHORT)

@@ -66,7 +66,7 @@ class Cluster:
         self.is_upgrading = bool(options.upgrade_from)  # Until it is finished, nothing that is new in this release may be used.
         # Three Kafka brokers have a controller of their own ("kraft"), which is never killed, so that two can be down at once.
         counts = dict(etcd=3 * options.etcd, s3=options.s3, kraft=bool(options.kafka_faults),
-                      kafka=3 if options.kafka_faults else options.kafka, log=1, coordinator=2,
+                      kafka=3 if options.kafka_faults else options.kafka, log=1, coordinator=options.coordinators,
                       ingester=options.ingesters, server=options.servers, broker=options.brokers)
         self.nodes = [Node(self, role, i) for role, count in counts.items() for i in range(count)]
         self.env = {k: v for k, v in os.environ.items() if not k.startswith(("BATON_", "AWS_")) and "proxy" not in k.lower()}
