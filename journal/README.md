@@ -136,6 +136,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [hostile-audit](hostile-audit.md) | The audit meets hostile clients, and services that misbehave |
 | [promise-checks](promise-checks.md) | Every promise held against running nodes: the runs, their failures and the verdicts |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened, and whether each is restored or is as strict |
+| [check-of-the-rules](check-of-the-rules.md) | The rules of 0.5 against running nodes, and the tests that changed with them |
 | [fixes-of-0.4.0](fixes-of-0.4.0.md) | What the fixes cost together, what their checks found, and what is left |
 | [generated-queries](generated-queries.md) | Generated queries against DuckDB, over summaries, samples, cold rows and large group-bys |
 | [bugs](bugs.md) | What they found. The folder [bugs](bugs) has a file for each bug that was found in 0.3.0 or since |

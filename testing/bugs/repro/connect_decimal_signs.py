@@ -5,6 +5,7 @@ Cause: 0.4.1 weighed what other cells, columns and files had. Each case below fo
 Right: each load has the outcome that its case names, into a new table and into a declared one. With the format, it gives the meant values.
 """
 import os
+import re
 from pathlib import Path
 
 from _connect_kit import SMALL, said
@@ -32,10 +33,10 @@ CLEAR = [
     (",", "1.250 980", [1.25, 980], "a b"),
     (",", "9.459 10.129 9.999", [9.459, 9.999, 10.129], "4 3;17 12"),
 ]
+LISTS = '__time,pumps,x\n2026-01-01,4,9.459\n2026-01-02,"3,17",10.129\n2026-01-03,12,9.999\n'
 GERMAN = "day;price;x\n2026-01-01;19,99;2,5\n2026-01-01;5,50;980\n"
 # The files of a new table, and the values of x. None is a refusal.
 FOLDERS = [
-    (['day,pumps,x\n2026-01-01,4,9.459\n2026-01-02,"3,17",10.129\n2026-01-03,12,9.999\n'], None),
     (['day,x\n2026-04-01,"1,5"\n2026-04-02,"1,250"\n'], [1.25, 1.5]),
     (['day,x\n2026-04-01,"1,5"\n', 'day,x\n2026-04-02,"1,250"\n'], None),
     (['day,price,x\n2026-04-01,"19,99",1.250\n'], None),
@@ -69,7 +70,9 @@ def main():
             done = c.cli("load", table, path, "--holds=events", check=False)
             status, reply = c.sql(f"SELECT x FROM {table} ORDER BY 1")
             stored = [it for [it] in reply["rows"]] if status == 200 else []
-            is_right = stored == wanted if wanted else done.returncode == 1 and not stored and COMMA in done.stderr
+            # Another column's amounts would have a new table refused too.
+            blames_x = re.search(r"numbers in (\w+, )*x\b|\bx: the point", done.stderr)
+            is_right = stored == wanted if wanted else done.returncode == 1 and not stored and COMMA in done.stderr and blames_x
             promised(is_right, f"{Path(path).read_text() if os.path.isfile(path) else path!r} gives {stored} for {wanted} in {column}: {said(done)}")
 
         def file(separator, cells, beside):
@@ -85,7 +88,9 @@ def main():
         for separator, cells, wanted, beside in CLEAR:
             for column in None, "double":
                 load(file(separator, cells, beside), wanted, column)
-        load(c.file("a.csv", FOLDERS[0][0][0].replace("day", "__time")), [9.459, 9.999, 10.129], "double")
+        load(lists := c.file("a.csv", LISTS), [9.459, 9.999, 10.129], "double")
+        c.cli("table", "create", "-", stdin=c.cli("infer", "--name", "inferred", lists).stdout)
+        load(lists, [9.459, 9.999, 10.129], table="inferred")
         for number, (files, wanted) in enumerate(FOLDERS):
             os.mkdir(f"{c.dir}/{number}")
             for place, text in enumerate(files):

@@ -7,7 +7,7 @@ Right: the load is refused and names the way out, which then works. A table that
 import os
 
 import pandas
-from _connect_kit import SMALL, said
+from _connect_kit import SMALL, Bucket, said
 from harness import Cluster, promised, run
 
 FREQUENCIES = ["Y", "Y-JUN", "Q", "Q-MAR", "M", "2M", "W", "W-MON", "W-SAT", "D", "h", "min", "s", "us"]
@@ -46,6 +46,15 @@ def main():
             load(indexed.to_parquet(), {"amount": "long"}, "amount", [[70], [80], [90]])
         load(frame.assign(order_id=[101, 102, 104]).set_index("order_id").to_parquet(), None, "order_id", [[101], [102], [104]])
         load(frame.to_parquet(), None, "amount", [[70], [80], [90]])
+
+        # Servers read a bucket's objects, and do not look at the metadata.
+        bucket, indexed = Bucket(c), frame.rename_axis("order_id")
+        for table, last in ("indexed", indexed), ("periods", frame.assign(order_id=TIMES.dt.to_period("M"))):
+            c.create(table, {"order_id": "long"})
+            for number, part in enumerate([indexed.reset_index()] * 3 + [last]):
+                bucket.put(f"{table}/{number}.parquet", part.to_parquet())
+            done = c.cli("load", table, f"s3://baton/{table}/", check=False)
+            promised(done.returncode == 1 and "pandas" in done.stderr and not c.rows(f"SELECT * FROM {table}"), said(done))
 
         frame, columns = frame.rename(columns={"amount": "ID"}), {"id": "long", "store": "long"}
         for index, wanted in ("row", [[70, 77], [80, 77], [90, 77]]), ("id", "reset_index()"), ("store", "reset_index()"):
