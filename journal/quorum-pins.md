@@ -79,6 +79,9 @@ once it has been acknowledged or answered from. The outage in which only the lea
   A scripted partition showed it. The leader now waits for the announcement itself.
 - **Busy brokers made half as many rounds again as they should.** A rule that spares a lone client the linger took any round with one query for such a client, and at a third of the linger that happened by chance.
 - **A dropped guess looked like a cancelled query.** Tuning would have logged it as a miss of the cache, and the second run would have made a new filter look like a dashboard's. Both were found by reading.
+- **Two tests counted what the new rules had changed.** One expected no commit from a lone leader after its pause. That leader now announces the end of the quorum, for the two coordinators that
+  the test has really killed. The test requires exactly that commit, and none after a second pause.
+  The other allowed a refresh from live shards one request, but a missed guess reads twice. It now allows one for each version on which the query began, and a second version for at most one refresh in ten.
 
 ## Left to try
 

@@ -3,7 +3,7 @@
 mod rerouting;
 mod rig;
 
-use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Refusal, TableOp};
+use baton_catalog::{Op, QueryOp, QueryOwner, QueryState, Quorum, Refusal, TableOp};
 use baton_storage::Store;
 use baton_types::{
     Interval, Keep, LoadId, NodeId, QueryId, SegmentMeta, Span, TableSpec,
@@ -102,12 +102,17 @@ async fn a_lone_leader_that_wakes_from_a_pause_takes_nobody_for_dead() {
     let leader = rig.leading().await;
     (0..3).map(|it| format!("coordinator-{it}")).filter(|it| *it != leader).for_each(|it| rig.process(&it).kill());
     rig.settle().await;
-    let before = rig.catalog().await.version;
-    rig.process(&leader).pause();
-    sleep(seconds(300)).await;
-    rig.process(&leader).resume();
-    sleep(seconds(10)).await;
-    assert_eq!(rig.catalog().await.version, before);
+    let (before, quorum) = (rig.catalog().await.version, rig.quorum().await);
+    assert_eq!((quorum.members.len(), &quorum.next), (3, &None));
+    // It has yet to notice the two that are really dead. For them it makes one commit, which announces the end of the quorum.
+    let ending = Quorum { next: Some(Default::default()), ..quorum };
+    for _ in 0..2 {
+        rig.process(&leader).pause();
+        sleep(seconds(300)).await;
+        rig.process(&leader).resume();
+        sleep(seconds(10)).await;
+        assert_eq!((rig.catalog().await.version.0, &rig.quorum().await), (before.0 + 1, &ending));
+    }
 }
 
 #[tokio::test(start_paused = true)]

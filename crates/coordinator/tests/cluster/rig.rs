@@ -1,7 +1,7 @@
 //! Real coordinators among stand-ins for the other roles, on a paused clock.
 
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Checkpoint, LogIdentity, Node, Op, Replica, Role, Table, TableOp, Tail};
+use baton_catalog::{Catalog, Checkpoint, LogIdentity, Node, Op, Quorum, Replica, Role, Table, TableOp, Tail};
 use baton_coordinator::{Config, Coordinator};
 use baton_log::{Log, Logs};
 use baton_storage::{MemorySequence, MemoryStore, Store};
@@ -281,6 +281,10 @@ impl Rig {
 
     pub async fn catalog(&self) -> Arc<Catalog> {
         self.replica.head().await.unwrap()
+    }
+
+    pub async fn quorum(&self) -> Quorum {
+        self.catalog().await.quorum(self.replica.owner()).clone()
     }
 
     pub async fn table(&self) -> Arc<Table> {
