@@ -8,9 +8,11 @@ use baton_types::{
     live::{TickNumber, TickRange},
 };
 use baton_wire::{HeldShard, ListTicks, ListedTick, LiveTable};
-use futures::{StreamExt, stream::FuturesUnordered};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::mpsc,
+    time::{Instant, sleep},
+};
 
 /// A holder gets a list this often even if nothing has changed, by which it is found out that it has started again.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
@@ -18,19 +20,21 @@ const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const LIST_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// Runs [`list_for`] for each server that holds a shard.
+/// Runs [`list_for`] for each server that holds a shard. Each has a task of its own, since a commit wakes them in a random order,
+/// which the simulation can replay only between tasks.
 pub(crate) async fn keep_listing(term: Arc<Term>) {
-    let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
+    let (mut busy, (end, mut ended)) = (BTreeSet::new(), mpsc::unbounded_channel());
     loop {
         let catalog = term.catalog();
         let holders =
             catalog.tables.values().filter_map(|table| table.live()).flat_map(|it| it.holders.iter().flatten());
         for holder in holders.filter(|it| catalog.nodes.contains_key(&it.node) && busy.insert(it.node)) {
-            running.push(list_for(&term, holder.node));
+            let (its_term, server, end) = (term.clone(), holder.node, end.clone());
+            term.spawn(async move { _ = end.send(list_for(&its_term, server).await) });
         }
         tokio::select! {
             biased;
-            Some(done) = running.next() => {
+            Some(done) = ended.recv() => {
                 busy.remove(&done);
             }
             () = term.wait_for_version_after(catalog.version, Duration::MAX) => {}
