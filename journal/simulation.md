@@ -47,6 +47,15 @@ written for `--audit`, and need `first=3000000` in the environment, since lower 
 With that setting, `tail-rebuilt-by-the-newest-definition` was caught at seed 3,000,159. **`old-definition-read-after-its-update` was missed in 400 seeds,** and
 `replayed-records-are-kept` was not tried.
 
+## What broke the replay
+
+**Seed 505,000 gave two different runs** once live shards were added. The leader kept each holder informed by a future of its own, all in one `FuturesUnordered`, and
+all waited on the `watch` channel of its commits. The scheduler sorts *tasks*, so within that one task the channel's random order decided which holder was sent its list first.
+Each holder now has a task. The overlapping rounds of a quorum's pin have the same shape, and the test of replays has no seed with a quorum.
+
+**Seed 977,003 began a join on the empty version** that a broker has before the cluster's first commit, as its guess of the version that the pin would give. That version has
+no format, and so no stages. A broker no longer guesses it.
+
 ## Many seeds
 
 `baton-sim --first N --seeds 12500` on eight machines of 8 cores, 10 minutes a run.

@@ -6,7 +6,7 @@
 use super::{PinnedVersion, STALE_ANSWER_AFTER};
 use crate::{Broker, HEAD_TIMEOUT, QueryOptions};
 use baton_catalog::Catalog;
-use baton_types::QueryError;
+use baton_types::{QueryError, Version};
 use baton_wire::Span;
 use futures::future::{MaybeDone, OptionFuture, maybe_done};
 use std::{pin::pin, sync::Arc};
@@ -85,7 +85,9 @@ impl Broker {
     fn guess(&self) -> Option<PinnedVersion> {
         let is_cut_off = self.pins.under_way_since().is_some_and(|since| since.elapsed() >= STALE_ANSWER_AFTER);
         let catalog = self.newest();
-        let is_worthwhile = self.pins.config.is_sequence_remote && !is_cut_off && self.replica.has_read_head();
+        // The empty version before a cluster's first commit has neither tables nor the cluster's format.
+        let knows_cluster = self.replica.has_read_head() && catalog.version > Version::default();
+        let is_worthwhile = self.pins.config.is_sequence_remote && !is_cut_off && knows_cluster;
         (is_worthwhile && self.may_answer_from(&catalog)).then_some(PinnedVersion { catalog, is_current: true })
     }
 
