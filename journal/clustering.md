@@ -77,7 +77,8 @@ On a million URLs, 200 terms took 70 ms and 20 terms 52, where DuckDB took 2,332
 
 ## Left to do
 
-The aims were 30,000 queries/s of `adx`, and single queries four times as fast as the faster peer. Neither has been measured with this design, and a gain of 2.4 times for analysts cannot reach the first.
+The aims were 30,000 queries/s of `adx`, and single queries four times as fast as the faster peer. The second has not been measured with this design, and the first is missed.
+[On a quiet machine](measurements/first-changes-of-0.5.0.md), with the other first changes of 0.5.0, the mix held 7,000 queries/s on a fifth less CPU time and failed 10,000. An analyst's query alone took about as long as in 0.4.1.
 
 - **The loop is still one that goes a column at a time.** Testing all conditions of a block in one pass was not built, and a group's key still takes two look-ups.
 - **Grouping is now most of a top-N's cost.** Group on numbers, and spell only the winners. A trial could also give up sooner on skewed keys, whose groups grow as a power of the rows.
