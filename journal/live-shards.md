@@ -67,6 +67,9 @@ Its median wait rose from 2 ms to between 14 and 45, since it now asks a node, a
 Ten bugs were planted, for the holder's three rules, its spans, the choice of shards, the fallback, deletions, late events and margins. Each was caught within three seeds. They were compiled into one build, each behind a variable,
 and `scripts/plant-bugs` has the same edits. That a slice needs its listed checksum has only a unit test, since no ingester gives two slices one id. One short audit with `--live-shards`, estimates and erasures passed.
 
+That script failed when it met [the overlapped pin](quorum-pins.md). A tick that is committed during the pin makes the refresh begin again, and ask its holder once more. In ten seeds, that happened to between none and five of 80 refreshes,
+and no other refresh made a second request. Not guessing for such tables would add a round trip to every refresh, so the script now counts requests for each version that a refresh began on.
+
 At 52d47476, seed 538001 missed a deadline of 2 s, 15 s after its faults. It has 24 partitions, cold rows and two servers, of which one still had read-throughs that timed out. The query waited 1.7 s before its first request,
 probably for its window's lock, and then read small files. That looks like [the late answers](fresh-seeds.md#late-answers-and-events) of other such seeds, but it was not proved, and nothing was changed for it.
 Without prefetching, a refresh meets slow files itself, so live shards may make it likelier. At 82eea38f all 144 seeds of that test pass, which proves no fix, since any change gives a seed another run.

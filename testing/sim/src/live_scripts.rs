@@ -5,7 +5,7 @@ use crate::{
     clients::{
         admin,
         events::{KEYS, Row},
-        queries::{Shape, ask},
+        queries::{BEGUN_AGAIN, Shape, ask},
     },
     cluster::{Cluster, Machine},
     run_script,
@@ -87,10 +87,17 @@ impl Watched {
 
     /// Refreshes a window so many times. Returns each refresh's requests for rows, and fails if anything else asks for some.
     async fn requests(&self, shape: Shape, refreshes: usize) -> Vec<Vec<Sent>> {
-        let mut ids = Vec::new();
+        self.requests_and_runs(shape, refreshes).await.0
+    }
+
+    /// Also returns each refresh's runs. It has a second one if a commit has overtaken the version that its broker guessed.
+    async fn requests_and_runs(&self, shape: Shape, refreshes: usize) -> (Vec<Vec<Sent>>, Vec<usize>) {
+        let (mut ids, mut runs) = (Vec::new(), Vec::new());
         let refreshing = async {
             for _ in 0..refreshes {
-                ids.push(self.refresh(shape).await.0);
+                let (id, explained) = self.refresh(shape).await;
+                ids.push(id);
+                runs.push(1 + usize::from(explained.iter().any(|line| line == BEGUN_AGAIN)));
             }
         };
         let mut requests: Vec<_> = (0..refreshes).map(|_| Vec::new()).collect();
@@ -104,7 +111,7 @@ impl Watched {
                 _ => {}
             }
         }
-        requests
+        (requests, runs)
     }
 
     /// The holders of the shard that has the tenant's rows.
@@ -128,13 +135,17 @@ fn is_live(sent: &Sent) -> bool {
 }
 
 /// A tenant's refresh makes at most one request, for one shard, and any other at most one for each holder. That holds with
-/// late events in all parts of the window, and under a row filter.
+/// late events in all parts of the window, and under a row filter. Only a refresh that begins again on a newer version may do so
+/// twice, and at most one in ten does.
 pub fn a_refresh_asks_one_node(seed: u64) {
     let adjust = |drawn| Scenario { has_tenants: seed.is_multiple_of(2), ..busy(drawn) };
     run_script(seed, adjust, |cluster| async move {
         let watched = Watched::start(cluster, 5, 0.2).await;
-        let of_tenant = watched.requests(OF_TENANT, 40).await;
-        assert!(of_tenant.iter().all(|requests| requests.len() <= 1 && requests.iter().all(is_live)));
+        let (of_tenant, runs) = watched.requests_and_runs(OF_TENANT, 40).await;
+        for (requests, runs) in of_tenant.iter().zip(&runs) {
+            let sent: Vec<_> = requests.iter().map(|sent| (&sent.to, is_live(sent))).collect();
+            assert!(requests.len() <= *runs && requests.iter().all(is_live), "seed {seed}: {sent:?} in {runs} runs");
+        }
         assert!(of_tenant.iter().flatten().count() >= 10, "too few refreshes have had new rows");
         let shard = |piece: &Piece| if let Piece::Live(piece) = piece { Some(piece.shard) } else { None };
         let pieces = of_tenant.iter().flatten().flat_map(|sent| match &sent.request {
@@ -142,10 +153,13 @@ pub fn a_refresh_asks_one_node(seed: u64) {
             _ => &[],
         });
         assert_eq!(pieces.map(shard).collect::<BTreeSet<_>>().len(), 1);
-        for requests in watched.requests(OF_ALL, 40).await {
-            let nodes: BTreeSet<_> = requests.iter().map(|sent| &sent.to).collect();
-            assert!(nodes.len() == requests.len() && requests.iter().all(is_live));
+        let (of_all, runs_of_all) = watched.requests_and_runs(OF_ALL, 40).await;
+        for (requests, runs) in of_all.iter().zip(&runs_of_all) {
+            let to_same_node = |sent: &Sent| requests.iter().filter(|it| it.to == sent.to).count();
+            assert!(requests.iter().all(|sent| to_same_node(sent) <= *runs && is_live(sent)), "seed {seed}");
         }
+        let begun_again = runs.iter().chain(&runs_of_all).filter(|runs| **runs > 1).count();
+        assert!(begun_again <= 8, "seed {seed}: {begun_again} of 80 refreshes have begun again");
     });
 }
 

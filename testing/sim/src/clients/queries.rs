@@ -15,14 +15,18 @@ use crate::{
 };
 use arrow_array::{Array, RecordBatch, cast::AsArray, types::*};
 use baton_broker::{Answer, Broker, Lease, QueryOptions};
-use baton_catalog::{Op, QueryOp, QueryOwner};
+use baton_catalog::{Catalog, Op, QueryOp, QueryOwner};
 use baton_types::{
     Column, ColumnType, Grain, Interval, Intervals, Millis, QueryError, QueryId, Snapshot, TIME, TableScan, Value,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Top},
     time::{DAY, HOUR, MINUTE, SECOND},
 };
-use std::{collections::BTreeMap, sync::Arc};
+use parking_lot::Mutex;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 use tokio::{sync::mpsc, time::sleep};
 
 /// Sorted. The first cell of each is the origin.
@@ -279,6 +283,9 @@ fn idle_time(options: QueryOptions) -> std::time::Duration {
     ms(if options.is_long { options.id.0 % LONG_QUERY_MAX_WAIT_MS } else { 0 })
 }
 
+/// A line among those that say how a query was read. It had begun on another version, such as a guess that the pin did not confirm.
+pub const BEGUN_AGAIN: &str = "begun again";
+
 /// The rows, the sample that they are from, and how they were read.
 type Read = (Lines, Option<Sampling>, Vec<String>);
 
@@ -326,7 +333,14 @@ pub async fn run(
 ) -> Result<Answer<Read>, QueryError> {
     let query = |snapshot| read(snapshot, scan.clone(), (sample.clone(), join), options);
     if !options.is_long {
-        return broker.query(options, query).await;
+        let versions = Mutex::new(BTreeSet::new());
+        let noting = |snapshot, catalog: Arc<Catalog>| {
+            versions.lock().insert(catalog.version);
+            query(snapshot)
+        };
+        let mut answer = broker.query_with_catalog(options, None, |_| None, noting).await?;
+        answer.value.2.extend((versions.into_inner().len() > 1).then(|| BEGUN_AGAIN.into()));
+        return Ok(answer);
     }
     let catalog = broker.head().await?;
     let begin = Op::Query(options.id, QueryOp::Begin { owner: QueryOwner::default(), pinned: catalog.version });
