@@ -92,6 +92,13 @@ impl Compiler<'_> {
             return self.condition(&ast::Expr::BinaryOp { left, op: op.clone(), right }, wanted);
         }
         let (value, claim) = if is_swapped { (right, left) } else { (left, right) };
+        let is_ordered = matches!(op, Op::Lt | Op::LtEq | Op::Gt | Op::GtEq);
+        if is_ordered && !mentions_a_claim(value) && self.planner.is_json_scalar(value.clone(), self.table)? {
+            return Err(unsupported(
+                "a JSON_VALUE that is ordered against a claim must name its type, since as text 10 is less than 5; \
+                 add RETURNING BIGINT, DOUBLE or VARCHAR",
+            ));
+        }
         let (value, claim) = self.operands(value, claim, false)?;
         let (left, right) = if is_swapped { (claim.clone(), value.clone()) } else { (value.clone(), claim.clone()) };
         let (test, holds) = match op {

@@ -47,6 +47,8 @@ pub const SCALAR_SORT_KEY: &str = "json_scalar_sort_key";
 pub const SCALAR_OF_SORT_KEY: &str = "json_scalar_of_sort_key";
 /// Gives -1, 0 or 1 as its first string is less than its second, equal or greater. Two numbers go by their values.
 pub const SCALAR_COMPARISON: &str = "json_scalar_comparison";
+/// As [`SCALAR_COMPARISON`], but fails where [`SCALAR_SORT_KEY`] would put the two otherwise.
+pub const SCALAR_SORTED_COMPARISON: &str = "json_scalar_sorted_comparison";
 /// Passes on a scalar that can only be ordered as text, unless it is a number.
 pub const SCALAR_UNLESS_NUMBER: &str = "json_scalar_unless_number";
 
@@ -82,6 +84,30 @@ fn number_sort_key(scalar: &str) -> Option<String> {
             format!("0{}{reversed}~", MIDDLE - magnitude)
         }
     })
+}
+
+fn compare_scalars(left: &str, right: &str) -> std::cmp::Ordering {
+    let keys = number_sort_key(left).and_then(|left| Some((left, number_sort_key(right)?)));
+    keys.map_or_else(|| left.cmp(right), |(left, right)| left.cmp(&right))
+}
+
+/// No one order has both 9 before 10 and `'10' < '1a' < '9'`, so a sort and a comparison cannot always agree.
+fn compare_scalars_as_sorted(call: &Call) -> Result<Value> {
+    let (left, right) = (call.text(0), call.text(1));
+    let order = compare_scalars(left, right);
+    let agrees = match (number_sort_key(left).is_some(), number_sort_key(right).is_some()) {
+        (true, true) => order.is_ne() || scalar_equality_key(left) == scalar_equality_key(right),
+        (true, false) => order.is_lt(),
+        (false, true) => order.is_gt(),
+        (false, false) => true,
+    };
+    if !agrees {
+        return Err(invalid(format!(
+            "ORDER BY and a comparison would put the JSON values '{left:.100}' and '{right:.100}' in different orders; \
+             add RETURNING VARCHAR to both JSON_VALUEs for the order of text, or RETURNING DOUBLE for that of numbers"
+        )));
+    }
+    Ok(Value::Long(order as i64))
 }
 
 /// The refusal of a path for which [`Path::has_unsupported_syntax`] holds.
@@ -147,9 +173,9 @@ pub const FUNCTIONS: &[Definition] = &[
         Ok(Value::String(c.text(0).split_once(' ').unwrap_or_default().1.into()))
     }),
     define(SCALAR_COMPARISON, &[Text, Text], 2..=2, Long, |c| {
-        let keys = number_sort_key(c.text(0)).and_then(|left| Some((left, number_sort_key(c.text(1))?)));
-        Ok(Value::Long(keys.map_or_else(|| c.text(0).cmp(c.text(1)), |(left, right)| left.cmp(&right)) as i64))
+        Ok(Value::Long(compare_scalars(c.text(0), c.text(1)) as i64))
     }),
+    define(SCALAR_SORTED_COMPARISON, &[Text, Text], 2..=2, Long, compare_scalars_as_sorted),
     define(SCALAR_UNLESS_NUMBER, &[Text], 1..=1, Text, |c| match number_sort_key(c.text(0)) {
         Some(_) => Err(invalid("with DISTINCT, an aggregate orders a JSON_VALUE's numbers only if it has RETURNING")),
         None => Ok(Value::String(c.text(0).into())),

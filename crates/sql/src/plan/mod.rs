@@ -329,6 +329,13 @@ impl Planner {
         Ok(ColumnType::of_field(schema.field(0)))
     }
 
+    /// Whether an expression over one row of `table` is a string that `JSON_VALUE` gives, and so may be a number.
+    pub fn is_json_scalar(&self, value: ast::Expr, table: &TableSpec) -> Result<bool> {
+        let (value, rows) = self.over_rows(value, table)?;
+        let facts = typing::pass::facts_of_columns(&rows.project([value.alias("value")])?.build()?)?;
+        Ok(facts[0].subtype == typing::subtypes::Subtype::JsonScalar)
+    }
+
     /// Translates an expression over one row of `table` into one that a scan can compute.
     pub fn parsed_value(&self, value: ast::Expr, table: &TableSpec) -> Result<scan::Expr> {
         let (value, rows) = self.over_rows(value, table)?;

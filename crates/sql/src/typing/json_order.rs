@@ -9,7 +9,9 @@ use crate::{
     error::invalid,
     functions::{
         self,
-        json::{SCALAR_COMPARISON, SCALAR_OF_SORT_KEY, SCALAR_SORT_KEY, SCALAR_UNLESS_NUMBER},
+        json::{
+            SCALAR_COMPARISON, SCALAR_OF_SORT_KEY, SCALAR_SORT_KEY, SCALAR_SORTED_COMPARISON, SCALAR_UNLESS_NUMBER,
+        },
     },
     parse::bounds,
     pushdown::project_as,
@@ -21,7 +23,7 @@ use datafusion::{
         Between, BinaryExpr, Expr, LogicalPlan,
         Operator::{self, Gt, GtEq, Lt, LtEq},
         Subquery, binary_expr,
-        expr::SetComparison,
+        expr::{SetComparison, Sort},
         lit,
     },
 };
@@ -92,7 +94,7 @@ pub fn label_view(plan: LogicalPlan, label: &str) -> Result<LogicalPlan> {
             }
             compared(&mut term).into_iter().for_each(add);
             if let Expr::SetComparison(SetComparison { expr, subquery, .. }) = &mut term
-                && scope.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone()))
+                && scope.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone()), false)
                 && under_label(expr, BY_VALUE).is_none()
             {
                 **expr = labelled(mem::take(expr), label);
@@ -108,12 +110,14 @@ impl Scope<'_> {
         self.subtype(value) == Subtype::JsonScalar && under_label(value, AS_TEXT).is_none()
     }
 
-    /// Whether one is a JSON scalar, and the other a plain string that may spell a number.
-    fn may_compare_numbers(self, left: &Expr, right: &Expr) -> bool {
+    /// Whether one is a JSON scalar, and the other a plain string that may spell a number. If the query `is_sorted` by a JSON scalar,
+    /// any string counts that may come before a number as text.
+    fn may_compare_numbers(self, left: &Expr, right: &Expr, is_sorted: bool) -> bool {
+        let may_precede_numbers = |text: &str| text.chars().next().is_none_or(|first| first <= '9');
         let is_plain = |text: &Expr| {
             Type::of_expr(text, self.schema) == Type::Text
                 && self.subtype(text) != Subtype::JsonScalar
-                && (spelled(text).is_none() || spells_number(text))
+                && spelled(text).is_none_or(|it| spells_number(text) || is_sorted && may_precede_numbers(it))
         };
         self.is_ordered_by_value(left) && is_plain(right) || is_plain(left) && self.is_ordered_by_value(right)
     }
@@ -125,14 +129,15 @@ impl Scope<'_> {
         Ok(has_any && self.selected_by(subquery).subtype == Subtype::Fallback)
     }
 
-    fn compare_with_string(self, left: Expr, op: Operator, right: Expr) -> Expr {
-        match self.may_compare_numbers(&left, &right) {
-            true => binary_expr(functions::call(SCALAR_COMPARISON, None, vec![left, right]), op, lit(0_i64)),
+    fn compare_with_string(self, left: Expr, op: Operator, right: Expr, is_sorted: bool) -> Expr {
+        let function = if is_sorted { SCALAR_SORTED_COMPARISON } else { SCALAR_COMPARISON };
+        match self.may_compare_numbers(&left, &right, is_sorted) {
+            true => binary_expr(functions::call(function, None, vec![left, right]), op, lit(0_i64)),
             false => binary_expr(left, op, right),
         }
     }
 
-    fn order_by_value(self, mut term: Expr) -> Result<Expr> {
+    fn order_by_value(self, mut term: Expr, is_sorted: bool) -> Result<Expr> {
         if let Some(Ordered { keys, picked, distinct }) = Ordered::of(&mut term) {
             let function = if distinct.is_some() { SCALAR_UNLESS_NUMBER } else { SCALAR_SORT_KEY };
             for key in keys.into_iter().chain(distinct).filter(|it| self.is_ordered_by_value(it)) {
@@ -144,18 +149,19 @@ impl Scope<'_> {
         }
         Ok(match term {
             Expr::BinaryExpr(BinaryExpr { left, op: op @ (Lt | LtEq | Gt | GtEq), right }) => {
-                self.compare_with_string(*left, op, *right)
+                self.compare_with_string(*left, op, *right, is_sorted)
             }
             Expr::Between(Between { expr, negated, low, high })
-                if self.may_compare_numbers(&expr, &low) || self.may_compare_numbers(&expr, &high) =>
+                if self.may_compare_numbers(&expr, &low, is_sorted)
+                    || self.may_compare_numbers(&expr, &high, is_sorted) =>
             {
-                let inside = self.compare_with_string(*expr.clone(), GtEq, *low);
-                let inside = inside.and(self.compare_with_string(*expr, LtEq, *high));
+                let inside = self.compare_with_string(*expr.clone(), GtEq, *low, is_sorted);
+                let inside = inside.and(self.compare_with_string(*expr, LtEq, *high, is_sorted));
                 if negated { !inside } else { inside }
             }
             Expr::SetComparison(SetComparison { ref expr, op: Lt | LtEq | Gt | GtEq, ref subquery, .. })
                 if under_label(expr, AS_TEXT).is_none()
-                    && self.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone()))
+                    && self.may_compare_numbers(expr, &Expr::ScalarSubquery(subquery.clone()), false)
                     && !self.selects_parameter(subquery)? =>
             {
                 return Err(invalid("ANY and ALL order a JSON_VALUE against strings only with RETURNING VARCHAR"));
@@ -165,15 +171,31 @@ impl Scope<'_> {
     }
 }
 
+/// Whether an `ORDER BY` of the query or of a window has a JSON scalar. No stored condition is in such a plan, so none can fail.
+fn sorts_by_value(plan: &LogicalPlan) -> Result<bool> {
+    let mut is_sorted = false;
+    pass::walk(plan.clone(), &mut |node, scope| {
+        let has_scalar = |keys: &[Sort]| keys.iter().any(|it| scope.is_ordered_by_value(&it.expr));
+        is_sorted |= matches!(&node, LogicalPlan::Sort(sort) if has_scalar(&sort.expr));
+        for term in if let LogicalPlan::Window(it) = &node { &it.window_expr[..] } else { &[] } {
+            is_sorted |=
+                term.exists(|it| Ok(matches!(it, Expr::WindowFunction(it) if has_scalar(&it.params.order_by))))?;
+        }
+        Ok(node)
+    })?;
+    Ok(is_sorted)
+}
+
 /// Rewrites a plan whose types are resolved, and in which JSON scalars are compared with each other by their keys already.
 pub fn apply(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_sorted = sorts_by_value(&plan)?;
     let keyed = pass::walk(plan, &mut |mut node, scope| {
         if let LogicalPlan::Sort(sort) = &mut node {
             for key in sort.expr.iter_mut().filter(|it| scope.is_ordered_by_value(&it.expr)) {
                 key.expr = call(SCALAR_SORT_KEY, mem::take(&mut key.expr));
             }
         }
-        let order = |term| scope.order_by_value(term).map(Transformed::yes);
+        let order = |term| scope.order_by_value(term, is_sorted).map(Transformed::yes);
         map_keeping_names(node, &mut |expr| expr.transform_up(order)).data()
     })?;
     keyed.transform_up_with_subqueries(values_of_keys).data()
