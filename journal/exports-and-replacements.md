@@ -3,7 +3,7 @@
 **The problem.** The only way to correct an hour in one commit is `baton export`, and then `baton load --replace`. A replacement spares the events that are saved after it begins.
 Those between the export and that moment were in neither, and vanished without a count. A trial as a new user found it with one late event.
 
-**The rule.** A replacement is refused if its interval has got rows since its user last exported that time. `--overwrite` says that the files come from elsewhere.
+**The rule.** A replacement is refused if its interval has got rows since its user exported that time. `--overwrite` says that the files come from elsewhere.
 
 ## Options
 
@@ -22,9 +22,22 @@ The check runs before the replacement begins, and again after it, so that no row
 since a request with an idempotency key gets the reply of its commit. It costs an export one more commit for each table that its user could replace, and a checkpoint one comparison of
 intervals for each remembered export. Neither was timed.
 
+## When the watch ends
+
+At first any later export by the same user took over the time that it had read. An independent check then lost a late event by an export of `COUNT(*)` in between, and another by an export that ended at `NOW()`, inside a chunk.
+Now whole chunks are watched, and a later export ends the watch only over the very time that it read, in two cases.
+
+| Option | Why, or why not |
+|---|---|
+| Never end it | Whoever was refused could go on only with `--overwrite`, which would hide the next late event too |
+| End it by a scan without a filter or an aggregate | A `LIMIT`, a join or a choice of columns above the scan would pass |
+| **End it by the same text and parameters** | Chosen. It serves an export that makes its correction in SQL. The catalog keeps a hash of them with the export |
+| **End it by a scan of all rows and columns, if the result has as many rows** | Chosen too. Otherwise one download of a whole table would refuse every correction for a week. A sorted export is not counted, and so does not pass |
+
 ## What is left
 
 - An hour that gets events all the time cannot be corrected until they stop. A `REPLACE` statement whose fence is the offsets that its own query read would do that.
-- Files from another user's export, from a plain query or from over a week ago are not protected.
+- Files from another user's export, from a plain query or from over a week ago are not protected. Nor are those of `COPY TO`: a small result has no lease that knows its time, and each would need a commit.
 - If a broker dies between the two checks, a row that was saved in those milliseconds is hidden. The catalog would have to make the check itself.
-- A deletion or another replacement between the export and the load is undone by it, as by any load.
+- A deletion or another replacement between the export and the load is undone by it, as by any load. To count a replacement's rows as added would refuse the second run of one correction.
+  `connect_correction_hides_unwatched_rows.py` shows both gaps.

@@ -35,6 +35,8 @@ pub struct Lease {
     pub(crate) fresh: Mutex<BTreeSet<TableId>>,
     /// The time that the query has asked of each table.
     scanned: Mutex<BTreeMap<TableId, Intervals>>,
+    /// The time and the number of rows of a scan that has given all rows of that time, with all columns.
+    whole_scan: Mutex<Option<(Intervals, u64)>>,
     planned_rows: AtomicU64,
     read_rows: AtomicU64,
     /// In thousandths. A query with several scans plans more rows as it goes, but its progress never falls.
@@ -70,7 +72,7 @@ impl Lease {
         catalog: Arc<Catalog>,
         shows_progress: bool,
     ) -> Arc<Self> {
-        let (stale, fresh, scanned, planned_rows, read_rows, highest_progress) = Default::default();
+        let (stale, fresh, scanned, whole_scan, planned_rows, read_rows, highest_progress) = Default::default();
         Arc::new(Self {
             id,
             catalog,
@@ -80,6 +82,7 @@ impl Lease {
             stale,
             fresh,
             scanned,
+            whole_scan,
             planned_rows,
             read_rows,
             highest_progress,
@@ -97,6 +100,16 @@ impl Lease {
 
     pub(crate) fn note_scanned(&self, table: TableId, time: &Intervals) {
         self.scanned.lock().entry(table).and_modify(|it| *it = it.union(time)).or_insert_with(|| time.clone());
+    }
+
+    pub(crate) fn note_whole_scan(&self, time: &Intervals, rows: u64) {
+        *self.whole_scan.lock() = Some((time.clone(), rows));
+    }
+
+    /// Whether the query has read one table, and its result of so many `rows` has all that the table has of the time read.
+    pub fn is_whole(&self, rows: u64) -> bool {
+        let (whole, scanned) = (self.whole_scan.lock().clone(), self.scanned());
+        whole.is_some_and(|(time, count)| count == rows && scanned.values().eq([&time]))
     }
 
     pub(crate) fn note_planned(&self, rows: u64) {

@@ -389,7 +389,11 @@ impl Snapshot for Pinned {
         let (reader, intervals) = self.reader(scan)?;
         if let Some(lease) = self.lease.as_ref().filter(|_| scan.is_plain_rows()) {
             let mut rounds = Rounds::new(&reader, &intervals, self.options, lease);
-            rounds.stream(&to).await?;
+            if let Some(rows) = rounds.stream(&to).await?
+                && scan.leaves_nothing_out(&reader.table.spec)
+            {
+                lease.note_whole_scan(&scan.intervals, rows);
+            }
             self.finished.lock().push((scan.clone(), rounds.trace.into_inner()));
             return Ok(());
         }

@@ -292,12 +292,14 @@ impl<'a> Rounds<'a> {
     }
 
     /// Sends the result of a scan of rows without a top, until all is sent or the receiver has gone.
-    pub async fn stream(&mut self, to: &Sender<RecordBatch>) -> Result<(), QueryError> {
+    /// Gives the number of rows, unless the receiver has left before the last.
+    pub async fn stream(&mut self, to: &Sender<RecordBatch>) -> Result<Option<u64>, QueryError> {
+        let mut sent = 0;
         let mut max_rows = (self.broker.round_rows / FIRST_ROUND_SHARE).max(1);
         let round_bytes = (self.broker.merging.limit() / ROUNDS_IN_MEMORY).clamp(ROUND_BYTES.start, ROUND_BYTES.end);
         loop {
             // The receiver may stay idle for minutes, so no memory for merging is taken before it has room.
-            let Ok(room) = to.reserve().await else { return Ok(()) };
+            let Ok(room) = to.reserve().await else { return Ok(None) };
             let mut round = take_round(&mut self.pending, max_rows, MAX_ROUND_PIECES, true);
             let read = with_retries(|| async {
                 let (partial, memory) = self.read(&round, OwnedReservation::new(&self.broker.merging)).await?;
@@ -308,6 +310,7 @@ impl<'a> Rounds<'a> {
                     let fitting = rows(&round).saturating_mul(round_bytes) / (batch.get_array_memory_size() as u64 + 1);
                     max_rows = fitting.clamp(1, self.broker.round_rows.min(max_rows * 2));
                     if batch.num_rows() > 0 {
+                        sent += batch.num_rows() as u64;
                         room.send(batch);
                     }
                     self.lease.note_read(rows(&round));
@@ -323,7 +326,7 @@ impl<'a> Rounds<'a> {
                 Err(error) => return Err(error),
             }
             if self.pending.is_empty() {
-                return Ok(());
+                return Ok(Some(sent));
             }
         }
     }

@@ -4,7 +4,7 @@
 //! No file can be relied on to say that it is an export, so the table remembers. See journal/exports-and-replacements.md.
 
 use crate::Table;
-use baton_types::{Interval, Intervals, Millis, Version, time::DAY};
+use baton_types::{Grain, Interval, Intervals, Millis, Version, time::DAY};
 use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
@@ -20,15 +20,26 @@ const MAX_SPANS: usize = 32;
 pub struct Export {
     /// A hash of its user's name.
     pub user: u64,
+    /// A hash of its text and its parameters.
+    pub query: u64,
     /// The version that it read.
     pub read_at: Version,
     /// The time that it read.
     pub time: Intervals,
+    /// Whether it has every row of that time, with all columns.
+    pub is_whole: bool,
+}
+
+impl Export {
+    /// Whether it has all that `earlier` had of its time, as that is now. One that was read before another may end after it.
+    fn supersedes(&self, earlier: &Self) -> bool {
+        self.user == earlier.user && self.read_at >= earlier.read_at && (self.is_whole || self.query == earlier.query)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct RememberedExport {
-    /// Its time is without what the same user has exported later.
+    /// Its time is widened to chunks, which is what a replacement covers, and is without that of exports that supersede it.
     export: Export,
     at: Millis,
     /// The part of its time that has got rows since.
@@ -57,10 +68,7 @@ impl Table {
             None => Intervals::all(),
         };
         let exports = &mut self.changes.exports.0;
-        // One that was read before it may end after it, and then takes over no time.
-        for earlier in
-            exports.iter_mut().filter(|it| it.export.user == export.user && it.export.read_at <= export.read_at)
-        {
+        for earlier in exports.iter_mut().filter(|it| export.supersedes(&it.export)) {
             earlier.export.time = earlier.export.time.subtract(&export.time).coarsen(MAX_SPANS);
             earlier.added = earlier.added.subtract(&export.time).coarsen(MAX_SPANS);
         }
@@ -68,8 +76,9 @@ impl Table {
         if exports.len() == MAX_EXPORTS {
             exports.pop_front();
         }
-        let added = export.time.intersect(&changed).coarsen(MAX_SPANS);
-        export.time = export.time.coarsen(MAX_SPANS);
+        let chunks = export.time.widen(&Grain::every(self.spec.chunk.0)).intersect(&Intervals::all());
+        let added = chunks.intersect(&changed).coarsen(MAX_SPANS);
+        export.time = chunks.coarsen(MAX_SPANS);
         exports.push_back(RememberedExport { export, at, added });
     }
 

@@ -62,6 +62,15 @@ impl TableScan {
         self.stages.is_empty() && self.scan.top.is_none() && matches!(self.scan.output, Output::Rows(_))
     }
 
+    /// Whether it gives every row of its time, with each of the table's columns as it is.
+    pub fn leaves_nothing_out(&self, table: &crate::TableSpec) -> bool {
+        let Output::Rows(values) = &self.scan.output else { return false };
+        let columns = std::collections::BTreeSet::from_iter(values.iter().filter_map(|it| Some(&it.as_column()?.name)));
+        self.is_plain_rows()
+            && self.scan.filter == crate::scan::Filter::TRUE
+            && columns.len() >= table.arrow_schema().fields().len()
+    }
+
     /// Whether its result is that of some of its groups followed by that of the others.
     pub fn is_divisible(&self) -> bool {
         self.last().top.is_none() && matches!(&self.scan.output, Output::Groups { keys, .. } if !keys.is_empty())

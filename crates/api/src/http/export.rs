@@ -103,18 +103,20 @@ async fn send_rows(
     };
     let forward = baton_types::cpu_usage::charged_to(by.credential.account(), forward);
     let (stale, rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
-    note_in_tables(by, lease).await?;
+    note_in_tables(by, lease, super::listed_name(&format!("{:?} {parameters:?}", query.text)), rows).await?;
     Ok(Frame::End(json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)})))
 }
 
 /// Has each table that the user could replace watch the time that was read, so that loading the export back hides no later rows.
-async fn note_in_tables(by: &Known, lease: &Lease) -> Result<(), ApiError> {
+async fn note_in_tables(by: &Known, lease: &Lease, query: u64, rows: usize) -> Result<(), ApiError> {
     let head = by.service.broker.newest();
     for (id, time) in lease.scanned().into_iter().filter(|_| head.format >= Format::V0_5) {
         if let Some(table) = head.tables.get(&id).filter(|it| by.caller.rows(&it.spec.name, Right::Admin).is_ok()) {
             // With a key, a later row of any time can take the place of an exported one.
-            let time = if table.spec.has_key() { Intervals::all() } else { time };
-            let export = Export { user: loads::user_of(by), read_at: lease.catalog.version, time };
+            let watched = if table.spec.has_key() { Intervals::all() } else { time.clone() };
+            let is_whole = lease.is_whole(rows as u64) && watched == time;
+            let export =
+                Export { user: loads::user_of(by), query, read_at: lease.catalog.version, time: watched, is_whole };
             leases::propose_with_retries(&by.service, Op::Table(id, TableOp::NoteExport(export))).await?;
         }
     }

@@ -99,8 +99,8 @@ async fn check_exports(access: &TableWriter, replaced: Option<Interval>) -> Resu
         head.tables.get(&access.table.id).and_then(|it| it.added_since_export(user_of(access), replaced, head.at));
     let Some((version, time)) = added else { return Ok(()) };
     Err(Code::Conflict.because(format!(
-        "rows within {time} were added after your export at version {version}, and the replacement would hide them. Export that \
-         time again, or add --overwrite if the files do not come from that export"
+        "rows within {time} were added after your export at version {version}, and the replacement would hide them. Run the same \
+         export again, or one of SELECT * for that time, or add --overwrite if the files do not come from that export"
     )))
 }
 
