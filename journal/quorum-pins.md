@@ -82,6 +82,7 @@ once it has been acknowledged or answered from. The outage in which only the lea
 - **Two tests counted what the new rules had changed.** One expected no commit from a lone leader after its pause. That leader now announces the end of the quorum, for the two coordinators that
   the test has really killed. The test requires exactly that commit, and none after a second pause.
   The other allowed a refresh from live shards one request, but a missed guess reads twice. It now allows one for each version on which the query began, and a second version for at most one refresh in ten.
+- **`baton up` with fewer nodes never answered.** With one coordinator of three and one broker of two, no version reached most coordinators or every broker. It knows which of its nodes it no longer starts, and now has them forgotten.
 
 ## Left to try
 

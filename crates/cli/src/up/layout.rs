@@ -148,6 +148,12 @@ impl Layout {
         self.counts.iter().find(|it| it.0 == role).map_or(0, |it| it.1)
     }
 
+    /// The names of the brokers and coordinators that have run here, and are no longer to.
+    pub fn dropped_replicas(&self) -> impl Iterator<Item = String> {
+        let dropped = self.nodes.iter().filter(|(role, i)| role.has_replica() && *i >= self.count(*role));
+        dropped.map(|(role, i)| name_of(*role, *i))
+    }
+
     /// Lists the nodes to run, each with its command line. `settings` are the flags that every node gets.
     pub fn members(&self, dir: &Path, ports: &Ports, args: &Args, settings: &[String]) -> anyhow::Result<Vec<Member>> {
         let program = std::env::current_exe()?.display().to_string();
@@ -156,7 +162,7 @@ impl Layout {
         let all = |role| nodes().filter(|it| it.1.0 == role).map(|it| address(it.0)).collect::<Vec<_>>().join(",");
         let scheme = if args.settings.security.tls.is_some() { "https" } else { "http" };
         let member = |(slot, (role, i)): (usize, (Role, u16))| {
-            let name = format!("{role}-{i}");
+            let name = name_of(role, i);
             let first_broker = (role, i) == (Role::Broker, 0) && self.port != 0;
             let http = format!("127.0.0.1:{}", if first_broker { self.port } else { ports.get(2 * slot + 1) });
             let (threads, memory) = self.share(role);
@@ -205,6 +211,10 @@ impl Layout {
         let large_nodes = count(Role::Server) + count(Role::Ingester) + count(Role::Broker);
         (threads, Size((machine::memory().0 / 4 * 3 / large_nodes) >> 20 << 20))
     }
+}
+
+fn name_of(role: Role, number: u16) -> String {
+    format!("{role}-{number}")
 }
 
 /// Replaces a JSON file atomically: a reader sees the old file or the new one, even after a loss of power.

@@ -16,8 +16,10 @@ use anyhow::{Context, bail};
 use baton_catalog::Role;
 use baton_storage::JoinError;
 use clap::value_parser;
+use futures::future::join_all;
 use layout::{Layout, Member};
 use process::Process;
+use reqwest::Method;
 use std::{
     cell::Cell,
     fs,
@@ -114,13 +116,19 @@ pub async fn run(
     drop((first_broker, postgres));
 
     let members = layout.members(&dir, &ports, &args, &settings)?;
+    let brokers = connections_to_brokers(&members, &args.settings.security)?;
+    let first = Client::new(&brokers[0])?;
     let processes = members.iter().cloned().map(Process::new).collect();
     let published = file.clone();
     let mut cluster = Cluster { processes, file, deep_storage: layout.deep_storage(&dir), restart: !args.no_restart };
     cluster.processes.iter_mut().try_for_each(Process::start)?;
     let answering = Cell::new(false);
+    let forgetting = async {
+        join_all(layout.dropped_replicas().map(|name| forget(&first, name))).await;
+        std::future::pending().await
+    };
     let work = async {
-        let broker = until_ready(&members, &args.settings.security).await?;
+        let broker = until_ready(&members, brokers).await?;
         answering.set(true);
         while !published.exists() {
             sleep(TICK / 5).await;
@@ -137,6 +145,7 @@ pub async fn run(
         biased;
         () = stop_requested => Ok(()),
         failed = work => failed,
+        never = forgetting => never,
         failed = cluster.supervise(&answering) => failed,
     };
     cluster.stop().await;
@@ -158,12 +167,24 @@ async fn until_former_nodes_have_ended(dir: &Path) {
     }
 }
 
-/// Waits until a leader knows every node and every broker answers. Returns the first broker.
-async fn until_ready(members: &[Member], security: &Security) -> anyhow::Result<Connection> {
+/// Has the cluster forget a node that it would otherwise wait for. It refuses if it has done so before, or if the node runs.
+async fn forget(broker: &Client, name: String) {
+    while let Err(Failure::Busy(_) | Failure::Unknown(_)) =
+        broker.send(broker.request(Method::DELETE, &["nodes", &name])).await
+    {
+        sleep(4 * TICK).await;
+    }
+}
+
+fn connections_to_brokers(members: &[Member], security: &Security) -> anyhow::Result<Vec<Connection>> {
     let brokers = members.iter().filter(|member| member.role == Role::Broker);
     let (token_file, ca) = (&security.admin_token_file, security.tls.as_ref().map(|dir| dir.join("ca.pem")));
     let connect = |it: &Member| Ok(Connection { url: it.url.parse()?, token_file: token_file.clone(), ca: ca.clone() });
-    let mut brokers = brokers.map(connect).collect::<anyhow::Result<Vec<_>>>()?;
+    brokers.map(connect).collect()
+}
+
+/// Waits until a leader knows every node and every broker answers. Returns the first broker.
+async fn until_ready(members: &[Member], mut brokers: Vec<Connection>) -> anyhow::Result<Connection> {
     for broker in &brokers {
         let (client, mut told) = (Client::new(broker)?, Instant::now());
         while let Err(failure) = client.post(&["sql"], &serde_json::json!({"query": "SELECT 1"})).await {
