@@ -11,21 +11,21 @@ import os
 from _upgrade import V0_3_1, OldCluster
 from harness import need, now_ms, promised, run, until
 
-QUERY = "SELECT n, s, b FROM t ORDER BY n"
+QUERY = "SELECT n, note, b FROM t ORDER BY n"
 
 
 def main() -> None:
     with OldCluster(V0_3_1, "--servers", "1", "--ingesters", "1", "--threads", "2") as c:
 
         def append(first: int) -> None:
-            fields = [{"S": "a"}, {"s": "\ud83d"}, {"b": "t"}]
+            fields = [{"NOTE": "a"}, {"note": "\ud83d"}, {"b": "t"}]
             c.append("t", [{"__time": now_ms(), "n": n, **more} for n, more in enumerate(fields, first)])
 
         def rows() -> list | None:
             status, reply = c.sql(QUERY)
             return reply["rows"] if status == 200 else None
 
-        table = c.create("t", {"n": "long", "s": "string", "b": "boolean"}, chunk="1d", replicas=1)
+        table = c.create("t", {"n": "long", "note": "string", "b": "boolean"}, chunk="1d", replicas=1)
         append(1)
         need(until(lambda: rows() == [[1, None, None]]), "0.3.1 gave other rows")
         c.upgrade(finish=False)
