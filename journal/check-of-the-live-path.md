@@ -8,7 +8,7 @@ recorded clients under faults, and judged the record by a model of its own. It a
 | Finding | Script | State |
 |---|---|---|
 | A batch that was sent again after 12 s counted twice, with a window of ten minutes, if a million later ids were stamped a window after it | `keys_million_later_ids_let_timely_copy_through` | [Fixed](dedupe-time.md) by 81d0cfbf, and right at fa9f09fa |
-| `baton up` never answers if it had three coordinators and two brokers, and is started again with one of each. 0.4.1 answers in 3 s | `ops_up_with_fewer_nodes_never_answers` | Open when this check ended |
+| `baton up` never answers if it had three coordinators and two brokers, and is started again with one of each. 0.4.1 answers in 3 s | `ops_up_with_fewer_nodes_never_answers` | Fixed after this check |
 | Two tests of rebuilt ids passed with the bug that they are named for | See below | Replaced |
 | The audit had two coordinators, so it had never run with a quorum | `testing/audit/run --coordinators 3` | The flag is new, and has not been run |
 

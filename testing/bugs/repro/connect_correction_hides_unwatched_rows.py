@@ -26,7 +26,7 @@ def main():
                 path = c.file("queried.json", json.dumps([{"__time": time, "id": n} for time, n in c.rows(query)]))
                 c.load(table, [LATE])
             done = c.cli("load", table, path, "--replace", HOUR, check=False)
-            rows = until(lambda: c.sql(f"SELECT id FROM {table} ORDER BY 1", max_lag_ms=0)[1].get("rows"))
+            rows = until(lambda table=table: c.sql(f"SELECT id FROM {table} ORDER BY 1", max_lag_ms=0)[1].get("rows"))
             promised(rows == [[1], [2]], f"{table} has lost its later row: {said(done)}")
 
 
