@@ -19,7 +19,7 @@ def main():
         scans, reads, healthy = c.role("server")
         # If the threads that send heartbeats hang too, the server is `away`.
         problem = lambda server: (it := node_status(c, server))["problem"] or it["state"] != "up"
-        threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{scans['pid']}/task/*/comm") if open(path).read().startswith("scan")]
+        threads = scan_threads(scans)
         ptrace = ctypes.CDLL(None).ptrace
         need(threads and all(ptrace(request, thread, 0, 0) == 0 for thread in threads for request in [PTRACE_SEIZE, PTRACE_INTERRUPT]), "cannot stop threads")
         files = [word for path in glob.glob(f"{reads['dir']}/**", recursive=True) if os.path.isfile(path) for word in ["-P", path]]

@@ -6,20 +6,13 @@ scan threads of one server are stopped once all have read their rows.
 Cause: broker/src/exchange.rs gives a node up only when it leaves pings unanswered. Needs numpy, pyarrow and the right to use ptrace.
 Right: the group-by starts again without that server.
 """
-import ctypes, glob
+import ctypes
 import numpy, pyarrow, pyarrow.parquet
 from _cluster import *
 
 ROWS, PTRACE_SEIZE, PTRACE_INTERRUPT = 1_000_000, 0x4206, 0x4207
 QUERY = """SELECT COUNT(*) FROM (SELECT v, COUNT(*) AS n FROM t GROUP BY v)
            WHERE REGEXP_REPLACE(CAST(v + n AS VARCHAR), '(.)(.)', '$2$1') <> 'x'"""
-
-
-def is_scanning(name_file):
-    try:
-        return open(name_file).read().startswith("scan")
-    except (FileNotFoundError, ProcessLookupError):  # A thread of another kind has just ended.
-        return False
 
 
 def main():
@@ -33,7 +26,7 @@ def main():
         servers = c.role("server")
         asked = pool.submit(c.sql, QUERY, timeout_ms=60_000)
         merging = need(until(lambda: next((it for it in servers if "reducing" in open(it["log"]).read()), None), pause=0.01), "no server merges")
-        threads = [int(path.split("/")[4]) for path in glob.glob(f"/proc/{merging['pid']}/task/*/comm") if is_scanning(path)]
+        threads = scan_threads(merging)
         ptrace = ctypes.CDLL(None).ptrace
         need(threads and all(ptrace(request, thread, 0, 0) == 0 for thread in threads for request in [PTRACE_SEIZE, PTRACE_INTERRUPT]), "cannot stop threads")
         code, reply = asked.result()

@@ -7,19 +7,11 @@ Cause: broker/src/gather/hedge.rs hedges a request of over 30 million rows only 
 that hang wait for each other. Needs numpy, pyarrow and the right to use ptrace.
 Right: a request that is many times slower than it should be goes elsewhere, unless most nodes are as slow.
 """
-import ctypes, glob
+import ctypes
 import numpy, pyarrow, pyarrow.parquet
 from _cluster import *
 
 ROWS, LOADS, PTRACE_SEIZE, PTRACE_INTERRUPT = 4_000_000, 30, 0x4206, 0x4207
-
-
-def is_scan_thread(path):
-    """Other threads may end between the listing and the read. Those of scans never do."""
-    try:
-        return open(path).read().startswith("scan")
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def main():
@@ -37,8 +29,7 @@ def main():
             return code
 
         need(ask(99) == 200, "the healthy cluster does not answer")
-        tasks = [path for server in c.role("server")[:2] for path in glob.glob(f"/proc/{server['pid']}/task/*/comm")]
-        threads = [int(path.split("/")[4]) for path in tasks if is_scan_thread(path)]
+        threads = [thread for server in c.role("server")[:2] for thread in scan_threads(server)]
         ptrace = ctypes.CDLL(None).ptrace
         need(threads and all(ptrace(request, thread, 0, 0) == 0 for thread in threads for request in [PTRACE_SEIZE, PTRACE_INTERRUPT]), "cannot stop threads")
         # Each scan prefers other servers.
