@@ -2,13 +2,94 @@
 
 Each big change adds a table here, the newest first. [The fleet's page](../docs/development/fleet.md) says how to make one.
 
-## The first run of 0.5.0
+## At fa9f09fa, with the production mix
 
 ### The question
 
 One machine cannot show what waiting for many others costs. Since the run below, the pin, the live rows and the extra copies have been redesigned on one machine, and the benchmark has
 the production mix. Does a refresh on 46 machines still spend nine tenths of its time pinning? What do live shards gain by themselves? And which role gives way first now?
 The smallest cluster for that is the one below, for about twenty minutes.
+
+### The answer
+
+**The cluster cannot carry the production mix at the target's rates, with live shards or without.** Queries took about half a second at first. After one to four minutes the stores
+were saturated, ingestion fell behind, and a third or more of the queries were refused. The pin no longer matters: it adds 0.05 ms to the median query that asks a node.
+What stands in the way now is that **a query makes 45 to 110 requests,** and that an overloaded cluster sends its queries to deep storage, which ingestion also needs.
+
+This mix is far harder than the one below, so the two tables do not compare. 0.4.1 was not run with it, and whether it would do better or worse is not known.
+
+### What ran
+
+One cluster of fa9f09fa for 22 minutes, as `testing/fleet/target.json` has it, with 296 cores and a least round trip of 2 ms. The hosts kept 13 to 17% of the cores.
+The history had 500 million events, so **it is not the full size,** and it fitted in memory. Servers had `--live-shards true --live-memory 1GiB` throughout.
+There were 600,000 events and 1,500 queries a second, and no faults. Each step ran once.
+
+| Step | Settings | What happened |
+|---|---|---|
+| Tails | The defaults, on the untuned table | No query failed for 90 s, with a p99 of 1.3 to 1.8 s. From 240 s on it collapsed. In the measured 90 s, 32% failed, and events were up to 144 s late |
+| Two attempts with live shards | Begun before the stores had recovered, the second without extra copies | Events were late from the start. Both were ended after a minute |
+| Live shards | `--live-shards true --live-shard-rate 40000` on the coordinators, no extra copies. The tuned table had settled, and the servers had been restarted | A quarter were refused at first, and 8% after 50 s. After 60 s it collapsed alike |
+
+Of the first step's 470 sampled answers, 229 of all classes were judged after the cluster was gone, and none was wrong. The judge left the others out, for lack of time.
+The last step's drivers were still waiting for answers when the results were copied, so **none of its answers was checked.**
+
+### Before each collapse
+
+The columns are the seconds 55 to 150 of the first step, and 5 to 55 of the last. Both are warm-ups, in which pages still open, so they show where the time goes and no steady rate.
+
+| | Tails | Live shards | The limit |
+|---|--:|--:|--:|
+| Queries answered, a second | 1,500 | 1,150 | 1,500 |
+| Cores of all Baton's nodes | 75 | 109 | 2.4 |
+| MB/s into brokers, ingesters, servers and stores | 1,530 | 895 | 105 |
+| Requests for scans, a second; for each answer | 66,000; 44 | 129,000; 112 | About one |
+| Queries with no request; 1 to 12; more | 21%; 18%; 61% | 1%; 25%; 74% | |
+| A request's CPU on its node, ms: median; mean | 0.12; 0.50 | 0.09; 0.43 | |
+
+The limits are counted as in the run below. The mix's wider events would raise that of the bytes by about a half.
+
+| Median; p99 in ms | Tails, 1 to 12 requests | Tails, more | Live shards, 1 to 12 | Live shards, more |
+|---|--:|--:|--:|--:|
+| In all, on the broker (the limit is 4) | 276; 1,483 | 449; 2,284 | 84; 1,557 | 1,013; 4,749 |
+| What the pin adds | 0.04; 515 | 0.05; 564 | 0.05; 686 | 0.05; 660 |
+| Planning | 0.08; 14 | 0.08; 74 | 0.08; 1 | 0.08; 4 |
+| Half of the requests had been answered | 141; 914 | 135; 1,129 | 53; 1,255 | 40; 1,813 |
+| 90% had | 214; 1,041 | 257; 1,482 | 75; 1,414 | 158; 2,601 |
+| The last had | 243; 1,286 | **410**; 1,913 | 75; 1,419 | **951**; 4,606 |
+| The last one's CPU time | 0.08; 4 | 0.4; 9 | 0.7; 27 | 0.4; 15 |
+
+A query that asked no node took 20 ms at the median in the first step, of which the pin had 1.6, where it had 17.5 below.
+
+| An event's checkpoint; median; p99 in ms | In the log | Gathered | Encoded | Written | Committed | Known to brokers |
+|---|--:|--:|--:|--:|--:|--:|
+| Tails | 141; 3,206 | 838; 1,263 | 78; 420 | 133; 852 | 78; 655 | 22; 146 |
+| Live shards | 156; 2,471 | 836; 1,412 | 76; 442 | 128; 4,140 | 99; 872 | 22; 174 |
+
+| Cores: tails; live shards | Brokers, of 48 | Ingesters, of 48 | Servers, of 120 |
+|---|--:|--:|--:|
+| Baton computing, with its calls to the kernel | 19; 15 | 30; 26 | 26; 68 |
+| Other work, such as the network's tunnels | 3.7; 4.6 | 3.9; 4.1 | 9.1; 7.7 |
+| Waiting for disks | 0; 0 | 0; 0 | 0.6; 0.2 |
+| Kept by the hosts | 8.8; 9.1 | 3.5; 4.0 | 18; 23 |
+| Idle | 16; 19 | 11; 14 | 67; 21 |
+| Baton's threads that were queued for a core, on average | 17; 7 | 19; 13 | 27; **212** |
+| MB/s received | 344; 144 | 200; 292 | **870**; 387 |
+
+**Why the last ones were last.** They waited, with under a millisecond of work. In the first step a node had the median request for 0.2 ms, and the mean for 4, so most of the wait was outside the nodes' scans.
+Servers were then reading 850 MB/s from the stores, of which the tunnels carry little over 1,000. In the last step the servers were short of cores: 212 threads queued for 120.
+
+### What that shows
+
+1. **Fan-out is the limit.** Large tenants ask most, their files are not placed by tenant, and 1% of late events touch a week of them. So most queries ask dozens of nodes. Sealing and placing by shard comes first.
+2. **Live shards work at this size, and are not enough.** They took 1,030 reads a second, and the brokers' mirrors of 193 MB/s were gone. But 980 windows a second were partly read again from files, against 179 with tails,
+   and 9% of live reads fell back. The cause was not found. Restarted servers, refused queries and windows that had aged during the pause may each have a part.
+3. **Slow holders send queries to deep storage, and that spreads.** Brokers made 3,600 to 8,000 second tries a second. Servers then made 2,000 to 2,900 requests for ranges a second, although every file was on two disks,
+   and hedged 39 to 58% of them. Once the stores timed out, checkpoints failed, partitions changed leaders, and those fetched their ids and tails from the same stores. Nothing gives ingestion's requests precedence.
+4. **Extra copies still cost too much.** In the first step servers made 8 to 18 a second, and wrote 380 to 740 MB/s to their disks. The rule of [extra-copies](extra-copies.md) lets this mix's scans earn them.
+   Without them they wrote 150 MB/s, and the cluster collapsed all the same.
+5. **A quarter of the pins' guesses missed,** so those queries read twice. With 8 to 11 commits a second, a slow query nearly always meets one. It should read again only if its own tables and time have changed.
+6. **Tuning doubled the table from 28 to 56 GiB within four minutes,** beside the load. Its jobs are not paced by the stores' waits.
+7. The feeders took 1.3 cores for 600,000 events a second, and were never 0.3 s behind in the first step.
 
 ## At 51b8b753, which is 0.4.1
 
