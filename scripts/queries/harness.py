@@ -133,7 +133,7 @@ class Table:
 
     def replace(self, start, end, events):
         self.oracle.execute(f"DELETE FROM {self.name} WHERE __time >= ? AND __time < ?", [start, end])
-        self.cluster.run("load", self.name, self.write(events), "--replace", f"{start:%FT%TZ}/{end:%FT%TZ}")
+        self.cluster.run("load", self.name, self.write(events), "--replace", f"{start:%FT%TZ}/{end:%FT%TZ}", "--overwrite")
 
     def stream(self, events, partition=0):
         """Returns once every query counts the events."""
