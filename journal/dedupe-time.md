@@ -51,7 +51,7 @@ partition's time, and move that time to the lowest newer stamp of each checkpoin
 have raised its original, until those files are gone. `upgrade_dedupe_knows_ids_across_the_finish` goes through all of it.
 
 **Tests that the rule changed.** The simulation's model had a copy of the old guess. It now knows when each record truly arrived, and requires a drop for every timely copy and
-forbids one without a matching original. Eight scripts expected a late record to count with its neighbours. They keep their sequences, and now try both sides of the new edge.
+forbids one without a matching original. Ten scripts expected a late record to count with its neighbours. They keep their sequences, and now try both sides of the new edge.
 Two of those edits could no longer fail, and [an independent check](check-of-the-live-path.md) replaced them. The simulation no longer runs the rule of format 10, and the two new planted bugs have not been run.
 
 **Still open: a restore after a topic gained partitions while the cluster was down** (`ops_restore_compares_ids_after_partitions_added_while_down`). The restored table begins to compare

@@ -2,7 +2,7 @@
 """In a Kafka backlog, a slow producer's event after a pause is dropped, or its copy counts twice, if a few records follow that are seconds behind.
 
 Two timely records end the pause. The slow producer's record is next, and then four of a producer that is 5 or 30 s behind.
-Promise: DD1 and DD3 (docs/guides/deduplication.md): a record "that is older than its partition's recent records counts as logged with them",
+Promise: DD1 and DD3 (docs/guides/deduplication.md): two records' own stamps decide,
 and "a Kafka record with a wrong timestamp affects no other".
 Cause: `LogClock::keeps_from` in catalog/src/log_clock.rs looks ahead for every late record. If the candidate is voted down, the record is judged by
 the time before the pause, even though the stamps that voted it down are themselves from after the pause.
@@ -22,7 +22,7 @@ def event(between):
 
 
 def copy(between):
-    return [*others(*range(100), 700, 701), ("it", -2899), *between, *others(*range(702, 740)), ("it", 740), *others(*range(741, 800))]
+    return [*others(*range(100), 700, 701), ("it", -2899), *between, *others(*range(702, 740)), ("it", -2839), *others(*range(741, 800))]
 
 
 CASES = {
