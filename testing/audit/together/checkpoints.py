@@ -84,7 +84,13 @@ def offsets_after_each(commits, partition, first, last):
 
     A commit has several only if other bytes happen to look like a checkpoint that fits too.
     """
-    paths = [(first,)]
+    # Listing the paths themselves would multiply them with each commit that has such bytes.
+    steps, offsets = [], {first}
     for commit in commits:
-        paths = [(*path, end) for path in paths for end in reachable(commit, partition, path[-1], last)]
-    return [sorted(set(offsets)) for offsets in zip(*(path[1:] for path in paths if path[-1] == last), strict=True)] or None
+        steps.append({start: reachable(commit, partition, start, last) for start in offsets})
+        offsets = set().union(*steps[-1].values())
+    after, offsets = [], offsets & {last}
+    for step in reversed(steps):
+        after.append(sorted(offsets))
+        offsets = {start for start, ends in step.items() if ends & offsets}
+    return after[::-1] if offsets and after else None
