@@ -29,15 +29,14 @@ def records(path):
 
 def events(path):
     """The valid rows, with the repeats marked."""
-    clocks, stored = collections.Counter(), {}
+    stored = collections.defaultdict(list)
     for it in records(path):
         row, part = it["row"], it["part"]
-        clocks[part] = max(clocks[part], it["logged"])
         if row["cost"] != "bad":
             key = part, row["tenant"], row["id"]
-            is_repeat = row["id"] is not None and clocks[part] - stored.get(key, 0) <= WITHIN_MS
+            is_repeat = row["id"] is not None and any(abs(it["logged"] - stamp) <= WITHIN_MS for stamp in stored[key])
             if not is_repeat:
-                stored[key] = clocks[part]
+                stored[key].append(it["logged"])
             yield row | {"part": part, "place": it["place"], "is_repeat": is_repeat}
 
 
