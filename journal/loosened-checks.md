@@ -199,3 +199,24 @@ The reader had made none of these changes.
   since 9b6c47ac a checkpoint without rows counts as one row towards `--seal-rows`, so the wait demands only what Baton does.
 - `core_record_under_faults --kafka` reads the topic with `read_committed` at its end. A confirmed row that this reader does not get is printed and leaves the model. No run has met such a row since.
 - `relational` fails if DuckDB leaves over 2% of its queries unjudged.
+
+## With the first changes of 0.5.0
+
+These are weaker than they were, and have not been restored:
+
+| Check | What it no longer holds | What would restore it |
+|---|---|---|
+| `a_refresh_from_live_shards_asks_one_node` | It failed once the pin was overlapped with the read. A refresh whose guessed version missed may now ask twice, in at most 8 of 80 | Reading only what the newer version has added, without a second request |
+| `damage_is_repaired_or_reported_and_never_taken_for_the_head` | It takes the commits from two reads, since a read returns what it has after 250 ms | A paused clock |
+| `scripts/queries/routes.py` | It skips the queries with parameters whose meaning depends on PostgreSQL's dialect | An oracle for that dialect |
+| `postgres/dashboards.py` | One bound ends in `.999`, which is not the filter that Grafana sends | Sending the former bound too |
+| The simulation's `dedupe` | It no longer runs format 10's rule, and its check against a window in the future cannot fail | Seeds with an unfinished upgrade |
+| `connect_objects_of_a_folder` | It lacks two scenarios in which brokers die. Its cases were compared with the 37 former scripts only by their descriptions | Comparing them line by line |
+
+These were changed to follow a new rule or to mend the test itself, and have had no independent check: the `together` audit's model of repeats and its search for offsets,
+`--overwrite` in `scripts/queries/harness.py`, `keys_disorder_after_a_pause_lets_copy_through`, `keys_slower_records_after_a_pause_drop_event`, `upgrade_tail_is_rebuilt_by_its_own_decoding`,
+`connect_other_export_ends_the_watch`, and the four `cluster_*hung_server*` scripts.
+
+**The whole of CI has not passed in one run since 51b8b753.** Its steps ran one by one, most at fa9f09fa, on a machine whose host kept 15 to 38% of the cores. `debug-seeds` did not finish.
+About ten scripts and tests failed at load averages of 200 to 400, and passed when they were run again alone. That points to the load, and proves nothing. `keep_the_common_promises_in_s3` failed so too, and was not run again.
+`known_unknown_schema_ids` took 260 of its 300 s on that machine when it was nearly idle, as it did with 0.4.1.
