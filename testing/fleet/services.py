@@ -41,14 +41,18 @@ def start_kafka(site: Site) -> None:
 
 
 def start_balancer(site: Site) -> None:
-    """It has a port for each broker, which turns to the others while that one is not ready. It knows nothing of tenants."""
-    lines = ["global", " maxconn 9000", "defaults", " mode tcp", " option httpchk GET /ready", " option allbackups", " option redispatch"]
+    """It has a port for each broker, which turns to the others while that one is not ready. It knows nothing of tenants.
+
+    Each request is routed by itself, so a broker that returns gets its clients back without any connection being cut.
+    """
+    lines = ["global", " maxconn 9000", "defaults", " mode http", " option httpchk GET /ready", " option allbackups", " option redispatch 1"]
+    lines += [" http-reuse always", " option http-buffer-request", " retry-on conn-failure empty-response"]
     lines += [" timeout connect 200ms", " timeout check 200ms", " timeout client 5m", " timeout server 5m"]
     lines += [" default-server check inter 100ms fall 2 rise 2 on-marked-down shutdown-sessions"]
     brokers = site.layout.hosts_of("broker")
     for index, own in enumerate(brokers):
         lines += [f"listen broker{index}", f" bind {site.local}:{BALANCER + index}"]
-        lines += [f" server {host} {host}:{HTTP} {'on-marked-up shutdown-backup-sessions' if host == own else 'backup'}" for host in brokers]
+        lines += [f" server {host} {host}:{HTTP}" + " backup" * (host != own) for host in brokers]
     (site.data / "haproxy.cfg").write_text("\n".join(lines) + "\n")
     site.start("balancer", f"haproxy -db -f {site.data}/haproxy.cfg")
 
