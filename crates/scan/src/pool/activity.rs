@@ -4,9 +4,13 @@
 use baton_types::{QueryId, scan::Progress};
 use parking_lot::Mutex;
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 /// How long the threads are watched.
 const WATCHED_FOR: Duration = Duration::from_millis(100);
+/// Questions that come within this time share their looks at the threads. A slow node gets one from every query that waits
+/// for it, and a look for each of them took a tenth of its CPU time.
+const SHARED_FOR: Duration = Duration::from_millis(25);
 
 /// A pool's threads, and the queries that have a scan in it.
 #[derive(Default)]
@@ -15,6 +19,14 @@ pub(super) struct Activity {
     threads: Mutex<Vec<PathBuf>>,
     /// Once for each scan.
     queries: Mutex<Vec<QueryId>>,
+    last_look: Mutex<Option<Look>>,
+}
+
+/// A sample of each thread.
+#[derive(Clone)]
+struct Look {
+    at: Instant,
+    threads: Arc<[Sample]>,
 }
 
 /// Counts a query as being scanned until this is dropped. See [`super::Pool::scanning`].
@@ -43,19 +55,27 @@ impl Activity {
 
     pub async fn progress(&self, query: QueryId) -> Progress {
         let has_scan = || self.queries.lock().contains(&query);
-        let (had_scan, before) = (has_scan(), self.sample());
+        let (had_scan, before) = (has_scan(), self.look(|at| at.elapsed() < SHARED_FOR));
         tokio::time::sleep(WATCHED_FOR).await;
-        let get_on = get_on(&before, &self.sample());
+        let after = self.look(|at| at >= before.at + WATCHED_FOR);
+        let get_on = get_on(&before.threads, &after.threads);
         match (had_scan, has_scan()) {
             (true, _) | (_, true) if get_on => Progress::Working,
-            (true, true) if !before.is_empty() => Progress::Stuck,
+            (true, true) if !before.threads.is_empty() => Progress::Stuck,
             _ => Progress::Idle,
         }
     }
 
-    fn sample(&self) -> Vec<Sample> {
-        let read = |path| Sample::parse(&fs::read_to_string(path).ok()?);
-        self.threads.lock().iter().map(|path| read(path).unwrap_or_default()).collect()
+    /// The last look if its time `will_do`, or else a new one.
+    fn look(&self, will_do: impl Fn(Instant) -> bool) -> Look {
+        let mut last = self.last_look.lock();
+        last.take_if(|look| !will_do(look.at));
+        let look = || {
+            let read = |path| Sample::parse(&fs::read_to_string(path).ok()?);
+            let threads = self.threads.lock().iter().map(|path| read(path).unwrap_or_default()).collect();
+            Look { at: Instant::now(), threads }
+        };
+        last.get_or_insert_with(look).clone()
     }
 }
 
@@ -87,6 +107,21 @@ fn get_on(before: &[Sample], after: &[Sample]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn questions_that_come_together_share_their_looks() {
+        let activity = Activity::default();
+        activity.add_this_thread();
+        let last_look = || activity.last_look.lock().clone().unwrap();
+        let ask = async |delay| {
+            tokio::time::sleep(delay).await;
+            activity.progress(QueryId(1)).await;
+            last_look()
+        };
+        let (first, second, later) = tokio::join!(ask(Duration::ZERO), ask(SHARED_FOR / 2), ask(2 * SHARED_FOR));
+        assert!(Arc::ptr_eq(&first.threads, &second.threads));
+        assert_eq!(later.at, first.at + 2 * SHARED_FOR);
+    }
 
     #[test]
     fn threads_that_wait_for_a_core_or_a_slow_disk_get_on_and_those_that_hang_do_not() {
