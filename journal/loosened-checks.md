@@ -209,7 +209,7 @@ These are weaker than they were, and have not been restored:
 | `a_refresh_from_live_shards_asks_one_node` | It failed once the pin was overlapped with the read. A refresh whose guessed version missed may now ask twice, in at most 8 of 80 | Reading only what the newer version has added, without a second request |
 | `damage_is_repaired_or_reported_and_never_taken_for_the_head` | It takes the commits from two reads, since a read returns what it has after 250 ms | A paused clock |
 | `scripts/queries/routes.py` | It skips the queries with parameters whose meaning depends on PostgreSQL's dialect | An oracle for that dialect |
-| `postgres/dashboards.py` | One bound ends in `.999`, which is not the filter that Grafana sends | Sending the former bound too |
+| `postgres/dashboards.py` | The filter that Grafana sends is checked for its answer and the cache, but no longer for reading summaries alone | Nothing: its bound is now exact, so it leaves most of its last second out, and that edge needs rows |
 | The simulation's `dedupe` | It no longer runs format 10's rule, and its check against a window in the future cannot fail | Seeds with an unfinished upgrade |
 | `connect_objects_of_a_folder` | It lacks two scenarios in which brokers die. Its cases were compared with the 37 former scripts only by their descriptions | Comparing them line by line |
 

@@ -124,5 +124,15 @@ class Dashboards(unittest.TestCase):
             for window in windows(zone):
                 self.check(zone, "DATE_TRUNC('hour', __time)", window, counts(hour))
 
+    def test_a_window_that_ends_on_a_whole_second(self):
+        """Grafana's $__unixEpochFilter includes its last second's first instant, and no more of that second."""
+        for last in (TO - timedelta(seconds=1), TO - timedelta(seconds=5), TO):
+            window = f"extract(epoch from __time) >= {FROM.timestamp():.0f} AND extract(epoch from __time) <= {last.timestamp():.0f}"
+            sql = f"SELECT DATE_TRUNC('hour', __time), count(*) FROM clicks WHERE {window} GROUP BY 1 ORDER BY 1"
+            expected = sorted(collections.Counter(hour(at) for at in TIMES if FROM <= at <= last).items())
+            with psycopg.connect(os.environ["PG"]) as connection:
+                self.assertEqual(connection.execute(sql).fetchall(), expected, sql)
+                self.await_plan(connection, f"EXPLAIN ANALYZE {sql}", "cache: the whole result")
+
 
 unittest.main()
