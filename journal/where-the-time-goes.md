@@ -2,6 +2,14 @@
 
 Each big change adds a table here, the newest first. [The fleet's page](../docs/development/fleet.md) says how to make one.
 
+## With files and seals by shard
+
+### The question
+
+The run below collapsed because a query made 45 to 110 requests, and because overload spread to deep storage. Since then tenants' files are cut, sealed and placed by shard, and second tries have a budget.
+One machine shows the counts of requests for two dozen small servers, but neither the waits nor the stores' saturation at 600,000 events a second. Does the target's cluster now carry the production mix,
+at how many cores and bytes, and what does each fault cost at that load? The smallest cluster for that is the target's own.
+
 ## At fa9f09fa, with the production mix
 
 ### The question
