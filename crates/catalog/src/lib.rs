@@ -15,6 +15,7 @@ mod cluster;
 mod codec;
 mod columns;
 mod commit;
+mod commit_copies;
 mod corrections;
 mod dropped;
 mod erasure;

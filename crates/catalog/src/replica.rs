@@ -2,7 +2,7 @@
 
 use crate::{Catalog, Damaged, Draft, Newest, Snapshots, codec, recent::RecentCommits};
 use baton_storage::{Appended, FIRST_SNAPSHOTS, Read, Sequence, Store, StoreError};
-use baton_types::{Env, EnvExt, Format, Version, format::FormatError};
+use baton_types::{Env, EnvExt, Epoch, Format, Version, format::FormatError};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::{
@@ -64,6 +64,8 @@ pub struct Replica {
     read_failure: Mutex<Option<CatalogError>>,
     /// Why the last attempt to commit failed, until anybody's commit succeeds.
     commit_failure: Mutex<Option<CatalogError>>,
+    /// The epoch in which this node last copied commits to deep storage, and how far. It is locked during a write.
+    copied: tokio::sync::Mutex<Option<(Epoch, Version)>>,
 }
 
 impl Replica {
@@ -95,6 +97,7 @@ impl Replica {
             head_requests,
             read_failure: Mutex::default(),
             commit_failure: Mutex::default(),
+            copied: tokio::sync::Mutex::default(),
         });
         env.start(replica.clone().follow(asked));
         replica
@@ -197,15 +200,9 @@ impl Replica {
         let applied = newest.version.0.checked_sub(base.version.0);
         let mut catalog = if applied.is_some() { newest } else { base };
         for bytes in commits.into_iter().skip(applied.unwrap_or(0) as usize) {
-            let position = catalog.version.next();
-            let damaged = |why: String| CatalogError::Damaged(format!("commit {position}: {why}"));
-            let commit = codec::decode(&bytes).map_err(|error| match error {
-                Damaged::Format(FormatError::TooNew(format)) => CatalogError::TooNew(format),
-                error => damaged(error.to_string()),
-            })?;
-            catalog = Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?);
+            catalog = apply_stored(&catalog, &bytes)?;
             // A copy, since the bytes may be a small part of a connection's buffer.
-            recent.push(position, Bytes::copy_from_slice(&bytes));
+            recent.push(catalog.version, Bytes::copy_from_slice(&bytes));
         }
         self.publish(&catalog);
         Ok(catalog)
@@ -268,6 +265,42 @@ impl Replica {
         self.sequence.confirm(version).await
     }
 
+    /// Makes sure that deep storage has all commits up to this version, should etcd be lost. Calls that wait together share one
+    /// write. It may hang, so the caller sets a deadline.
+    pub async fn copy_commits(&self, catalog: &Catalog) -> Result<(), CatalogError> {
+        // A leader of an earlier release would never delete the copies.
+        let Some(copies) = self.snapshots.copies.as_ref().filter(|_| catalog.format >= Format::V0_5) else {
+            return Ok(());
+        };
+        let mut copied = self.copied.lock().await;
+        let mut last = match copied.filter(|(epoch, _)| *epoch == catalog.epoch) {
+            Some((_, last)) => last,
+            None => copies.last().await?.unwrap_or_default(),
+        };
+        while last < catalog.version {
+            let recent = self.commits_after(last);
+            let read = match recent.is_empty() {
+                true => self.sequence.read(last.next()).await?,
+                false => Read::Commits { commits: recent, head: false },
+            };
+            last = match read {
+                Read::Commits { commits, .. } if !commits.is_empty() => copies.store(last, &commits).await?,
+                _ => {
+                    let covering = self.snapshots.versions().await?.into_iter().find(|version| *version > last);
+                    covering.ok_or_else(|| CatalogError::Damaged(format!("commit {} is gone", last.next())))?
+                }
+            };
+            *copied = Some((catalog.epoch, last));
+        }
+        *copied = Some((catalog.epoch, last));
+        Ok(())
+    }
+
+    /// See [`Sequence::newest_note`].
+    pub fn newest_note(&self) -> Option<Version> {
+        self.sequence.newest_note()
+    }
+
     /// Whether this catalog has taken deep storage over, and so given up whatever another had written after it.
     pub fn has_taken_over(&self) -> bool {
         self.snapshots.has_former_owner()
@@ -301,6 +334,9 @@ impl Replica {
         }
         if oldest_kept > within.start {
             self.snapshots.delete_former().await?;
+            if let Some(copies) = &self.snapshots.copies {
+                copies.trim(oldest_kept).await?;
+            }
         }
         Ok(oldest_kept)
     }
@@ -309,6 +345,16 @@ impl Replica {
     pub async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
         with_timeout(self.snapshots.versions()).await
     }
+}
+
+/// The version that an encoded commit makes of the one before it.
+pub(crate) fn apply_stored(catalog: &Catalog, commit: &[u8]) -> Head {
+    let damaged = |why: String| CatalogError::Damaged(format!("commit {}: {why}", catalog.version.next()));
+    let commit = codec::decode(commit).map_err(|error| match error {
+        Damaged::Format(FormatError::TooNew(format)) => CatalogError::TooNew(format),
+        error => damaged(error.to_string()),
+    })?;
+    Ok(Arc::new(catalog.apply(commit).map_err(|error| damaged(error.to_string()))?))
 }
 
 pub(crate) async fn with_timeout<T>(call: impl Future<Output = Result<T, StoreError>>) -> Result<T, CatalogError> {

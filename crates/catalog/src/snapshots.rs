@@ -1,7 +1,7 @@
 //! Whole versions of the catalog in deep storage, from which a replica starts instead of replaying every commit.
 
-use crate::{Catalog, CatalogError, Damaged, codec, replica::with_timeout};
-use baton_storage::{Identity, Store, StoreError};
+use crate::{Catalog, CatalogError, Damaged, codec, commit_copies::CommitCopies, replica::with_timeout};
+use baton_storage::{CatalogAddress, Identity, Store, StoreError};
 use baton_types::{Env, EnvExt, Version, format::FormatError};
 use bytes::Bytes;
 use std::{sync::Arc, time::Duration};
@@ -18,16 +18,32 @@ pub struct Snapshots {
     newest_allowed: Version,
     /// The owner of the folder, if it has taken deep storage over.
     successor: Option<Identity>,
+    /// `None` if the commits are in deep storage anyway.
+    pub(crate) copies: Option<CommitCopies>,
 }
 
 impl Snapshots {
     pub fn new(env: Arc<dyn Env>, store: Arc<dyn Store>, folder: &str) -> Self {
-        Self { env, store, folder: folder.into(), newest_allowed: Version(u64::MAX), successor: None }
+        Self { env, store, folder: folder.into(), newest_allowed: Version(u64::MAX), successor: None, copies: None }
     }
 
     /// The snapshots of the catalog that owns deep storage.
     pub fn of_owner(env: Arc<dyn Env>, store: Arc<dyn Store>, owner: &Identity) -> Self {
-        Self { successor: (owner.generation > 1).then(|| owner.clone()), ..Self::new(env, store, &owner.snapshots) }
+        let is_in_etcd = owner.catalog != CatalogAddress::Files;
+        let copies = is_in_etcd.then(|| CommitCopies { store: store.clone(), folder: owner.commit_copies_folder() });
+        Self {
+            successor: (owner.generation > 1).then(|| owner.clone()),
+            copies,
+            ..Self::new(env, store, &owner.snapshots)
+        }
+    }
+
+    /// The newest version that deep storage has, as a snapshot and copies of the commits after it.
+    pub async fn newest_stored(&self) -> Result<Option<Arc<Catalog>>, CatalogError> {
+        match (self.newest_after(Version(0)).await?, &self.copies) {
+            (Some(snapshot), Some(copies)) => copies.extend(snapshot).await.map(Some),
+            (snapshot, _) => Ok(snapshot),
+        }
     }
 
     pub(crate) fn owner(&self) -> u64 {

@@ -6,6 +6,7 @@ use crate::{
     caught_up::CaughtUp,
     cold_scrub,
     commit::{self, Committed, Committer},
+    commit_copies,
     context::Context,
     garbage::{self, Collector},
     handoff,
@@ -90,6 +91,7 @@ impl Leadership {
         term.spawn(rejects::merge_small_files(term.clone()));
         term.spawn(retention::snapshot(term.clone(), unsnapshotted));
         term.spawn(retention::trim(term.clone()));
+        term.spawn(commit_copies::keep_copying(term.clone()));
         term.spawn(garbage::sweep(collector.clone()));
         term.spawn(garbage::free_packs(collector));
         term.spawn(long_queries::end_lapsed(term.clone()));
@@ -128,7 +130,8 @@ impl Leadership {
         let commit = propose::run(&self.term, &self.loader, proposal);
         let version = if is_forgetting { commit.await } else { witnesses::acknowledge(&self.term, commit).await }?;
         // A repeat has its first copy's version, which may be so old that a note of it alone would look like another history.
-        let noted = self.term.replica.confirm(version.max(self.term.catalog().version)).await;
+        let note = self.term.replica.confirm(version.max(self.term.catalog().version));
+        let (noted, ()) = futures::future::join(note, commit_copies::copy_before_confirming(&self.term)).await;
         // Not even this node's own folder takes a note.
         noted.inspect_err(|_| self.resign()).map_err(CallError::unnoted)?;
         Ok(version)

@@ -24,6 +24,7 @@ mod caught_up;
 mod change_log;
 mod cold_scrub;
 mod commit;
+mod commit_copies;
 mod condemned;
 mod config;
 mod context;
@@ -192,6 +193,7 @@ impl Handler for Coordinator {
             Request::GetNewest(request) => request.answer(&self.context.config.node.name, &self.context.replica),
             Request::PassOn(request) => request.answer(&self.context.config.node.name, &self.context.replica),
             Request::GetNewestWhole(request) => request.answer(&self.context.env, &self.context.replica).await,
+            Request::GetNewestNote(_) => answer::<baton_wire::GetNewestNote>(self.context.replica.newest_note()),
             Request::GetCatalog(_) => {
                 let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
                 answer::<GetCatalog>(self.context.env.compute(move || baton_catalog::encode(&*head)).await)

@@ -1,5 +1,6 @@
 //! Every request that one node can send to another.
 
+use crate::GetNewestNote;
 use crate::{
     AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, PauseTasks, RunFragment, SummariseKeys,
     WatchTailChanges,
@@ -146,6 +147,8 @@ requests! {
     FetchSlice -> Option<bytes::Bytes>;
     // To brokers and coordinators
     PassOn -> Version;
+    // To coordinators
+    GetNewestNote -> Option<Version>;
 }
 
 impl Request {

@@ -24,6 +24,10 @@ pub struct GetNewest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetNewestWhole;
 
+/// Asks a coordinator for [`Replica::newest_note`], which spares the caller a listing of deep storage. It needs format 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetNewestNote;
+
 /// Gives a broker or a coordinator commits that it may lack. The reply is its newest version after that. It needs format 11.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PassOn {

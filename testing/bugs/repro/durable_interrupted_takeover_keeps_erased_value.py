@@ -2,7 +2,7 @@
 """A takeover that fails once and is run again leaves a snapshot, with the values of erasures, in deep storage for good.
 
 Promise: D6; docs/guides/catalog.md, "If it is interrupted, run it again", and the new owner "deletes the older snapshots" in time.
-Cause: `run` in cli/src/catalog.rs stores a snapshot under `catalog/snapshots-TOKEN` before `Takeover::commit` records that token, and
+Cause: `run` in cli/src/catalog/mod.rs stores a snapshot under `catalog/snapshots-TOKEN` before `Takeover::commit` records that token, and
 each attempt draws another. `delete_former_catalogs` in storage/src/identity/mod.rs knows only the folders that owner records name.
 Right: that snapshot is deleted in time, as all are in the control, whose takeover works at once.
 """

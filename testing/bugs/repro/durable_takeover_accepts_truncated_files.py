@@ -2,7 +2,7 @@
 """A takeover accepts a restored deep storage in which a file is cut short, as an interrupted copy leaves it.
 
 Promise: docs/guides/catalog.md, the takeover "checks that deep storage has every file that it needs".
-Cause: `missing_files` in cli/src/catalog.rs compares only names.
+Cause: `missing_files` in cli/src/catalog/mod.rs compares only names.
 Right: it changes nothing and names the file, and succeeds once the file is whole.
 """
 from _durable import *

@@ -2,7 +2,7 @@
 """A takeover that is confirmed over `--garbage-grace` after it asked, beside a running cluster, leaves a catalog in etcd that nobody can read.
 
 Promise: G8 and docs/guides/catalog.md: it "checks that deep storage has every file that it needs", and otherwise "changes nothing".
-Cause: `run` in cli/src/catalog.rs reads the catalog and checks its files before it asks, and uses both afterwards. The new owner's only snapshot
+Cause: `run` in cli/src/catalog/mod.rs reads the catalog and checks its files before it asks, and uses both afterwards. The new owner's only snapshot
 is then one whose following commits have been trimmed. The command exits 0, no node answers, and a second takeover is refused.
 With a restored etcd, it likewise stops the live cluster in favour of a catalog whose files have been deleted meanwhile.
 Right: it reads and checks again after the answer, or refuses. The control is answered at once.

@@ -2,7 +2,7 @@
 """Ctrl-C at the takeover's last question leaves the catalog cut at a gap. Once the missing commit is back, a second takeover loses the later ones.
 
 Promise: G8 and docs/guides/catalog.md: a takeover that is not confirmed changes nothing, and "If it is interrupted, run it again".
-Cause: `run` in cli/src/catalog.rs moves the commits after a gap aside before it asks, and puts them back only after an error or a "no".
+Cause: `run` in cli/src/catalog/mod.rs moves the commits after a gap aside before it asks, and puts them back only after an error or a "no".
 A later run does not look at `sequence/after-gap`, finds no gap and names none, and the new owner then deletes those commits.
 Right: the second takeover finds all commits, as it does in the control, whose first one was answered with "no".
 """

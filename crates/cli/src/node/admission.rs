@@ -8,13 +8,21 @@ use super::{
 };
 use anyhow::anyhow;
 use baton_catalog::{Node, Op, Role};
-use baton_storage::{DirStore, Identity, JoinError, Mismatch, Store};
-use baton_types::{Env, Format, Membership, SystemEnv};
+use baton_storage::{DirStore, Identity, JoinError, Location, Mismatch, Store};
+use baton_types::{Env, Format, Membership, SystemEnv, Version};
 use baton_wire::{
-    CallError, CannotStart, Credentials, GetFormat, GetStatus, MarkStorage, Propose, TcpTransport, Tls, TransportExt,
+    CallError, CannotStart, Credentials, GetFormat, GetNewestNote, GetStatus, MarkStorage, Propose, TcpTransport, Tls,
+    TransportExt,
 };
 use futures::future::{join_all, try_join_all};
-use std::{future::pending, time::Duration};
+use std::{
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// How long a node that is starting waits for deep storage and etcd.
@@ -223,6 +231,17 @@ impl Admitted {
         }
     }
 
+    /// Has the node hear of confirmed changes from its coordinators, where listing their notes costs money.
+    pub fn spare_listings(&self, role: Role, args: &Args, transport: Arc<TcpTransport>) {
+        let (Self::WithStorage(joined) | Self::Early(EarlyStart { joined, .. })) = self else { return };
+        if role == Role::Coordinator || !matches!(args.storage.deep_storage, Some(Location::Bucket { .. })) {
+            return;
+        }
+        let source =
+            Arc::new(NoteSource { transport, coordinators: args.coordinators.clone(), has_format: false.into() });
+        joined.notes.prefer_coordinators(Box::new(move || Box::pin(source.clone().newest_note())));
+    }
+
     /// Returns, with the reason why the node must stop, only if its deep storage is taken over by another owner.
     pub async fn revoked(&self, storage: &Storage) -> anyhow::Error {
         match self {
@@ -232,5 +251,28 @@ impl Admitted {
             }
             Self::LogAlone(None) => pending().await,
         }
+    }
+}
+
+/// Asks the coordinators for their newest note of a confirmed change.
+struct NoteSource {
+    transport: Arc<TcpTransport>,
+    coordinators: Vec<String>,
+    /// Whether the cluster is known to have the format that the request needs.
+    has_format: AtomicBool,
+}
+
+impl NoteSource {
+    async fn newest_note(self: Arc<Self>) -> Option<Version> {
+        let ask = async |to: &String| {
+            if !self.has_format.load(Relaxed)
+                && self.transport.call(to, GetFormat, REPORT_TIMEOUT).await.ok()? < Format::V0_5
+            {
+                return None;
+            }
+            self.has_format.store(true, Relaxed);
+            self.transport.call(to, GetNewestNote, REPORT_TIMEOUT).await.ok()?
+        };
+        join_all(self.coordinators.iter().map(ask)).await.into_iter().flatten().max()
     }
 }

@@ -178,7 +178,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let misfit = admission::misfit(node.clone(), &args, credentials.clone(), &admitted);
         let hang = hangs::watch();
         let transport = TcpTransport::new(credentials.clone()).reporting(move || hang().or_else(|| expiries.problem()));
-        let start = roles::start(node, &args, Arc::new(transport), &admitted);
+        let transport = Arc::new(transport);
+        admitted.spare_listings(role, &args, transport.clone());
+        let start = roles::start(node, &args, transport, &admitted);
         let Some(started) = stop.run_until_cancelled(start).await else { return Ok(()) };
         let roles::Started { handler, ready, service } = started?;
         drop(starting);

@@ -24,6 +24,7 @@ const FOUNDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An attempt to join that takes longer is made again, since a request to a store may hang for minutes.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// How often a node looks for a newer note of a confirmed change in a directory, and in a bucket, where listings cost money.
+/// There it asks the coordinators first.
 const NOTE_POLL: Duration = Duration::from_millis(100);
 const BUCKET_NOTE_POLL: Duration = Duration::from_secs(5);
 
@@ -80,6 +81,7 @@ pub struct Joined {
     pub deep: Arc<GuardedStore>,
     /// The catalog's sequence, or `None` if the node does not use the catalog.
     pub catalog: Option<Arc<dyn Sequence>>,
+    pub notes: Arc<NoteCopier>,
 }
 
 /// A cluster's identity, with the places that are taken to be its own.
@@ -205,16 +207,17 @@ impl Storage {
         };
         let deep = GuardedStore::with_etcd(deep, identity.clone(), etcd);
         let interval = if matches!(location, Location::Dir(_)) { NOTE_POLL } else { BUCKET_NOTE_POLL };
-        let mut catalog = None;
-        if let Some(home) = home {
+        let (catalog, notes) = if let Some(home) = home {
             let sequence = self.open_sequence(&home, time_limit).await?;
             let sequence = Arc::new(ConfirmingSequence::new(sequence, &identity, deep.clone(), Arc::new(folder)));
             tokio::spawn(ConfirmingSequence::keep_copying_notes(Arc::downgrade(&sequence), interval));
-            catalog = Some(sequence as _);
+            (Some(sequence.clone() as _), sequence.copier.clone())
         } else {
-            tokio::spawn(NoteCopier::new(&identity, deep.clone(), Arc::new(folder)).run(interval));
-        }
-        Ok(Joined { deep, identity, catalog })
+            let notes = NoteCopier::new(&identity, deep.clone(), Arc::new(folder));
+            tokio::spawn(notes.clone().run(interval));
+            (None, notes)
+        };
+        Ok(Joined { deep, identity, catalog, notes })
     }
 
     /// Returns once deep storage is seen to have another owner. This is for a node that started with only the identity
@@ -241,7 +244,9 @@ async fn admit(applicant: &JoiningNode<'_>, vouching: Vouching, time_limit: Dura
             Err(JoinError::NotFounded) if started.elapsed() < FOUNDING_TIMEOUT.min(time_limit) => {
                 sleep(FOUNDING_POLL).await;
             }
-            Err(error @ (JoinError::Store(_) | JoinError::DamagedOwner)) if started.elapsed() < time_limit => {
+            Err(error @ (JoinError::Store(_) | JoinError::DamagedOwner | JoinError::InDoubt(_)))
+                if started.elapsed() < time_limit =>
+            {
                 tracing::warn!(%error, "cannot start yet; trying again");
                 sleep(RETRY_PAUSE).await;
             }

@@ -56,7 +56,7 @@ pub struct GuardedStore {
     inner: Arc<dyn Store>,
     identity: Identity,
     /// The catalog, if it is in etcd and this node is a coordinator.
-    etcd: Option<Arc<EtcdSequence>>,
+    pub(super) etcd: Option<Arc<EtcdSequence>>,
     ownership: Mutex<Ownership>,
     reads_begun: AtomicU64,
     /// The number of the last read of the owner that succeeded. It is locked during a read.
@@ -145,7 +145,7 @@ impl GuardedStore {
     }
 
     /// Returns the pulses in deep storage if `etcd` has them all, and otherwise gives up the ownership.
-    async fn require_original(&self, etcd: &EtcdSequence) -> Result<Pulses, StoreError> {
+    pub(super) async fn require_original(&self, etcd: &EtcdSequence) -> Result<Pulses, StoreError> {
         let pulses = Pulses::read(&*self.inner, etcd, &self.identity).await?;
         if pulses.is_etcd_old() {
             self.give_up(Mismatch::OldCopy);

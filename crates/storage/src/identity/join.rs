@@ -9,7 +9,9 @@ use super::{
     pulse::{PULSE_INTERVAL, Pulses},
     vouching,
 };
-use crate::{Store, StoreError, require_atomic_create, sequence::files::highest, store::probe::require_consistency};
+use crate::{
+    EtcdSequence, Store, StoreError, require_atomic_create, sequence::files::highest, store::probe::require_consistency,
+};
 use baton_types::{ClusterId, FileId, Format, Membership, Version};
 use tokio::time::{sleep, timeout};
 
@@ -27,7 +29,7 @@ pub struct JoiningNode<'a> {
 
 impl JoiningNode<'_> {
     /// Returns the cluster's identity if all places agree on it. After a mismatch, nothing has been written but
-    /// the mark of an old copy, and a question to the nodes that remember the cluster.
+    /// the mark of an old copy, and questions to the running nodes.
     pub async fn join(&self) -> Result<Identity, JoinError> {
         self.join_knowing(None).await
     }
@@ -76,6 +78,12 @@ impl JoiningNode<'_> {
                     let head = found.catalog.as_ref().map(|catalog| catalog.head);
                     if lacks_change
                         && let Some(owner) = &found.deep
+                        && let Some(version) = found.notes.raise_doubt(self, owner).await?
+                    {
+                        return Err(JoinError::InDoubt(version));
+                    }
+                    if lacks_change
+                        && let Some(owner) = &found.deep
                         && let Err(error) = found.notes.mark_old_copy(head, self, owner).await
                     {
                         tracing::warn!(%error, "cannot mark deep storage as an old copy");
@@ -100,7 +108,7 @@ impl JoiningNode<'_> {
         found.deep = owner.identity;
         // Notes and snapshots are read first: they are made after their commits, so the head cannot be behind by a race.
         if let Some(owner) = &found.deep {
-            found.notes = Notes::read(self.deep, self.folder, owner).await?;
+            found.notes = Notes::read(self, owner).await?;
         }
         if let Some(home) = self.catalog {
             let identity = home.identity(self.deep).await?;
@@ -180,6 +188,10 @@ impl JoiningNode<'_> {
             && let Err(error) = home.set_identity(self.deep, identity).await
         {
             tracing::warn!(%error, "cannot note the cluster's identity in the catalog");
+        }
+        let mended = timeout(confirmations::NOTE_TIMEOUT, found.notes.mend(self.deep, identity)).await;
+        if !matches!(mended, Ok(Ok(()))) {
+            tracing::warn!(?mended, "cannot write a lost note of a confirmed change again");
         }
         if self.catalog.is_some() {
             let recorded = timeout(confirmations::NOTE_TIMEOUT, confirmations::record_location(self)).await;
@@ -261,11 +273,26 @@ impl Takeover {
     /// Carries the takeover out. From its first write on, the former owner's nodes begin no deletion. If it fails
     /// halfway, plan and commit again.
     pub async fn commit(&self, deep: &dyn Store, home: &CatalogHome) -> Result<(), StoreError> {
+        self.replace_owner(deep).await?;
+        home.set_identity(deep, &self.next).await
+    }
+
+    /// Like [`Self::commit`], for an empty etcd that is to go on from the snapshot of `version`. After a failure it is still empty.
+    pub async fn commit_to_empty(
+        &self,
+        deep: &dyn Store,
+        etcd: &EtcdSequence,
+        version: Version,
+    ) -> Result<(), StoreError> {
+        self.replace_owner(deep).await?;
+        etcd.begin_after(version, checked_line(&self.next)).await
+    }
+
+    async fn replace_owner(&self, deep: &dyn Store) -> Result<(), StoreError> {
         add_owner(deep, &self.next).await?;
         if Owner::of(deep).await?.identity.as_ref() != Some(&self.next) {
             return Err(StoreError::Failed("another takeover of this deep storage came first".into()));
         }
-        deletions::make_spares(deep, self.next.generation).await?;
-        home.set_identity(deep, &self.next).await
+        deletions::make_spares(deep, self.next.generation).await
     }
 }

@@ -8,6 +8,7 @@
 //!                  cluster/locations/       where these files have been used, before they were copied too (`confirmations`)
 //!                  cluster/remembered/TOKEN this owner's nodes have run, so a new one needs the word of one (`vouching`)
 //!                  confirmations/TOKEN/     versions that clients have been told of (`confirmations`)
+//!                  commits/TOKEN/           copies of this catalog's commits, if it is in etcd
 //! the catalog      PREFIX/cluster in etcd, or sequence/cluster beside the commits
 //! a node's folder  cluster, and confirmations/
 //! ```
@@ -38,6 +39,7 @@ const TAKEOVERS: &str = "cluster/takeovers";
 const PULSES: &str = "cluster/pulses";
 const LOCATIONS: &str = "cluster/locations";
 const CONFIRMATIONS: &str = "confirmations";
+const COMMIT_COPIES: &str = "commits";
 const IN_FILE_CATALOG: &str = "sequence/cluster";
 const IN_NODE_FOLDER: &str = "cluster";
 
@@ -59,14 +61,16 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// Deletes what takeovers have left of this owner's predecessors: their snapshots, and the commits that were set aside.
+    /// Deletes what takeovers have left of this owner's predecessors: their snapshots, and the commits that were copied or set aside.
     /// The snapshots of takeovers that failed go too.
     pub async fn delete_former_catalogs(&self, deep: &dyn Store) -> Result<(), StoreError> {
         let mut folders = BTreeSet::from([FIRST_SNAPSHOTS.to_owned(), AFTER_GAP.to_owned()]);
         for path in [deep.list(OWNERS).await?, deep.list(TAKEOVERS).await?].concat() {
             let owner: Option<Self> = read_checked_line(&deep.get_or_damaged(&path).await?);
-            folders.extend(owner.filter(|it| it.generation <= self.generation).map(|it| it.snapshots));
+            let former = owner.filter(|it| it.generation <= self.generation);
+            folders.extend(former.into_iter().flat_map(|it| [it.commit_copies_folder(), it.snapshots]));
         }
+        folders.remove(&self.commit_copies_folder());
         folders.remove(&self.snapshots);
         for folder in folders {
             let paths = deep.list(&folder).await?;
@@ -195,6 +199,11 @@ pub enum JoinError {
          latest deep storage, and run `baton catalog take-over` (docs/guides/catalog.md)"
     )]
     Unvouched(Membership),
+    #[error(
+        "--dir knows that the change of version {0} was confirmed to a client, but --deep-storage has no note of it. A \
+         coordinator must look in etcd whether only that note is lost, so start one"
+    )]
+    InDoubt(Version),
     /// The record may have been damaged only on its way, so it is worth reading again.
     #[error("{}", Mismatch::UnknownOwner)]
     DamagedOwner,
@@ -226,6 +235,15 @@ impl Identity {
     /// The owner that a deep storage names, unless that record is missing or damaged.
     pub async fn of_deep_storage(deep: &dyn Store) -> Result<Option<Self>, StoreError> {
         Ok(Owner::of(deep).await?.identity)
+    }
+
+    /// The highest version that deep storage knows to have been confirmed to a client, or 0.
+    pub async fn newest_note(&self, deep: &dyn Store) -> Result<Version, StoreError> {
+        Ok(crate::sequence::files::highest(&deep.list(&self.confirmation_folder()).await?))
+    }
+
+    pub fn commit_copies_folder(&self) -> String {
+        format!("{COMMIT_COPIES}/{:016x}", self.membership.token)
     }
 
     fn owner_path(&self) -> String {

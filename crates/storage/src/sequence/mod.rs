@@ -49,6 +49,12 @@ pub trait Sequence: Send + Sync + 'static {
     async fn confirm(&self, _position: Version) -> Result<(), StoreError> {
         Ok(())
     }
+
+    /// The highest confirmed position that deep storage has a note of. `None` unless this node has just looked at the notes,
+    /// and found nothing wrong.
+    fn newest_note(&self) -> Option<Version> {
+        None
+    }
 }
 
 /// The error for a caller that has read more commits than there are. To say "nothing new" would let it go on from a

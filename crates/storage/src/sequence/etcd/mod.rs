@@ -5,6 +5,7 @@
 //! PREFIX/cluster            the identity of the cluster that this catalog belongs to
 //! PREFIX/pulses/PROCESS     a count by which a copy of this etcd is told from it. Each start of a coordinator adds one
 //! PREFIX/last-pulse/TOKEN   the last count that has reached deep storage, by which a copy of that is told from it
+//! PREFIX/confirmed          the highest position that has been confirmed to a client, of which deep storage has a note too
 //! PREFIX/commits/N          a `Stored`, which holds the start of commit N
 //! PREFIX/parts/N/NONCE/I    the rest of a commit that is too large for one request, put before the swap
 //! ```
@@ -90,6 +91,22 @@ impl EtcdSequence {
         Ok(())
     }
 
+    /// Gives an empty catalog its identity and its head in one step, as if the commits up to there had been trimmed.
+    pub(crate) async fn begin_after(&self, head: Version, identity: Bytes) -> Result<(), StoreError> {
+        let puts = [(self.head_key(), head.to_string().into()), (self.identity_key(), identity.clone())];
+        let then = puts.map(|(key, value)| Operation::put(key, value)).into();
+        self.members.call(Txn { condition: Some(Equals::absent(self.identity_key())), then }, HEAVY).await?;
+        match self.identity().await? == Some(identity) {
+            true => Ok(()),
+            false => Err(StoreError::Failed("another cluster has begun to use this etcd and prefix".into())),
+        }
+    }
+
+    /// The highest position that [`Sequence::confirm`] has recorded, or 0.
+    pub(crate) async fn confirmed(&self) -> Result<Version, StoreError> {
+        self.number(self.confirmed_key()).await.map(Version)
+    }
+
     pub(crate) async fn pulse_count(&self, process: &str) -> Result<u64, StoreError> {
         self.number(self.pulse_key(process)).await
     }
@@ -140,6 +157,10 @@ impl EtcdSequence {
 
     fn last_pulse_key(&self, token: u64) -> String {
         format!("{}/last-pulse/{token:016x}", self.prefix)
+    }
+
+    fn confirmed_key(&self) -> String {
+        format!("{}/confirmed", self.prefix)
     }
 
     fn identity_key(&self) -> String {
@@ -266,6 +287,18 @@ impl Sequence for EtcdSequence {
             revision = self.members.call(range, HEAVY).await?.header.unwrap_or_default().revision;
         }
         self.compact(revision).await
+    }
+
+    /// A request that arrives late cannot lower the record again.
+    async fn confirm(&self, position: Version) -> Result<(), StoreError> {
+        loop {
+            let (key, recorded) = (self.confirmed_key(), self.confirmed().await?);
+            let then = vec![Operation::put(key.clone(), position.to_string().into())];
+            let raise = Txn { condition: Some(has_number(key, recorded.0)), then };
+            if recorded >= position || self.members.call(raise, HEAVY).await?.succeeded {
+                return Ok(());
+            }
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! `baton catalog`: commands that work on etcd and deep storage directly, while no node can run on them.
 
+mod recover;
+
 use crate::{node::Storage, security::Security, terminal};
 use anyhow::{Context, ensure};
 use baton_catalog::{Catalog, Replica, Snapshots};
@@ -16,6 +18,8 @@ const FILES_CHECKED_AT_ONCE: usize = 64;
 pub enum Command {
     /// Makes a restored catalog the owner of a deep storage; the nodes of the former owner then stop
     TakeOver(TakeOver),
+    /// Replaces a lost etcd: fills an empty one from the newest version that deep storage or any running node has
+    Recover(recover::Recover),
 }
 
 #[derive(clap::Args)]
@@ -54,7 +58,11 @@ async fn survey(args: &TakeOver, deep: &Arc<dyn Store>, home: &CatalogHome) -> a
         Some(gap) => (Version(gap.at.0 - 1), gap.commits_before(deep.clone()).await?),
         None => (home.head(&**deep).await?, args.storage.open_sequence(home, Duration::ZERO).await?),
     };
-    ensure!(head.0 > 0, "the catalog {address} is empty, and would take every file for garbage; restore it first");
+    ensure!(
+        head.0 > 0,
+        "the catalog {address} is empty, and would take every file for garbage; restore it first, or replace a lost etcd \
+         with `baton catalog recover`"
+    );
 
     // Later snapshots are the former owner's, from a history that this catalog does not have.
     let snapshots = Snapshots::new(Arc::new(SystemEnv), deep.clone(), &takeover.snapshots).up_to(head);
@@ -73,7 +81,14 @@ async fn survey(args: &TakeOver, deep: &Arc<dyn Store>, home: &CatalogHome) -> a
     Ok(Survey { takeover, gap, catalog })
 }
 
-pub async fn run(Command::TakeOver(args): Command) -> anyhow::Result<()> {
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::TakeOver(args) => take_over(args).await,
+        Command::Recover(args) => recover::run(args).await,
+    }
+}
+
+async fn take_over(args: TakeOver) -> anyhow::Result<()> {
     let (storage, location) = (&args.storage, args.storage.location()?);
     let deep = storage.open_deep(Duration::ZERO).await?;
     let home = storage.open_home(&args.security, Duration::ZERO).await?;
