@@ -35,6 +35,7 @@ STEPS = [
     Step("console-lints", 2, [], "npm --prefix console ci --ignore-scripts --no-audit --no-fund; npm --prefix console run check"),
     Step("model-pin", 1, [], "testing/models/check-pin"),
     Step("model-ticks", 1, [], "testing/models/check-ticks"),
+    Step("model-seals", 1, [], "testing/models/check-ticks shard_seals"),
     Step("rustfmt", 1, [], "cargo fmt --all --check"),
     Step("known-issues", 1, [], "python3 testing/ci/known_issues.py"),
     Step("features", 1, [], "scripts/check-features"),

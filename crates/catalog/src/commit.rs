@@ -337,6 +337,7 @@ pub enum TableOp {
     Live(crate::LiveOp),
     /// Has the table watch the time that an export has read.
     NoteExport(crate::Export),
+    SealShards(crate::ShardSeal),
 }
 
 /// Why an op changed nothing.

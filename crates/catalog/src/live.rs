@@ -1,7 +1,7 @@
 //! What a table with live shards remembers: how its rows are divided, who holds them, and its latest ticks.
 //!
-//! Seals, merges, handoffs and compaction move rows and change none, so ticks know nothing of them. `live_plan` says which
-//! questions the remembered ticks can answer. Forgetting a tick only costs time.
+//! Seals, merges, handoffs and compaction move rows and change none, so ticks outlast them. `live_plan` and `shard_seal` say
+//! which questions the remembered ticks can answer. Forgetting a tick only costs time.
 
 use crate::{
     AppendTimes, Change, Refusal, Table,
@@ -40,6 +40,8 @@ pub struct Live {
     pub(crate) elsewhere: Intervals,
     /// It has every tick since the table has had live shards, remembered or not.
     pub append_times: AppendTimes,
+    /// Invariant: the tails have exactly the rows of the ticks from this one on. Some of those may have been forgotten.
+    pub(crate) border: Option<TickNumber>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,6 +111,10 @@ pub enum LiveOp {
     },
     /// Forgets the ticks before this one.
     Forget(TickNumber),
+    /// Has ingesters seal all that is saved by now, and leave the later ticks to the shards.
+    SealToBorder(ShardingId),
+    /// Has ingesters seal by their own rules again.
+    SealFreely(ShardingId),
 }
 
 impl Live {
@@ -248,10 +254,17 @@ impl Table {
                     revisions,
                     revisions_after,
                     append_times,
+                    border: None,
                     elsewhere: self.occupied_time(step.at).coarsen(MAX_SPANS_ELSEWHERE),
                 });
+                self.order_seals(|_| None);
             }
-            (LiveOp::End, live) => *live = None,
+            (LiveOp::End, live) => {
+                *live = None;
+                self.order_seals(|_| None);
+            }
+            (LiveOp::SealToBorder(id), Some(live)) if live.sharding.id == id => self.order_seals(|it| Some(it.saved)),
+            (LiveOp::SealFreely(id), Some(live)) if live.sharding.id == id => self.order_seals(|_| None),
             (LiveOp::Hold { sharding, shard, holders }, Some(live)) if live.sharding.id == sharding => {
                 let former = Arc::make_mut(&mut live.holders).get_mut(usize::from(shard.0));
                 let former = former.ok_or_else(|| Refusal::Invalid(format!("there is no shard {}", shard.0)))?;

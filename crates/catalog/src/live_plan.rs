@@ -3,7 +3,8 @@
 //! - *By version:* which rows has the table gained since an earlier version?
 //! - *By time:* which rows does it have in a time for which it has had none but those of the remembered ticks?
 //!
-//! So a live piece is never added to segments or tails of the same time and version, and needs no `cut`.
+//! Such a piece is never added to segments or tails of the same time and version, and needs no `cut`. [`Table::live_tail`] gives
+//! the one that is.
 
 use crate::{SavedTick, Table, TailPiece};
 use baton_types::{
@@ -21,7 +22,11 @@ pub struct LiveRows<'a> {
     pub intervals: Intervals,
 }
 
-impl LiveRows<'_> {
+impl<'a> LiveRows<'a> {
+    pub(crate) fn new(table: &'a Table, ticks: TickRange, intervals: Intervals) -> Self {
+        Self { table, ticks, intervals }
+    }
+
     /// The piece for one shard. `None` if there are no ticks.
     pub fn piece(&self, shard: Shard) -> Option<LivePiece> {
         let (table, sharding, (first, last)) = (self.table.id, self.table.live()?.sharding.id, self.ends()?);

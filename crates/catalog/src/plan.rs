@@ -87,6 +87,8 @@ pub struct ScanPlan<'a> {
     pub tails: Vec<TailPiece>,
     /// Only a reader that can plan again without these adds them, since their holders may not have them.
     pub live: Vec<LivePiece>,
+    /// Whether the `live` pieces stand for the tails, so that earlier ticks have rows of their time, which are in `segments`.
+    pub is_tail_live: bool,
     /// A table with a key has only these pieces, which go with the `history`.
     pub keys: Vec<KeyPiece>,
     pub history: Option<Arc<History>>,
@@ -141,9 +143,11 @@ impl ScanPlan<'_> {
     pub fn add_live(&mut self, pieces: Vec<LivePiece>) {
         let mut whole = std::mem::take(&mut self.live);
         for mut new in pieces {
-            // No tick outside the planned piece has a row in its time.
+            // No tick outside the planned piece has a row in its time, unless it stands for the tails.
             let is_covered = |it: &LivePiece| {
-                it.shard == new.shard && new.ticks.start <= it.ticks.start && it.ticks.end <= new.ticks.end
+                let starts_alike =
+                    new.ticks.start == it.ticks.start || !self.is_tail_live && new.ticks.start < it.ticks.start;
+                it.shard == new.shard && starts_alike && it.ticks.end <= new.ticks.end
             };
             if let Some(position) = whole.iter().position(is_covered) {
                 new.intervals = new.intervals.union(&whole.swap_remove(position).intervals);

@@ -344,6 +344,7 @@ impl Table {
             TableOp::Assign { partition, leader, follower } => self.assign(partition, leader, follower),
             TableOp::Checkpoint(it) => self.save_tick(NewTick { checkpoints: vec![it], slices: None }, step),
             TableOp::SaveTick(tick) => self.save_tick(tick, step),
+            TableOp::SealShards(seal) => self.seal_shards(seal, step),
             TableOp::Live(op) => self.change_live(op, step),
             TableOp::MergeCheckpoints(merge) => self.merge_checkpoints(merge, step),
             TableOp::Rewrite(rewrite) => self.rewrite_entry(rewrite, step),

@@ -33,7 +33,7 @@ pub struct Tail {
     /// The events below this offset are in deep storage, and every query counts them.
     pub saved: Offset,
     pub entries: Vec<Arc<TailEntry>>,
-    /// How many times checkpoints have been merged, a tail entry rewritten, or the group of `group_offset` changed.
+    /// How many times checkpoints have been merged, a tail entry rewritten, or `seal_to` or the group of `group_offset` changed.
     pub merges: u64,
     /// `None` as long as it follows from the table's source: see [`Self::log_partition`].
     #[serde(with = "Since0_3")]
@@ -73,6 +73,10 @@ pub struct Tail {
     /// The last offset that is known to have been committed to Kafka.
     #[serde(with = "Since0_4_1")]
     pub group_offset: Option<GroupOffset>,
+    /// Set while the table's live shards seal it. Its leader then merges nothing, and seals only the offsets below this one,
+    /// unless memory is short or a file is lost.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub seal_to: Option<Offset>,
     #[serde(skip)]
     outline: Outline,
 }
@@ -454,7 +458,7 @@ impl Tail {
     }
 
     /// The index of the tail entry that ends at `offset`.
-    fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
+    pub(crate) fn ending_at(&self, offset: Offset) -> Result<usize, Refusal> {
         let found = self.entries.binary_search_by_key(&offset, |entry| entry.offsets.end);
         found.map_err(|_| Refusal::Stale(format!("no checkpoint or seal ends at offset {offset}")))
     }
@@ -511,7 +515,7 @@ impl Tail {
     }
 }
 
-fn raw_rows<'a>(files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<u64, Refusal> {
+pub(crate) fn raw_rows<'a>(files: impl IntoIterator<Item = &'a SegmentMeta>) -> Result<u64, Refusal> {
     let rows = |file: &SegmentMeta| match file.content {
         Content::Rows { rows, .. } => Ok(rows),
         Content::Summaries(_) => Err(Refusal::Invalid(format!("{} does not hold raw rows", file.file.id))),
@@ -709,6 +713,7 @@ impl Table {
             }
         }
         self.forget_definitions();
+        self.note_handoff();
         Ok(())
     }
 

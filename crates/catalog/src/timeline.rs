@@ -48,12 +48,14 @@ pub enum Origin {
     Attached { rows: u64 },
     /// Summaries that have taken the place of at most this many raw rows, or so many rows of a sample. Nothing else has them.
     RolledUp { rows: u64 },
+    /// Some ticks of one live shard, as its holder has sealed them. No fence has spared any of them, and they have no offsets.
+    LiveShard,
 }
 
 impl Origin {
     pub fn name(&self) -> &'static str {
         match self {
-            Self::Stream { .. } => "stream",
+            Self::Stream { .. } | Self::LiveShard => "stream",
             Self::Load => "load",
             Self::Compacted { shard: true, .. } => "shard",
             Self::Compacted { .. } => "compaction",

@@ -1,7 +1,8 @@
 //! Ticks commit whole, and a range of them has exactly the rows that the table says, whatever else happens to it.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Draft, LiveOp, LiveRows, NewTick, Op, Refusal, Slices, Table, TableOp, decode, encode,
+    Catalog, Checkpoint, Draft, LiveOp, LiveRows, NewTick, Op, Refusal, ShardSeal, Slices, Table, TableOp, decode,
+    encode,
 };
 use baton_types::{
     Content, Epoch, FileId, FileRef, Interval, Intervals, LoadId, Millis, NodeId, Offset, Partition, SegmentMeta,
@@ -28,6 +29,12 @@ struct World {
     by_tick: BTreeMap<TickId, Vec<Row>>,
     /// The last replacement, with the rows that it hid and the one that it added.
     replacement: Option<(Version, Vec<Row>, Row)>,
+    /// The replacement that is under way, with the rows that it will hide.
+    open: Option<(LoadId, Vec<Row>)>,
+    /// The row of each seal's file, by the file's id.
+    sealed: BTreeMap<u64, Row>,
+    /// A seal by shard whose files have been written. It may be committed at any time, and more than once.
+    written: Option<ShardSeal>,
     ids: u64,
 }
 
@@ -96,6 +103,13 @@ impl World {
         (NewTick::new(self.table().partitions().zip(&rows).map(checkpoint).collect(), Some(slices)), rows)
     }
 
+    /// A new file with a row that a tick has saved.
+    fn seal_of(&mut self, row: Row) -> SegmentMeta {
+        self.ids += 1;
+        self.sealed.insert(self.ids, row);
+        file((row.0, self.ids))
+    }
+
     fn hide(&mut self, interval: Interval) -> Vec<Row> {
         self.rows.extract_if(.., |row| interval.contains(row.0)).collect()
     }
@@ -120,8 +134,8 @@ impl World {
             Action::HandOff(partition) => {
                 let (tail, partition) = (self.table().tails[partition as usize].clone(), Partition(partition));
                 let Some(first) = tail.entries.first() else { return };
-                let (offsets, files) =
-                    (first.offsets.clone(), vec![file(self.row(first.files[0].spans.hull().from / HOUR))]);
+                let row = (first.files[0].spans.hull().from, first.files[0].file.id.nonce);
+                let (offsets, files) = (first.offsets.clone(), vec![self.seal_of(row)]);
                 self.commit(TableOp::Seal { partition, epoch: tail.epoch, offsets: offsets.clone(), files }).unwrap();
                 self.commit(TableOp::Handoff { partition, to: offsets.end }).unwrap();
             }
@@ -150,6 +164,29 @@ impl World {
             Action::Forget(count) => self
                 .commit(TableOp::Live(LiveOp::Forget(TickNumber(self.table().remembered_ticks().start.0 + count))))
                 .unwrap(),
+            Action::Border => {
+                self.commit(TableOp::Live(LiveOp::SealToBorder(self.table().live().unwrap().sharding.id))).unwrap()
+            }
+            Action::Write => {
+                let Some(live) = self.table().live_tail(&Intervals::all()) else { return };
+                let (ticks, rows, sharding) =
+                    (live.ticks.clone(), self.read(&live), self.table().live().unwrap().sharding.id);
+                let files = vec![rows.into_iter().map(|row| self.seal_of(row)).collect()];
+                self.written = Some(ShardSeal { sharding, ticks, files });
+            }
+            Action::Seal => _ = self.written.clone().map(|seal| self.commit(TableOp::SealShards(seal))),
+            Action::Replace(number) => match self.open.take() {
+                None => {
+                    let load = LoadId(self.row(number).1);
+                    self.commit(TableOp::BeginLoad { load, replace: Some(hour(number)) }).unwrap();
+                    let rows = self.rows.iter().filter(|row| hour(number).contains(row.0));
+                    self.open = Some((load, rows.copied().collect()));
+                }
+                Some((load, hidden)) => {
+                    self.commit(TableOp::FinishLoad { load, files: 0 }).unwrap();
+                    self.rows.retain(|row| !hidden.contains(row));
+                }
+            },
             Action::Shard => {
                 let sharding = Sharding::whole(ShardingId(self.row(0).1));
                 self.commit(TableOp::Live(LiveOp::Begin(sharding.into(), vec![vec![NodeId(1)]]))).unwrap();
@@ -168,12 +205,24 @@ impl World {
         rows.filter(|row| live.intervals.contains(row.0)).copied().collect()
     }
 
+    fn in_segments(&self, time: &Intervals) -> Vec<Row> {
+        let pieces = self.table().timeline.iter().filter_map(|segment| self.table().rows_of(segment, time));
+        let row = |piece: baton_catalog::SegmentPiece| {
+            assert!(piece.hidden.is_empty(), "no fence cuts through one row");
+            self.sealed[&piece.file.id.nonce]
+        };
+        pieces.map(row).collect()
+    }
+
     fn check(&self) {
         for time in (0..HOURS).map(|it| Intervals::from(hour(it))).chain([self.table().live_time()]) {
             let within =
                 |rows: &BTreeSet<Row>| rows.iter().filter(|row| time.contains(row.0)).copied().collect::<Vec<_>>();
             let is_right = |mut rows: Vec<Row>| (rows.sort_unstable(), rows == within(&self.rows)).1;
             assert!(self.table().live_in(&time).is_none_or(|live| is_right(self.read(&live))), "in {time}");
+            let with_segments =
+                self.table().live_tail(&time).map(|it| [self.in_segments(&time), self.read(&it)].concat());
+            assert!(with_segments.is_none_or(is_right), "in {time}, from segments and the live tail");
             for (version, earlier) in &self.by_version {
                 let refreshed =
                     self.table().live_since(*version, &time).map(|it| [within(earlier), self.read(&it)].concat());
@@ -191,6 +240,11 @@ enum Action {
     Delete(i64, i64),
     Forget(u64),
     Shard,
+    Border,
+    Write,
+    Seal,
+    /// Begins a replacement, or finishes the one that has begun.
+    Replace(i64),
 }
 
 fn any_action(random: &mut StdRng) -> Action {
@@ -217,6 +271,68 @@ fn live_rows_are_the_tables_rows() {
         let restored: Catalog = decode(&encode(&world.catalog)).unwrap();
         assert_eq!(restored.tables[&TABLE].live(), world.table().live());
     }
+}
+
+#[test]
+fn segments_and_the_live_tail_are_the_tables_rows() {
+    let mut sealed_by_shard = 0;
+    for seed in 0..2_000 {
+        let (mut world, mut random) = (World::new(), StdRng::seed_from_u64(seed));
+        world.act(Action::Border);
+        for _ in 0..24 {
+            let action = match (random.random_range(0..12), any_action(&mut random)) {
+                (0, _) => Action::Border,
+                (1 | 2, _) => Action::Write,
+                (3..6, _) => Action::Seal,
+                (_, Action::Load(hour, _)) => Action::Replace(hour),
+                (_, action) => action,
+            };
+            world.act(action);
+            world.by_version.clear();
+            world.check();
+        }
+        sealed_by_shard +=
+            world.table().timeline.iter().filter(|it| it.origin == baton_catalog::Origin::LiveShard).count();
+        let restored: Catalog = decode(&encode(&world.catalog)).unwrap();
+        assert_eq!(
+            (restored.tables[&TABLE].live(), &restored.tables[&TABLE].tails),
+            (world.table().live(), &world.table().tails)
+        );
+    }
+    assert!(sealed_by_shard > 500, "only {sealed_by_shard} rows were sealed by their shard");
+}
+
+/// A world whose two rows have been written by their shard.
+fn world_with_written_seal() -> World {
+    let mut world = World::new();
+    [Action::Border, Action::Tick(vec![2, 3], 2), Action::Write].into_iter().for_each(|it| world.act(it));
+    world
+}
+
+#[test]
+fn a_seal_by_shard_needs_all_rows_and_leaves_later_ticks() {
+    let mut world = world_with_written_seal();
+    world.act(Action::Tick(vec![4], 2));
+    let seal = world.written.clone().unwrap();
+    let short = ShardSeal { files: vec![seal.files[0][1..].to_vec()], ..seal.clone() };
+    assert!(matches!(world.commit(TableOp::SealShards(short)), Err(Refusal::Invalid(_))));
+    world.commit(TableOp::SealShards(seal.clone())).unwrap();
+    assert!(matches!(world.commit(TableOp::SealShards(seal)), Err(Refusal::Stale(_))));
+    assert_eq!(world.table().tail_ticks(), Some(TickNumber(1)..TickNumber(2)));
+    assert!(world.table().tails.iter().map(|it| (it.cut.0, it.sealed.0, it.saved.0)).eq([(1, 1, 2), (1, 1, 1)]));
+    world.check();
+}
+
+#[test]
+fn a_deletion_in_the_commit_of_a_seal_hides_its_rows() {
+    let mut world = world_with_written_seal();
+    let seal = Op::Table(TABLE, TableOp::SealShards(world.written.clone().unwrap()));
+    let delete = Op::Table(TABLE, TableOp::Delete { interval: hour(2), filter: Filter::TRUE, probe: None });
+    let mut draft = Draft::new(&world.catalog, HOUR, 0);
+    assert_eq!(draft.add([delete.clone(), seal.clone()]), Err(Refusal::NextCommit));
+    draft.add([seal, delete]).unwrap();
+    world.catalog = draft.catalog().clone();
+    assert_eq!(world.in_segments(&Intervals::all()), [(3 * HOUR, 3)]);
 }
 
 #[test]

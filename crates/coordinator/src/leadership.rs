@@ -110,6 +110,7 @@ impl Leadership {
         term.spawn(repair::run(Arc::new(repair)));
         term.spawn(repair::ping_servers(term.clone()));
         term.spawn(handoff::run(placer.clone()));
+        term.spawn(live::keep_sealing(placer.clone()));
         term.spawn(loads::run(loader.clone()));
         if term.config.job_slots > 0 {
             term.spawn(jobs::run(scheduler.clone()));

@@ -169,7 +169,7 @@ impl World {
                 let mut outputs = match job {
                     Job::Fold { .. } => unreachable!("these tables have no key"),
                     Job::Cluster { .. } => unreachable!("these tables have no clustered copy"),
-                    Job::OnlySamples => Vec::new(),
+                    Job::OnlySamples | Job::SealShard(_) => Vec::new(),
                     Job::Compact { cut: Cut::Key, .. } => {
                         // As on a server, each shard has nine tenths of a file, and rows from all the time.
                         let count =

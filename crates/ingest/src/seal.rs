@@ -1,5 +1,6 @@
 //! Merges a partition's older checkpoints into seals, and drops the rows that have been handed off to servers.
-//! Sealing runs behind ingestion, so a slow seal holds up no checkpoint.
+//! Sealing runs behind ingestion, so a slow seal holds up no checkpoint. A table with several live shards is mostly sealed by
+//! those, and here only up to [`baton_catalog::Tail::seal_to`].
 
 use crate::{
     context::Context,
@@ -52,18 +53,21 @@ impl Sealer {
             let chosen = *seal_until.borrow_and_update();
             // A lost file can be given up only when all before it has been handed off.
             let until = if state.has_lost() { Offset(u64::MAX) } else { chosen };
-            let (due, is_fetching) = {
+            let (due, is_fetching, is_left_to_shards) = {
                 let held = changes.borrow_and_update();
-                let sealed = held.tail.sealed;
+                let (sealed, seal_to) = (held.tail.sealed, held.tail.seal_to);
+                let until = until.max(seal_to.unwrap_or_default());
                 let now = self.context.clock().steady;
                 let share =
                     if sealed_in_term == 0 { policy::first_seal_share(state.table, state.partition) } else { 1.0 };
                 let batches =
                     policy::seal(&self.context.config, limits, held.spec.chunk.0, share, held.sealable(), now, until);
+                // A seal beyond the border would take the tails from the live shards until the next one.
+                let batches = batches.filter(|_| seal_to.is_none() || sealed < until);
                 let due = batches.map(|batches| (held.spec.clone(), batches.to_vec(), sealed));
-                (due, held.reach(sealed) < held.tail.saved)
+                (due, held.reach(sealed) < held.tail.saved, seal_to.is_some())
             };
-            if due.is_none() {
+            if due.is_none() && !is_left_to_shards {
                 match Box::pin(merge::run_if_due(&self.context, &self.saver, state, epoch)).await {
                     Ok(true) => continue,
                     Ok(false) => {}

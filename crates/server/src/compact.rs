@@ -106,7 +106,7 @@ impl Server {
         self.write_split(run, spec, selection, (cut, split), written).await
     }
 
-    async fn write_split(
+    pub(crate) async fn write_split(
         &self,
         run: &JobContext,
         spec: &Arc<TableSpec>,
@@ -150,7 +150,7 @@ fn sizes(inputs: &[Input]) -> impl Iterator<Item = (u64, u64)> {
 }
 
 /// Finding the visible rows takes a copy of one input at a time, and a number for each row.
-fn memory_to_select(inputs: &[Input]) -> u64 {
+pub(crate) fn memory_to_select(inputs: &[Input]) -> u64 {
     let rows: u64 = sizes(inputs).map(|(rows, _)| rows).sum();
     sizes(inputs).map(|(_, bytes)| bytes).max().unwrap_or(0) + rows * size_of::<u32>() as u64
 }

@@ -126,6 +126,7 @@ impl Server {
         let run = JobContext { read_at, spec, opened, limits, precision, memory, started, slow_place, purges, cpu };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
+            Job::SealShard(piece) => self.seal_shard(&run, piece).await,
             Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
             Job::Cluster { inputs, clustering } => self.cluster(&run, inputs, clustering).await,
             Job::Summarise { sections, spans } => {

@@ -15,6 +15,7 @@ mod read_through;
 mod roll_up;
 mod sample;
 mod scrub;
+mod seal;
 mod segment_cache;
 mod slow_lane;
 mod source;

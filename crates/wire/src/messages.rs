@@ -675,12 +675,14 @@ pub enum Job {
     Fold { base: Base, history: Arc<History>, kept: Interval, now: Millis },
     /// Writes the visible rows of `inputs` as a clustered copy. It is sent from format 11 on.
     Cluster { inputs: Vec<SegmentPiece>, clustering: baton_types::Clustering },
+    /// Writes the rows of a live piece, which the server must hold. It is sent from format 11 on.
+    SealShard(baton_types::live::LivePiece),
 }
 
 impl Job {
     fn inputs(&self) -> Vec<&SegmentPiece> {
         match self {
-            Self::OnlySamples | Self::Fold { .. } => Vec::new(),
+            Self::OnlySamples | Self::Fold { .. } | Self::SealShard(_) => Vec::new(),
             Self::Compact { inputs, .. } | Self::Cluster { inputs, .. } | Self::Repack { sections: inputs, .. } => {
                 inputs.iter().collect()
             }

@@ -65,7 +65,7 @@ impl RunJob {
 
     fn hidden_rows(&mut self) -> impl Iterator<Item = &mut HiddenRows> {
         let mut lists = match &mut self.job {
-            Job::OnlySamples | Job::Fold { .. } => Vec::new(),
+            Job::OnlySamples | Job::Fold { .. } | Job::SealShard(_) => Vec::new(),
             Job::Compact { inputs, .. } | Job::Cluster { inputs, .. } | Job::Repack { sections: inputs, .. } => {
                 vec![inputs]
             }

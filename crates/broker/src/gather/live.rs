@@ -47,7 +47,20 @@ impl<'a> Reader<'a> {
     /// As [`Self::plan`], but the newest time comes from live shards if the ingesters then need not be asked. `is_gained` says
     /// that the time is what a cached window has gained, which is little.
     pub fn plan_with_live(&self, intervals: &Intervals, is_gained: bool) -> ScanPlan<'a> {
-        self.plan_by_time(intervals, is_gained).unwrap_or_else(|| self.plan(intervals))
+        self.plan_by_time(intervals, is_gained).unwrap_or_else(|| {
+            let plan = self.plan(intervals);
+            let Some(live) = (!plan.tails.is_empty()).then(|| self.live_tail(intervals)).flatten() else { return plan };
+            ScanPlan { tails: Vec::new(), live, is_tail_live: true, ..plan }
+        })
+    }
+
+    /// The pieces that take the place of all tails, while the shards seal the table.
+    fn live_tail(&self, intervals: &Intervals) -> Option<Vec<LivePiece>> {
+        let live = self.table.live().filter(|_| !self.options.is_long && !self.options.is_of_stored_rows)?;
+        let rows = self.table.live_tail(intervals)?;
+        let is_light =
+            rows.rows() <= MOST_ROWS_OF_ALL_SHARDS || shards_named_by(&self.scan.filter, &live.sharding).is_some();
+        is_light.then(|| self.live_pieces(&rows))?
     }
 
     fn plan_by_time(&self, intervals: &Intervals, is_gained: bool) -> Option<ScanPlan<'a>> {

@@ -116,7 +116,7 @@ impl Table {
             Delete { interval, filter, .. } | Forget { interval, filter, .. } => {
                 Delete { interval, filter, probe: None }
             }
-            Live(_) => return refused("has no live shards"),
+            Live(_) | SealShards(_) => return refused("has no live shards"),
             Checkpoint(_) | SaveTick(_) => {
                 for checkpoint in op.checkpoints() {
                     let Some(file) = &checkpoint.file else { continue };

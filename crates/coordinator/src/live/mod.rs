@@ -1,7 +1,8 @@
-//! Gives tables their live shards, and tells the holders of each tick. See journal/ticks.md.
+//! Gives tables their live shards, tells the holders of each tick, and has them seal. See journal/ticks.md.
 
 mod listing;
 mod policy;
+mod sealing;
 
 pub use policy::LivePolicy;
 
@@ -13,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 pub(crate) use listing::keep_listing;
+pub(crate) use sealing::keep_sealing;
 
 /// How often the shards are reviewed. Until a lost holder is replaced, its partner answers.
 const REVIEW_EVERY: Duration = Duration::from_millis(500);

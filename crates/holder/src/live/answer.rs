@@ -77,6 +77,11 @@ impl LiveShards {
         answer.add(&*self.env, pool, scanned.map_err(refusal)?).await
     }
 
+    /// Inputs with exactly the rows of the piece, or why they are not all here.
+    pub async fn inputs(&self, piece: &LivePiece) -> Result<Vec<Input>, String> {
+        Ok(self.select(piece, Instant::now()).await?.into_iter().map(|(_, input)| input).collect())
+    }
+
     /// It may wait for a list or a slice, but never for a merge, whose length depends on other tenants' rows.
     async fn select(&self, piece: &LivePiece, asked_at: Instant) -> Result<Selected, String> {
         loop {

@@ -1,0 +1,194 @@
+//! Has the holders of a table's live shards seal its tails, and falls back on its ingesters. See journal/sealing-by-shard.md.
+//!
+//! ```text
+//! shards seal ── fails ──► ingesters seal up to a new border ──► shards seal
+//!                  └─ again and again ──► ingesters seal by their own rules for a while ─┘
+//! ```
+//!
+//! The catalog checks every seal, so nothing here can change an answer.
+
+use crate::{copies::load_and_commit, placer::Placer, term::Term};
+use baton_catalog::{Catalog, LiveOp, Refusal, Role, ShardSeal, Table, TableOp};
+use baton_types::{SegmentMeta, TableId, live::LivePiece, scan::Precision};
+use baton_wire::{CallError, Job, RunJob};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use metrics::{counter, histogram};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How often a table is looked at. A deletion waits so long for the seals that let it be purged.
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Shards seal so many times in each retention, so that holders still have the ticks when a seal is slow.
+const SEALS_PER_RETENTION: u32 = 10;
+/// Holders and ingesters get this share of the retention for their seals, and at least [`LEAST_PATIENCE`].
+const PATIENCE_ONE_IN: u32 = 4;
+const LEAST_PATIENCE: Duration = Duration::from_secs(5);
+/// After so many failures in a row, ingesters are left to their own rules. A seal at each border would make small files.
+const FAILURES_BEFORE_PAUSE: u32 = 3;
+/// That pause lasts one interval at first, and doubles at most so often.
+const MAX_PAUSE_DOUBLINGS: u32 = 3;
+
+/// Seals each table that has several shards. With one, its two holders would do the work that all ingesters share.
+pub(crate) async fn keep_sealing(placer: Arc<Placer>) {
+    let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        for table in placer.term.catalog().tables.values().filter(|it| is_sealed_by_shard(it) && busy.insert(it.id)) {
+            running.push(TableSealer { placer: &placer, term: &placer.term, id: table.id }.run());
+        }
+        tokio::select! {
+            biased;
+            Some(done) = running.next() => {
+                busy.remove(&done);
+            }
+            () = sleep(POLL_INTERVAL) => {}
+        }
+    }
+}
+
+fn is_sealed_by_shard(table: &Table) -> bool {
+    table.live().is_some_and(|live| live.sharding.shards > 1)
+}
+
+struct TableSealer<'a> {
+    placer: &'a Arc<Placer>,
+    term: &'a Term,
+    id: TableId,
+}
+
+impl TableSealer<'_> {
+    /// Returns the table once it has gone, or has only one shard.
+    async fn run(self) -> TableId {
+        let (mut failures, mut seals, mut border_at) = (0u32, 0, Instant::now());
+        while let Ok((_, table)) = self.table() {
+            let interval = self.interval(&table);
+            let Err(error) = self.seal_when_due(&mut border_at, interval, seals).await else {
+                (failures, seals) = (0, seals + 1);
+                continue;
+            };
+            tracing::info!(table = %self.id, %error, "ingesters seal in place of the live shards");
+            counter!("baton_shard_seals_total", "result" => "left to ingesters").increment(1);
+            failures += 1;
+            if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_PAUSE) {
+                self.order(LiveOp::SealFreely).await;
+                sleep(interval * (1 << doublings.min(MAX_PAUSE_DOUBLINGS))).await;
+            }
+            border_at = Instant::now();
+            self.order(LiveOp::SealToBorder).await;
+            let is_sealing = || self.table().is_ok_and(|(_, it)| it.tails.iter().any(|tail| tail.is_being_sealed()));
+            sleep(POLL_INTERVAL).await;
+            while is_sealing() && border_at.elapsed() < self.patience() {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        self.id
+    }
+
+    fn table(&self) -> Result<(Arc<Catalog>, Arc<Table>), Refusal> {
+        let catalog = self.term.catalog();
+        let table = catalog.tables.get(&self.id).filter(|it| is_sealed_by_shard(it)).cloned();
+        Ok((catalog, table.ok_or_else(|| Refusal::Stale("the table's live shards have changed".into()))?))
+    }
+
+    fn interval(&self, table: &Table) -> Duration {
+        (self.term.config.live.retention / SEALS_PER_RETENTION).min(Duration::from_millis(table.spec.chunk.0 as u64))
+    }
+
+    fn patience(&self) -> Duration {
+        (self.term.config.live.retention / PATIENCE_ONE_IN).max(LEAST_PATIENCE)
+    }
+
+    /// If the commit fails, the next seal does too, and gives the order again.
+    async fn order(&self, order: fn(baton_types::live::ShardingId) -> LiveOp) {
+        if let Some(sharding) = self.table().ok().and_then(|(_, table)| Some(table.live()?.sharding.id)) {
+            _ = self.term.commit(self.id, vec![TableOp::Live(order(sharding))]).await;
+        }
+    }
+
+    /// Seals all ticks, once `interval` has passed since the last border. It fails as soon as the catalog would refuse that.
+    async fn seal_when_due(&self, border_at: &mut Instant, interval: Duration, turn: usize) -> Result<(), CallError> {
+        let (catalog, table) = loop {
+            sleep(POLL_INTERVAL.min(interval)).await;
+            let (catalog, table) = self.table()?;
+            table.sealable_before(table.next_tick())?;
+            if border_at.elapsed() >= interval && table.tails.iter().any(|tail| tail.cut < tail.saved) {
+                break (catalog, table);
+            }
+        };
+        *border_at = Instant::now();
+        let until_refused = async {
+            loop {
+                sleep(POLL_INTERVAL).await;
+                self.table()?.1.sealable_before(table.next_tick())?;
+            }
+        };
+        let seal = tokio::select! {
+            biased;
+            seal = self.write(&catalog, &table, turn) => seal?,
+            Err::<(), Refusal>(refusal) = until_refused => return Err(refusal.into()),
+        };
+        let files = seal.files.concat();
+        let commit = load_and_commit(self.placer, self.id, &files, None, vec![TableOp::SealShards(seal)]);
+        timeout(self.patience(), commit).await.map_err(|_| too_slow())??;
+        counter!("baton_shard_seals_total", "result" => "done").increment(1);
+        histogram!("baton_shard_seal_seconds").record(border_at.elapsed());
+        Ok(())
+    }
+
+    /// Has the files of all shards written to deep storage. Those of a seal that fails are left for the sweep for garbage.
+    async fn write(&self, catalog: &Catalog, table: &Table, turn: usize) -> Result<ShardSeal, CallError> {
+        let rows = table.sealable_before(table.next_tick())?;
+        let sharding = &table.live().expect("it has ticks to seal").sharding;
+        let files = sharding.all().map(|shard| {
+            let piece = rows.piece(shard).filter(|_| table.rows_of_shard(&rows.ticks, shard) > 0);
+            async move {
+                let Some(piece) = piece else { return Ok(Vec::new()) };
+                self.write_shard(catalog, table, piece, turn).await
+            }
+        });
+        let files = timeout(self.patience(), try_join_all(files)).await.map_err(|_| too_slow())??;
+        Ok(ShardSeal { sharding: sharding.id, ticks: rows.ticks, files })
+    }
+
+    /// The holders take turns. The next is asked too if one fails, or takes longer than a whole interval.
+    async fn write_shard(
+        &self,
+        catalog: &Catalog,
+        table: &Table,
+        piece: LivePiece,
+        turn: usize,
+    ) -> Result<Vec<SegmentMeta>, CallError> {
+        let holders = table.live().into_iter().flat_map(|live| &live.holders[usize::from(piece.shard.0)]);
+        let mut holders: Vec<_> = holders.filter(|it| it.since <= piece.ticks.start).map(|it| it.node).collect();
+        let first = turn % holders.len().max(1);
+        holders.rotate_left(first);
+        let job = RunJob {
+            limits: self.term.config.policy.fitted_to(&self.term.members(Role::Server)).file,
+            memory_bytes: u64::MAX,
+            read_at: catalog.version,
+            spec: table.physical.spec.clone(),
+            job: Job::SealShard(piece),
+            samples: Vec::new(),
+            filters: Default::default(),
+            precision: Precision::of(catalog.format),
+        };
+        let (mut untried, mut running) = (holders.into_iter(), FuturesUnordered::new());
+        let mut failure = CallError::Failed("no holder has all ticks of a shard".into());
+        loop {
+            running.extend(untried.next().map(|holder| self.term.call(holder, job.clone(), self.patience())));
+            match timeout(self.interval(table).max(LEAST_PATIENCE / 2), running.next()).await {
+                Ok(Some(Ok(done))) => {
+                    counter!("baton_job_cpu_milliseconds_total", "kind" => "seal")
+                        .increment(done.cpu.as_millis() as u64);
+                    return Ok(done.files);
+                }
+                Ok(Some(Err(error))) => failure = error,
+                Ok(None) => return Err(failure),
+                Err(_) => {}
+            }
+        }
+    }
+}
+
+fn too_slow() -> CallError {
+    CallError::Failed("it has taken too long".into())
+}
