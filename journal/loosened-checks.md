@@ -220,3 +220,17 @@ These were changed to follow a new rule or to mend the test itself, and have had
 **The whole of CI has not passed in one run since 51b8b753.** Its steps ran one by one, most at fa9f09fa, on a machine whose host kept 15 to 38% of the cores. `debug-seeds` did not finish.
 About ten scripts and tests failed at load averages of 200 to 400, and passed when they were run again alone. That points to the load, and proves nothing. `keep_the_common_promises_in_s3` failed so too, and was not run again.
 `known_unknown_schema_ids` took 260 of its 300 s on that machine when it was nearly idle, as it did with 0.4.1.
+
+## With live shards by default
+
+Mirrors, families, prefetching and background refreshes were deleted. None of these changes has had a second reader yet.
+
+| Check | What changed |
+|---|---|
+| The simulation's seeds | All have live shards, so each seed is another run than before. Where a test required answers from a family, a mirror or a prefetched edge, it requires as many from live shards. "Cells and a deletion" became "live rows and a deletion". No seed runs a streamed table without live shards for long |
+| "A tenant's answer has used a family", and `a_scan_under_a_row_filter_shares_no_work_with_others` | Went with families. No query shares work with another's scan now |
+| `panels_agree_with_the_reference` | Became `cells_agree_with_the_reference`, with the same reference, and now under row filters too. `a_panel_finds_the_same_zeros_and_nans_as_its_own_scan` tested selectors, and went with them |
+| `broker_panels_computed_again` | Required that a panel read no row after a pause and a handoff, since its family had read them. It now requires that the cache supplies all but the newest rows, and that no file and no tail is read |
+| The audit's `together` | Waits for reads of live shards where it waited for a mirror, and needs them as evidence in place of mirrored bytes and folds |
+| The unit tests of `readiness.rs` | A broker no longer waits up to 10 s for mirrors and families, so they require 1.5 s of standing back, where they required 4 and 10 |
+| `scripts/plant-bugs` | Ten bugs in deleted code went, and three in margins and in the joint scan came |

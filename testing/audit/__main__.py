@@ -32,7 +32,7 @@ EVIDENCE = ["faults", "jobs: merge", "jobs: summarise", "top-N answered in parti
             "top-N over many groups, from a cache", "top-N over many groups, in small memory", "COUNT(DISTINCT) in small memory",
             "right answers by pg", "right answers by native", "changes: replace", "changes: delete"]
 LONG_EVIDENCE = ["COUNT(DISTINCT) answered in partitions", "partial answers", "changes: rollback", "appends held to 15 s"]
-LIVE_SETTINGS = ["--live-shards=true", "--live-shard-rate=20", "--live-retention=30s"]
+LIVE_SETTINGS = ["--live-shard-rate=20", "--live-retention=30s"]
 COLD_EVIDENCE = ["cold files at the end", "servers: deep_range_requests_total", "servers: cached_range_bytes_total"]
 ESTIMATE_EVIDENCE = ["estimates from stored samples", "estimates with weights", "estimates by value", "estimates of a top-N",
                      "estimates by ESTIMATE()", "exact answers where an estimate was allowed"]
@@ -69,7 +69,7 @@ def parse_options():
     add("--clocks", action="store_true", help="let the nodes' wall clocks jump during storms; needs a C compiler")
     add("--long-queries", action="store_true", help="also ask asynchronous queries, and export rows")
     add("--estimates", action="store_true", help="also allow estimates, from tables that store samples")
-    add("--live-shards", action="store_true", help="have servers hold live shards, several for each table, and require that queries read them")
+    add("--live-shards", action="store_true", help="give each table several live shards, and require that queries read them")
     add("--no-conditional-writes", dest="conditional_writes", action="store_false", help="S3 answers them with 501; needs --s3 and --etcd")
     add("--small-memory", default="8MiB", help="the last broker's --node-memory")
     add("--only", metavar="FAULT", help="storms of this one function of faults.py, kept brief; lower --gap with it. With --drills: their names, with commas")

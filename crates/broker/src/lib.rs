@@ -46,7 +46,6 @@ pub use replay::StagedReplay;
 
 use baton_catalog::{Catalog, Node, Op, Receipt, Refusal, Replica, RequestKey, Role, ScanPlan, Table, TableOp};
 use baton_log::Log;
-use baton_scan::Pool;
 use baton_segment::{Rows, Segment};
 use baton_storage::Store;
 use baton_types::{
@@ -74,7 +73,6 @@ pub use freshness::{AppendUnderWay, STALE_AFTER, Stale, StaleReason};
 pub use lease::Lease;
 pub use pin::{PinConfig, PinnedVersion};
 pub use quota::Quota;
-pub use reuse::BackgroundRefresh;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
 
@@ -91,8 +89,6 @@ pub struct Config {
     pub node_bytes: u64,
     /// The memory for the bodies of all appends and uploads that are being read or passed on.
     pub upload_bytes: u64,
-    /// The memory for the mirrors of busy tables' tails, and the scans of them. Zero turns mirrors off.
-    pub mirror_bytes: u64,
     /// The most queries that may run at once. Further ones are refused as overload.
     pub max_queries: usize,
     /// About the most rows that a long query reads in one round. For an aggregation the limit is per server, and for an
@@ -102,9 +98,6 @@ pub struct Config {
     pub busy: BusyConfig,
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
-    pub background_refresh: BackgroundRefresh,
-    /// Cached windows that slide by a multiple of this step are prefetched. The simulation lowers it.
-    pub least_prefetched_step: Millis,
     pub tuning: TuningConfig,
 }
 
@@ -117,23 +110,14 @@ impl Config {
             merge_bytes: 2 << 30,
             node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
-            mirror_bytes: 8 << 30,
             max_queries: 4_096,
             round_rows: 30_000_000,
             pin: PinConfig::default(),
             busy: BusyConfig::default(),
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
-            background_refresh: BackgroundRefresh::default(),
-            least_prefetched_step: baton_types::time::MINUTE,
             tuning: TuningConfig::default(),
         }
-    }
-
-    /// The memory for the partials of the pool that scans the mirrors. All that the pool holds counts in
-    /// [`Self::mirror_bytes`].
-    pub fn mirror_pool_bytes(&self) -> usize {
-        self.mirror_bytes as usize / 16
     }
 }
 
@@ -278,8 +262,6 @@ pub struct Broker {
     busy: busy::BusyTables,
     freshness: freshness::Freshness,
     readiness: readiness::Readiness,
-    /// Scans the mirrors of tails.
-    pool: Arc<Pool>,
     windows: WindowCache,
     classes: lookups::ClassCache,
     erased_rows: Arc<corrections::ErasedRowsCache>,
@@ -311,15 +293,11 @@ impl Broker {
         replica: Arc<Replica>,
         deep: Arc<dyn Store>,
         log: Arc<dyn Log>,
-        pool: Arc<Pool>,
     ) -> Arc<Self> {
         let name = config.node.name.clone();
         let class_bytes = config.cache_bytes / lookups::ClassCache::SHARE;
         let broker = Arc::new(Self {
-            busy: busy::BusyTables::new(
-                config.busy,
-                config.mirror_bytes - Pool::peak_bytes(config.mirror_pool_bytes()) as u64,
-            ),
+            busy: busy::BusyTables::new(config.busy),
             pins: pin::PinRounds::new(config.pin, config.node.clone()),
             holders: baton_wire::VersionHolders::start(&env, config.node.clone(), transport.clone(), replica.clone()),
             leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
@@ -327,12 +305,7 @@ impl Broker {
             uploads: Budget::new(config.upload_bytes),
             upload_checks: Budget::new(config.upload_bytes / UPLOAD_COPIES),
             classes: lookups::ClassCache::new(class_bytes),
-            windows: WindowCache::new(
-                config.cache_bytes - class_bytes,
-                config.background_refresh,
-                config.least_prefetched_step,
-                env.random(),
-            ),
+            windows: WindowCache::new(config.cache_bytes - class_bytes, env.random()),
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
@@ -354,7 +327,6 @@ impl Broker {
             env,
             replica,
             deep,
-            pool,
         });
         broker.env.start(pin::keep_running(broker.clone()));
         broker.env.start(busy::keep_reviewing(broker.clone()));

@@ -1,6 +1,6 @@
 //! Keeps clients away from a broker that has been paused or cut off, until it can answer them as quickly as the others.
 //!
-//! Such a broker is *behind*: its catalog, connections, mirrors and families are as old as its absence. It answers rightly all
+//! Such a broker is *behind*: its catalog and connections are as old as its absence. It answers rightly all
 //! the same, so this decides only what `/ready` says. It *stands back* only while another broker can take its clients, so
 //! trouble that all of them share leaves them all ready. See journal/returns.md.
 
@@ -16,10 +16,8 @@ use tokio::time::{Instant, sleep};
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A broker is behind once it has not run, or has not been able to pin a version, for this long.
 const ABSENT_AFTER: Duration = Duration::from_secs(2);
-/// Within this time of its return, a broker has asked the logs where they end, and has begun to fold what it missed.
+/// Within this time of its return, a broker has asked the logs where they end.
 const SETTLING_TIME: Duration = Duration::from_millis(1_500);
-/// After this long it takes clients whatever it still lacks, since the others may need its help.
-const LONGEST_CATCH_UP: Duration = Duration::from_secs(10);
 /// A broker that does not say within this time whether it serves is taken not to.
 const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause between two such questions. It is shorter than a load balancer's between two of its own.
@@ -107,9 +105,8 @@ impl Readiness {
             if self.check(broker).await {
                 back_at = Instant::now();
             }
-            let (took, lacking) = (back_at.elapsed(), broker.lacking(back_at + SETTLING_TIME / 2));
-            if took >= if lacking.is_some() { LONGEST_CATCH_UP } else { SETTLING_TIME } {
-                return tracing::info!(ms = took.as_millis(), lacking, "this broker has caught up");
+            if back_at.elapsed() >= SETTLING_TIME {
+                return tracing::info!("this broker has caught up");
             }
         }
     }
@@ -121,8 +118,6 @@ pub(crate) trait Subject {
     fn is_another_serving(&self) -> impl Future<Output = bool> + Send;
     fn is_cut_off(&self) -> bool;
     fn reconnect(&self);
-    /// What has not been up to date at any moment `since` then, in a word for the log.
-    fn lacking(&self, since: Instant) -> Option<&'static str>;
 }
 
 impl Broker {
@@ -171,10 +166,6 @@ impl Subject for Broker {
     fn reconnect(&self) {
         self.peers.start_afresh(&self.newest());
     }
-
-    fn lacking(&self, since: Instant) -> Option<&'static str> {
-        (!self.busy.were_mirrors_level(since)).then_some("mirrors").or(self.windows.is_behind().then_some("cache"))
-    }
 }
 
 pub(crate) async fn keep_checking(broker: Arc<Broker>) {
@@ -192,7 +183,6 @@ mod tests {
         is_alone: AtomicBool,
         is_another_serving: AtomicBool,
         is_cut_off: AtomicBool,
-        is_lacking: AtomicBool,
     }
 
     impl Subject for Fake {
@@ -207,9 +197,6 @@ mod tests {
             self.is_cut_off.load(Relaxed)
         }
         fn reconnect(&self) {}
-        fn lacking(&self, _: Instant) -> Option<&'static str> {
-            self.is_lacking.load(Relaxed).then_some("mirrors")
-        }
     }
 
     struct Rig(Arc<(Readiness, Fake)>);
@@ -239,29 +226,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn after_a_pause_it_stands_back_from_the_first_moment_until_it_has_caught_up_or_its_time_is_up() {
-        let rig =
-            Rig::start(Fake { is_another_serving: true.into(), is_lacking: true.into(), ..Fake::default() }).await;
-        assert_eq!(rig.unready_of(5_000).await, 0, "a late mirror alone is no absence");
+    async fn after_a_pause_it_stands_back_from_the_first_moment_until_it_has_settled() {
+        let rig = Rig::start(Fake { is_another_serving: true.into(), ..Fake::default() }).await;
+        assert_eq!(rig.unready_of(5_000).await, 0);
         advance(Duration::from_secs(20)).await;
-        assert_eq!(rig.unready_of(4_000).await, 4_000);
-        rig.fake().is_lacking.store(false, Relaxed);
+        assert_eq!(rig.unready_of(1_500).await, 1_500);
         assert!(rig.unready_of(20_000).await <= 251);
-
-        rig.fake().is_lacking.store(true, Relaxed);
-        advance(Duration::from_secs(20)).await;
-        assert!((10_000..=10_251).contains(&rig.unready_of(30_000).await));
     }
 
     #[tokio::test(start_paused = true)]
     async fn it_stands_back_only_while_another_broker_serves() {
-        let rig = Rig::start(Fake { is_cut_off: true.into(), is_lacking: true.into(), ..Fake::default() }).await;
+        let rig = Rig::start(Fake { is_cut_off: true.into(), ..Fake::default() }).await;
         assert_eq!(rig.unready_of(30_000).await, 0, "nobody can pin a version, or nobody can be reached");
         assert!(!rig.0.0.can_replace());
 
         rig.fake().is_cut_off.store(false, Relaxed);
         rig.fake().is_another_serving.store(true, Relaxed);
-        assert!(rig.unready_of(3_000).await >= 2_945);
+        assert!(rig.unready_of(1_000).await >= 945);
         rig.fake().is_another_serving.store(false, Relaxed);
         assert!(rig.unready_of(20_000).await <= 55);
 

@@ -41,11 +41,6 @@ impl Strategy {
         self.scan.sieve.is_none() && self.partitioned.is_none()
     }
 
-    /// Whether the partials that the two give can be merged.
-    pub fn reads_like(&self, other: &Self) -> bool {
-        (&self.scan, self.on_trial, self.partitioned) == (&other.scan, other.on_trial, other.partitioned)
-    }
-
     pub fn partitioned(scan: &Arc<Scan>, grouping: Grouping) -> Self {
         Self { partitioned: Some(grouping), ..Self::whole(scan) }
     }

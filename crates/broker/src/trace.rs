@@ -45,15 +45,11 @@ pub(crate) struct Trace {
     pub reused: Option<&'static str>,
     /// What the cache left to be read, if it was asked and had no whole result.
     pub uncached: Option<SmallVec<[Interval; 2]>>,
-    /// Whether the window's edge had been read before the query asked for it.
-    pub is_prefetched: bool,
     /// Whether the window's start, or its end, moved through time that had been read ahead.
     pub is_start_read_ahead: bool,
     pub is_end_read_ahead: bool,
     /// How many periods the scan was divided into, if it was.
     periods: u64,
-    /// Whether new rows came from the cells of the scan's family.
-    pub is_shared: bool,
     /// Whether the cached partials came from another broker.
     pub is_borrowed: bool,
     /// Whether a later query had been answered first, so that the cache went back to an earlier state.
@@ -75,8 +71,6 @@ pub(crate) struct Trace {
     /// Whether no holder was left for a live piece, so that the scan was planned again.
     pub has_lost_live: bool,
     key_ranges: u64,
-    /// Of the `tails`, those that were found in this broker's mirror.
-    mirrored: u64,
     received_bytes: u64,
     gone: Intervals,
     summaries: BTreeMap<(SummaryId, Option<Level>), u64>,
@@ -119,11 +113,6 @@ impl Trace {
 
     pub fn read_as(&mut self, strategy: &Strategy) {
         self.sieve = strategy.scan.sieve.as_ref().map(|sieve| (sieve.open.len(), 1 << sieve.bits));
-    }
-
-    pub fn mirrored(&mut self, pieces: usize) {
-        self.tails += pieces as u64;
-        self.mirrored += pieces as u64;
     }
 
     pub fn received(&mut self, bytes: usize) {
@@ -180,7 +169,6 @@ impl Trace {
         self.tails += other.tails;
         self.live += other.live;
         self.has_lost_live |= other.has_lost_live;
-        self.mirrored += other.mirrored;
         self.key_ranges += other.key_ranges;
         self.is_corrected |= other.is_corrected;
         other.summaries.iter().for_each(|(summary, pieces)| *self.summaries.entry(*summary).or_default() += pieces);
@@ -195,10 +183,8 @@ impl Trace {
         self.periods += 1;
         let is_alike = self.periods == 1 || self.reused == period.reused;
         self.reused = if is_alike { period.reused } else { Some("some of its periods' rows") };
-        self.is_prefetched |= period.is_prefetched;
         self.is_start_read_ahead |= period.is_start_read_ahead;
         self.is_end_read_ahead |= period.is_end_read_ahead;
-        self.is_shared |= period.is_shared;
         self.is_borrowed |= period.is_borrowed;
         self.is_cache_corrected |= period.is_cache_corrected;
     }
@@ -206,9 +192,6 @@ impl Trace {
     /// The lines that `EXPLAIN` shows. `ran` says whether the scan was run, or only planned.
     pub fn describe(&self, table: &Table, ran: bool, to_admin: bool) -> Vec<String> {
         let mut lines = Vec::from_iter(self.reused.map(|what| format!("cache: {what}")));
-        if self.is_prefetched {
-            lines.push("prefetched: the window's edge was read before it slid".into());
-        }
         if self.periods > 0 {
             lines.push(format!("periods: {}, each cached by itself", self.periods));
         }
@@ -221,9 +204,6 @@ impl Trace {
         }
         if self.is_overtaken {
             lines.push("overtaken: the cached window was taken back to an earlier state".into());
-        }
-        if self.is_shared {
-            lines.push("family: the newest rows were read once, for all scans like this one".into());
         }
         if self.steps > 0 {
             let Self { steps, run_bytes, spilled_bytes, .. } = self;
@@ -260,9 +240,6 @@ impl Trace {
         }
         if self.has_lost_live {
             lines.push("live shards given up: no holder could answer, so the tails were read".into());
-        }
-        if self.mirrored > 0 {
-            lines.push(format!("mirror: {} of the tails were read on this broker", self.mirrored));
         }
         if ran {
             let RowsRead { raw, summarised, indexed, .. } = self.read;

@@ -47,11 +47,7 @@ pub struct Config {
     pub backfill: BackfillPace,
     /// When to compact, summarise and sample, and how large files may be.
     pub policy: UpkeepPolicy,
-    // With this, a tenant's refresh asks one server for its new rows, however many ingesters and partitions there are. It is
-    // off because it has not yet run on many machines, and ingesters do the work for both paths. Turn it on for dashboards of
-    // many tenants on several ingesters. See journal/ticks.md.
-    /// Whether servers hold the newest rows of each table, divided by tenant.
-    pub live_shards: bool,
+    /// How servers hold the newest rows of each table.
     pub live: LivePolicy,
 }
 
@@ -77,7 +73,6 @@ impl Config {
             job_slots: 8,
             backfill: BackfillPace::default(),
             policy: UpkeepPolicy::default(),
-            live_shards: false,
             live: LivePolicy::default(),
         }
     }

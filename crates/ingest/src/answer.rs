@@ -1,4 +1,4 @@
-//! Answers scans of the tails, and gives copies of them to brokers' mirrors. It answers for exactly the offsets that are
+//! Answers scans of the tails, and gives copies of them to servers and to brokers of 0.4.1. It answers for exactly the offsets that are
 //! asked for (rule 3 of ARCHITECTURE.md), or declines (rules 4 and 5).
 
 use crate::{

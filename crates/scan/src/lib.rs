@@ -13,7 +13,6 @@
 mod codec;
 mod error;
 mod evaluate;
-mod family;
 mod fold;
 mod frame;
 mod key_hash;
@@ -34,11 +33,14 @@ pub use baton_segment::vectorized;
 pub use codec::Malformed;
 pub use error::ScanError;
 pub use evaluate::{EvaluationLimits, evaluate};
-pub use family::{FamilyScan, Panel};
 pub use fold::Stats;
 pub use frame::run_stage;
 pub use lookup::{Classes, LookupTable, classify};
-pub use partial::{Partial, Reserve, cells::Cells, funnels::Funnels};
+pub use partial::{
+    Partial, Reserve,
+    cells::{has_cells, scan_of_cells},
+    funnels::Funnels,
+};
 pub use periods::Period;
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};
 pub use select::{Input, NeededColumns, RowMask, fold_case, needed_blocks, needed_columns, visible_rows};

@@ -4,7 +4,7 @@
 //! with its window, so neither a cache nor a summary could serve it. But between two of them each comparison is always true or
 //! always false, and what is left of the scan stays the same while the window slides.
 
-use crate::{Partial, family::position_in, partial::Body};
+use crate::{Partial, partial::Body};
 use baton_types::{
     Interval, Intervals, Value,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
@@ -24,6 +24,14 @@ pub struct Period {
     pub scan: Arc<Scan>,
     /// The position that each of the whole scan's aggregates has in this one, unless it counts no row of the period.
     positions: Vec<Option<usize>>,
+}
+
+/// The position of `item`, which is added if it is new.
+fn position_in<T: PartialEq + Clone>(list: &mut Vec<T>, item: &T) -> usize {
+    list.iter().position(|it| it == item).unwrap_or_else(|| {
+        list.push(item.clone());
+        list.len() - 1
+    })
 }
 
 impl Period {

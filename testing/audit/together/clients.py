@@ -18,7 +18,7 @@ from .model import canonical
 from .questions import ANALYSES, COMPARISONS, PANELS, QUESTIONS
 from .tables import TENANTS, skewed
 
-FAMILY_SIZE = 6
+ADMINS_TENANTS = 6
 # They are few, so that each of their panels is refreshed every few seconds.
 COMPARERS = [*({"tenant": tenant} for tenant in (0, 1, 30, TENANTS - 1)), *({"own": own} for own in (0, 1, 2, None))]
 
@@ -87,9 +87,9 @@ class Clients:
         return reply is not None
 
     def refresh(self, rng, is_admin):
-        """Most dashboards are on one broker, so that it is busy enough for a mirror."""
+        """Most dashboards are on one broker, so that they find their windows there."""
         host = self.cluster.brokers[0] if rng.random() < .8 else rng.choice(self.cluster.brokers)
-        who = {"own": rng.randrange(FAMILY_SIZE)} if is_admin else {"tenant": rng.choice([skewed(rng, TENANTS), rng.randrange(TENANTS)])}
+        who = {"own": rng.randrange(ADMINS_TENANTS)} if is_admin else {"tenant": rng.choice([skewed(rng, TENANTS), rng.randrange(TENANTS)])}
         for panel in rng.sample(list(PANELS), 6):
             via = "/v1/sql" if "NOW()" in PANELS[panel] else rng.choice(["/v1/sql"] * 20 + ["/druid/v2/sql", "pg"])
             options = rng.choice([{}] * 30 + [{"cache": False}]) if via == "/v1/sql" else {}
@@ -120,7 +120,7 @@ class Clients:
         """Counts what the comparisons are answered from."""
         status, plan = self.send(host, "/v1/sql", tenant, f"EXPLAIN ANALYZE {self.text(panel, own, edges)}", {})
         if status == 200:
-            lines = [f" with {line}" for line in ("periods", "read ahead", "family", "prefetched", "borrowed") if f"{line}:" in str(plan["rows"])]
+            lines = [f" with {line}" for line in ("periods", "read ahead", "live", "borrowed") if f"{line}:" in str(plan["rows"])]
             self.counts.update(f"together: comparisons explained to {'admins' if tenant is None else 'tenants'}{it}" for it in ["", *lines])
 
     def analyse(self, rng):

@@ -1,10 +1,9 @@
-"""The course: a storm, a calm in which mirrors and families form, single faults that meet those, and old and empty disks."""
+"""The course: a storm, a calm in which caches fill, single faults that meet those, and old and empty disks."""
 
 import functools
 import random
 import re
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from .. import faults, web
 from ..data import DAY
@@ -19,14 +18,14 @@ from .questions import ANALYSES, PANELS, QUESTIONS
 from .rules import PLANTS
 from .tables import CAMPAIGNS, EVENTS, NAMES, RAW_DAY, CampaignTopic, EventTopic
 
-EVIDENCE = ["brokers: mirrored_bytes_total", 'brokers: family_folds_total{outcome="done"}', *(f"together: {it}" for it in [
+EVIDENCE = ["brokers: live_reads_total", 'brokers: windows_total{reason="live"}', *(f"together: {it}" for it in [
     *(f"right answers of {question}" for question in QUESTIONS), *(f"found the plant that {plant}" for plant in PLANTS),
     "right answers to tenants", "right answers by a new table", "repeats to be dropped", "deletions", "inserts", "leaves", "choices of tuning"])]
 STORM_SECONDS, CALM_SECONDS = 30, 15
 
 
 def single_faults(nemesis, rng):
-    """The busy broker is only paused and cut off, so that it keeps its mirror and its cache."""
+    """The busy broker is only paused and cut off, so that it keeps its cache."""
     cluster, cuts = nemesis.cluster, [faults.isolate] * nemesis.cluster.network.private
     deck = [(fault, rng.choice(cluster.of(role))) for role in ("ingester", "server", "coordinator") for fault in [faults.kill, faults.pause, *cuts]]
     deck += [(fault, cluster.of("broker")[0]) for fault in [faults.pause, *cuts]]
@@ -35,27 +34,23 @@ def single_faults(nemesis, rng):
         time.sleep(2)
 
 
-def mirrored_bytes(host):
-    found = re.search(r"^baton_broker_mirrored_bytes_total (\d+)", web.call(host, "/metrics")[1]["message"], re.MULTILINE)
+def live_reads(host):
+    found = re.search(r"^baton_broker_live_reads_total (\d+)", web.call(host, "/metrics")[1]["message"], re.MULTILINE)
     return int(found[1]) if found else 0
 
 
-def wait_for_a_mirror(clients, topic, rng):
-    """The storm is to meet one. Whether the dashboards alone are busy enough for it depends on the machine's speed, and on the faults."""
-    host, query = clients.cluster.brokers[0], {"query": clients.text("minutes"), "cache": False}
+def wait_for_live_shards(clients, topic, rng):
+    """The storm is to meet them."""
+    host = clients.cluster.brokers[0]
 
     def attempt():
         topic.produce(rng)
-        list(pool.map(lambda _: web.call(host, "/v1/sql", query), range(400)))
-        return mirrored_bytes(host)
+        for question in PANELS:
+            clients.ask(host, question, max_lag_ms=0)
+        return live_reads(host)
 
-    with ThreadPoolExecutor(8) as pool:
-        wait("the busy broker mirrors the tail", attempt)
-    before = mirrored_bytes(host)
-    topic.produce(rng)
-    for question in PANELS:
-        wait("the busy broker answers", functools.partial(clients.ask, host, question, max_lag_ms=0))
-    clients.counts["together: bytes mirrored beside judged answers"] += wait("the mirror goes on", lambda: mirrored_bytes(host) - before)
+    first = wait("the busy broker reads live shards", attempt)
+    clients.counts["together: live reads beside judged answers"] += wait("it goes on reading them", lambda: attempt() - first)
 
 
 def ask_everything(clients, topics):
@@ -83,7 +78,7 @@ def together_under_faults(nemesis):
         topics["campaigns"].fill(rng)
         changes.begin(rng)
         wait("both tables are read", lambda: clients.ask(nemesis.cluster.brokers[0], "all labels", max_lag_ms=0))
-        wait_for_a_mirror(clients, topics["events"], rng)
+        wait_for_live_shards(clients, topics["events"], rng)
         steps = [(topic.produce,) for topic in topics.values()] + [(clients.refresh, False)] * 10 + [(clients.refresh, True)] * 2
         steps += [(clients.sight, host, table) for host in nemesis.cluster.brokers for table in topics]
         steps += [(clients.compare,)] * 6

@@ -1,4 +1,4 @@
-"""What is asked. `{own}` names the tenant in an admin's panel, which so has a family. A tenant leaves that to its row filters."""
+"""What is asked. `{own}` names the tenant in an admin's panel. A tenant leaves that to its row filters."""
 
 RECENT = "e.__time >= DATE_TRUNC('minute', NOW()) - INTERVAL '1' MINUTE"
 RAW = "e.__time >= MILLIS_TO_TIMESTAMP({raw})"

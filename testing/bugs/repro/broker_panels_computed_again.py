@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Cached panels are all computed again after a pause in which their events were handed off, and on a restarted broker.
 
-Promise: docs/concepts/caching.md: "seals, handoffs and compaction leave it alone", a panel "is kept up to date, and goes on sliding, for five
-minutes after its last query", and a new broker "asks the other brokers for each window that it lacks".
+Promise: docs/concepts/caching.md: "Seals, handoffs and compaction leave a cached result alone", a panel that is refreshed within five minutes reads only
+its new events, and a restarted broker "copies results from the others".
 
 Cause: a cached partial could be brought up to date only from offsets that were still in the tail.
 
-Right: such panels read no rows, or come from the other broker. Every answer counts exactly the events below its offsets, also under row
+Right: such panels read no file and no tail, or come from the other broker. Every answer counts exactly the events below its offsets, also under row
 filters, with late events and deletions, and while ingesters are killed and paused. PARTITIONS and SECONDS lengthen the part with faults.
 """
 import collections
@@ -67,15 +67,12 @@ def main():
             return reply
 
         def refresh_all(broker, **fields):
-            """Returns the rows that each of the admin's panels read."""
-            window, read = (start, now_ms() // 1000 * 1000), []
+            window = start, now_ms() // 1000 * 1000
             for tenant in range(TENANTS):
                 whole, own = ask(broker, tenant, window, **fields), ask(broker, tenant, window, tokens[tenant], **fields)
                 answers.append((tenant, window, whole))
                 if own["as_of"]["version"] == whole["as_of"]["version"]:
                     answers.append((tenant, window, {**whole, "rows": own["rows"]}))
-                read.append(whole["stats"]["rows_read"])
-            return read
 
         def stream(seconds, *brokers):
             end = time.time() + seconds
@@ -92,8 +89,10 @@ def main():
 
         stream(5, first)
         need(until(lambda: has_handed_off(answers[-1][2]["as_of"]["offsets"]["t"]), 120), "no handoff came")
-        read = refresh_all(first)
-        promised(not any(read), f"after a pause and a handoff, the panels read {read} rows")
+        for tenant in range(TENANTS):
+            plan = str(ask(first, tenant, (start, now_ms() // 1000 * 1000), explain="EXPLAIN ANALYZE ")["rows"])
+            promised("cache: all but the newest rows" in plan and "raw: 0 files, 0 tails" in plan, f"after a pause and a handoff, a panel was answered by {plan}")
+        refresh_all(first)
 
         cluster.restart(second)
         need(until(lambda: call(second["url"] + "/ready")[0] == 200), "the broker did not come back")

@@ -33,7 +33,7 @@ PARTITIONS, TENANTS, WITHIN = 8, 40, 40_000
 USERS = {"one": [0], "two": [1, 2, 7], "rare": [39]}
 SETTINGS = [*processes.SETTINGS, "--checkpoint-interval=1s", "--repair-grace=8s", "--garbage-grace=60s", "--snapshot-every=300", "--file-rows=200000",
             "--tuning-interval=10s"]
-LIVE = ["--live-shards=true", "--live-shard-rate=100", "--live-retention=40s"]
+LIVE = ["--live-shard-rate=100", "--live-retention=40s"]
 EVIDENCE = ["broker_live_reads_total", "broker_live_fallbacks_total", "server_live_fetches_total", "server_live_evictions_total",
             "server_live_merges_total", "broker_pin_missed_guesses_total", "ingest_refused_ticks_total", "ingest_late_checkpoints_total"]
 

@@ -18,7 +18,7 @@ def column(name, kind="long", **more):
 
 
 def main():
-    flags = "--live-shards true --live-shard-rate 1 --live-retention 20s --servers 6 --ingesters 2 --threads 1 --checkpoint-interval 100ms --seal-lag 2s --seal-rows 500"
+    flags = "--live-shard-rate 1 --live-retention 20s --servers 6 --ingesters 2 --threads 1 --checkpoint-interval 100ms --seal-lag 2s --seal-rows 500"
     with Cluster(*flags.split()) as c:
         start, rng, is_feeding, counts = now_ms() // 1000 * 1000, random.Random(1), threading.Lock(), collections.Counter()
         rest = [column("__time", "timestamp"), column("v")]

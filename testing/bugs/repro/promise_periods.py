@@ -175,7 +175,7 @@ class Record:
         broker, panel = dice.choice(self.c.role("broker")), dice.choice(self.panels)
         if dice.random() < .05:
             plan = str(self.send(broker, panel.user, f"EXPLAIN ANALYZE {panel.text()}"))
-            self.counts.update(["plans", *(f"plans with {it}" for it in ("periods", "read ahead", "family", "summary", "borrowed") if f"  {it}" in plan)])
+            self.counts.update(["plans", *(f"plans with {it}" for it in ("periods", "read ahead", "live", "summary", "borrowed") if f"  {it}" in plan)])
         self.ask(broker, panel)
         time.sleep(.03)
 

@@ -230,7 +230,7 @@ impl Cluster {
             Role::Server => {
                 let mut config = Scenario::server(dice, node, coordinators);
                 // With little memory, a holder has only the newest ticks.
-                if self.scenario.live_shards && !self.scenario.gentle && dice.chance(0.3) {
+                if !self.scenario.gentle && dice.chance(0.3) {
                     config.live_bytes = dice.spread(20_000, 2_000_000);
                 }
                 tracing::debug!(?config);
@@ -242,7 +242,7 @@ impl Cluster {
             }
             Role::Broker => {
                 let (config, replica) = (self.scenario.broker(dice, node, coordinators), self.replica(&process).await?);
-                let broker = Broker::start(env, config, transport, replica, deep, self.log(&process), pool);
+                let broker = Broker::start(env, config, transport, replica, deep, self.log(&process));
                 self.history.lock().broker_starts.push(self.world.elapsed());
                 machine.broker.lock().insert(broker).clone()
             }

@@ -27,11 +27,10 @@ use tokio::time::sleep;
 const OF_TENANT: Shape = Shape::Series(DAY);
 const OF_ALL: Shape = Shape::ByKey;
 
-/// The table is so busy that, without live shards, brokers would mirror it and panels would form families.
 fn busy(drawn: Scenario) -> Scenario {
     let scenario =
         Scenario { gentle: true, kafka: true, coordinators: 1, servers: 4, ingesters: 3, chunk: MINUTE, ..drawn };
-    let scenario = Scenario { live_shards: true, live_retention: Some(ms(60_000)), ..scenario };
+    let scenario = Scenario { live_retention: Some(ms(60_000)), ..scenario };
     Scenario { partitions: WIDE_PARTITIONS, busy: true, dashboards: true, ..scenario }
 }
 

@@ -5,7 +5,7 @@ use crate::{
     outages::Outages,
     world::{Dice, Weather, ms},
 };
-use baton_broker::{BackgroundRefresh, BusyConfig, Partitioning, PinConfig, SieveSizes, TuningConfig};
+use baton_broker::{BusyConfig, Partitioning, PinConfig, SieveSizes, TuningConfig};
 use baton_catalog::Node;
 use baton_types::{
     Millis,
@@ -89,7 +89,7 @@ pub struct Scenario {
     pub rolls_up: bool,
     /// The table keeps samples, however few rows it has, and most queries read one.
     pub samples: bool,
-    /// A few queries make a table busy, so brokers mirror its tail and servers make extra copies of its files.
+    /// A few queries make a table busy, so servers make extra copies of its files.
     pub busy: bool,
     /// Each record is exploded into none or several rows, and the table has a `where`.
     pub shaped: bool,
@@ -104,8 +104,6 @@ pub struct Scenario {
     pub joins: bool,
     /// Further dashboards compare periods.
     pub comparisons: bool,
-    /// Servers hold live shards, whose number follows the rate of events.
-    pub live_shards: bool,
     /// For scripts whose windows must find their ticks. Otherwise each start draws its own.
     pub live_retention: Option<Duration>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
@@ -132,9 +130,6 @@ pub const REROUTING_SEEDS: Range<u64> = 53_000..55_000;
 pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
-
-/// In each million of seeds, these have live shards.
-pub const LIVE_SEEDS: Range<u64> = 500_000..700_000;
 
 /// In each five thousand seeds, these have joins.
 pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
@@ -224,7 +219,6 @@ impl Scenario {
             dashboards: false,
             joins: false,
             comparisons: false,
-            live_shards: false,
             live_retention: None,
             checkpoint_interval: None,
         }
@@ -254,7 +248,7 @@ impl Scenario {
         Self { dedupes: true, ..self }
     }
 
-    /// Its own client loads and updates such a table. In some seeds, the table would be mirrored if it had no key.
+    /// Its own client loads and updates such a table.
     pub fn with_key(mut self, dice: &Dice) -> Self {
         self.changes.retain(|change| [Change::Delete, Change::Drain, Change::OtherTable].contains(change));
         Self { busy: dice.chance(0.3), ..self }
@@ -339,11 +333,8 @@ impl Scenario {
         config.policy.file.rows = dice.spread(100, 2_000);
         config.policy.fan_in = dice.one_of([3, 4, 10]);
         config.policy.summary_rows = dice.spread(30, 300);
-        if self.live_shards {
-            config.live_shards = true;
-            config.live.retention = self.live_retention.unwrap_or_else(|| dice.duration(4_000, 60_000));
-            config.live.rows_per_second = dice.one_of([1, 1, 20, 1_000]);
-        }
+        config.live.retention = self.live_retention.unwrap_or_else(|| dice.duration(4_000, 60_000));
+        config.live.rows_per_second = dice.one_of([1, 1, 20, 1_000]);
         if self.samples {
             config.policy.sample_rows = 1;
         }
@@ -354,13 +345,6 @@ impl Scenario {
         let cache_bytes = dice.one_of([256 << 10, 8 << 20]);
         // So that a top-N of a few groups goes through a sieve.
         let sieves = SieveSizes { sampled_rows_per_winner: 1, buckets_per_winner: 1, few_groups: 2 };
-        let fewest_in_family = if self.dashboards { dice.one_of([1, 1, 3]) } else { 3 };
-        let background_refresh = BackgroundRefresh {
-            every: dice.duration(500, 5_000),
-            rows_for_a_read: 5,
-            fewest_in_family,
-            ..BackgroundRefresh::default()
-        };
         // So that some group-bys of a few hundred groups are partitioned, in several runs.
         let partitioning = Partitioning { most_groups: dice.one_of([30, 200, 100_000]), table_groups: 64 };
         let interval = dice.duration(2_000, 8_000);
@@ -382,23 +366,17 @@ impl Scenario {
             cache_bytes,
             sieves,
             partitioning,
-            background_refresh,
-            least_prefetched_step: SECOND,
             ..baton_broker::Config::new(node, coordinators)
         };
         if !self.busy {
             return config;
         }
         let busy = BusyConfig {
-            fewest_ingesters: 1,
-            least_tail_requests_per_s: 0.1,
-            least_mirror_gain: 0.0,
             fewest_servers: 2,
             least_file_scans_per_s: 0.1,
             bytes_per_request: 1e8,
             idle_timeout: dice.duration(2_000, 30_000),
         };
-        // With little memory, a mirror has only the newest part of each tail.
-        baton_broker::Config { busy, mirror_bytes: dice.one_of([200 << 10, 64 << 20]), ..config }
+        baton_broker::Config { busy, ..config }
     }
 }

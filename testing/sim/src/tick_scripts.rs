@@ -59,8 +59,7 @@ fn saved_ticks(cluster: &Cluster) -> Vec<(i64, NewTick)> {
 /// Each ingester asks for one commit in each interval, however many partitions it leads, and sends each row to two servers.
 pub fn a_tick_is_one_request(seed: u64) {
     const INTERVALS: usize = 20;
-    let adjust = |drawn| Scenario { live_shards: true, ..wide(drawn) };
-    run_script(seed, adjust, |cluster| async move {
+    run_script(seed, wide, |cluster| async move {
         start_streaming(&cluster).await;
         let sent = cluster.wiretap.record(sleep(INTERVAL * INTERVALS as u32)).await;
         let checkpoints: usize = ticks(&sent).map(|(_, tick)| tick.checkpoints.len()).sum();
@@ -115,7 +114,7 @@ fn tenants_of(slice: &Segment) -> Vec<Value> {
 
 /// A partition is given to the other ingester while a tick with its checkpoint is on its way.
 pub fn a_fenced_partition_spoils_one_tick(seed: u64) {
-    let adjust = |drawn| Scenario { dedupes: true, live_shards: seed.is_multiple_of(2), ..wide(drawn) };
+    let adjust = |drawn| Scenario { dedupes: true, ..wide(drawn) };
     run_script(seed, adjust, |cluster| async move {
         start_streaming(&cluster).await;
         let (table, fenced) = (cluster.table(), Partition(3));
@@ -147,8 +146,7 @@ pub fn a_fenced_partition_spoils_one_tick(seed: u64) {
 
 /// Kafka takes half a second to accept each offset of one partition, for which that partition's checkpoints wait.
 pub fn a_slow_partition_delays_no_other(seed: u64) {
-    let adjust = |drawn| Scenario { live_shards: seed.is_multiple_of(2), ..wide(drawn) };
-    run_script(seed, adjust, |cluster| async move {
+    run_script(seed, wide, |cluster| async move {
         start_streaming(&cluster).await;
         let (slow, before, began) = (Partition(3), saved_ticks(&cluster).len(), Instant::now());
         *cluster.kafka.slow_commits.lock() = Some(slow);

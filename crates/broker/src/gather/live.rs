@@ -9,9 +9,10 @@ use baton_catalog::{LiveRows, ScanPlan};
 use baton_types::{
     Grain, Interval, Intervals, QueryError,
     live::{LivePiece, Shard, Sharding},
-    scan::Filter,
+    scan::{Filter, Scan},
     time::MINUTE,
 };
+use std::sync::Arc;
 use tokio::time::Instant;
 
 /// A new scan of all shards reads at most so many live rows. Beyond that, the summaries and samples of the rows that have
@@ -104,6 +105,23 @@ impl<'a> Reader<'a> {
                 read => read.map(Some),
             },
             _ = self.lost_live.wait() => Ok(None),
+        }
+    }
+
+    /// A reader for the cells of this one's scan. It asks the same nodes.
+    pub fn for_cells(&self, scan: &'a Arc<Scan>) -> Self {
+        let reader = Self { affinity: self.affinity, priority: (*self.priority.lock()).into(), ..self.for_part(scan) };
+        if self.lost_live.initialized() {
+            _ = reader.lost_live.set(());
+        }
+        reader
+    }
+
+    /// Takes over what a reader [of cells](Self::for_cells) has read and learnt.
+    pub fn add_reads_of(&self, other: &Reader) {
+        self.trace.lock().add_reads(&other.trace.lock());
+        if other.lost_live.initialized() {
+            _ = self.lost_live.set(());
         }
     }
 

@@ -16,7 +16,6 @@ pub(crate) use replies::Replies;
 
 use crate::{
     Broker, QueryOptions,
-    busy::{Mirrored, Shortcuts},
     memory::{OwnedReservation, Reservation},
     peers::PING_TIMEOUT,
     peers::Peer,
@@ -36,7 +35,7 @@ use baton_scan::{
 use baton_types::{
     EnvExt, Grain, Intervals, Missing, NodeId, QueryError, QueryId, Summary,
     keyed::{History, KeyPiece},
-    scan::{Expr, Priority, Progress, Scan},
+    scan::{Priority, Progress, Scan},
 };
 use baton_wire::{Call, CallError, GetProgress, GetUptime, Piece};
 use parking_lot::Mutex;
@@ -52,10 +51,6 @@ const LIGHT_BYTES: usize = 128 << 10;
 
 /// Work on at least this many bytes of partials runs on the background threads, so that it cannot hold up small queries.
 const HEAVY_BYTES: usize = 8 << 20;
-
-/// A new question about more of the tail than this is left to the ingesters. Beside so many rows their requests cost little,
-/// and they have more cores than a broker, whose own are needed for refreshes.
-const MOST_MIRRORED_EVENTS: u64 = 8_000_000;
 
 /// How long a node gets to report its progress, which it does even while its scans hang.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -283,12 +278,9 @@ impl<'a> Reader<'a> {
         if plan.tails.iter().any(TailPiece::is_fenced) {
             plan.tails = plan.tails.into_iter().flat_map(TailPiece::cut_at_fences).collect();
         }
-        let Shortcuts { mirror, stripes } = self.shortcuts(&plan, strategy);
-        let mut mirrored = match mirror.filter(|_| !plan.tails.is_empty()) {
-            Some(mirror) => mirror.take(&mut plan.tails, plan.segments.is_empty()).await,
-            None => Mirrored::default(),
-        };
-        let _until_answered = mirrored.bypass.take();
+        // Long queries and probes are neither frequent nor urgent, so they use no extra copies.
+        let is_urgent = !self.options.is_long && !self.options.is_probe;
+        let stripes = is_urgent.then(|| self.broker.busy.observe(self.table.id, &plan)).flatten();
         if let Some(History { deltas, addresses, .. }) = plan.history.as_mut().map(Arc::make_mut) {
             let ingesters: BTreeSet<_> = deltas.iter().flat_map(|delta| &delta.ingesters).collect();
             addresses.extend(
@@ -297,7 +289,7 @@ impl<'a> Reader<'a> {
         }
         let history = plan.history.clone();
         let sub_requests = self.sub_requests(plan);
-        let rows = rows(&sub_requests) + mirrored.rows;
+        let rows = rows(&sub_requests);
         self.trace.lock().read_as(strategy);
         let priority = match *self.priority.lock() {
             Priority::New if self.options.is_long => Priority::New,
@@ -318,35 +310,12 @@ impl<'a> Reader<'a> {
             history,
             nodes: AtomicUsize::new(0),
         };
-        let both = async { futures::try_join!(round.gather(sub_requests, &[]), round.scan_mirrored(mirrored)) };
-        let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, both));
+        let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, round.gather(sub_requests, &[])));
         let servers = || self.catalog.nodes.values().filter(|node| node.role == baton_catalog::Role::Server).count();
-        let (asked, mirrored) = self.broker.door.share(&self.options, priority, rows, servers, admitted).await?;
-        let Gathered { replies, lost } = asked.with(mirrored);
+        let Gathered { replies, lost } =
+            self.broker.door.share(&self.options, priority, rows, servers, admitted).await?;
         *self.priority.lock() = priority.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
-    }
-
-    /// The mirror and the stripes that this read may use. Long queries and probes are neither frequent nor urgent, so
-    /// they use none.
-    fn shortcuts(&self, plan: &ScanPlan, strategy: &Strategy) -> Shortcuts {
-        if self.options.is_long || self.options.is_probe {
-            return Shortcuts::default();
-        }
-        let Shortcuts { mirror, stripes } = self.broker.busy.observe(self.table.id, plan);
-        // A broker keeps no partitions of groups, and runs the SQL engine's functions only in processes that it can kill.
-        let is_plain = || {
-            let mut calls_a_function = false;
-            self.scan.walk(&mut |expr| calls_a_function |= matches!(expr, Expr::Call(_)));
-            strategy.partitioned.is_none() && !calls_a_function
-        };
-        let is_light = || {
-            self.shape == ShapeKind::Dashboard
-                || self.priority.lock().is_protected()
-                || plan.tails.iter().map(|it| it.offsets.end.0 - it.offsets.start.0).sum::<u64>()
-                    <= MOST_MIRRORED_EVENTS
-        };
-        Shortcuts { mirror: mirror.filter(|_| is_plain() && is_light()), stripes }
     }
 
     fn sub_requests(&self, plan: ScanPlan<'a>) -> Vec<SubRequest<'a>> {

@@ -7,7 +7,7 @@ use super::{
     race::{Coverage, Event, Race, Step, Winner},
 };
 use crate::{
-    busy::{Mirrored, Stripes},
+    busy::Stripes,
     overload::LIGHT_ROWS,
     peers::{DOWN_PENALTY, Peer},
     quarantine::Casualty,
@@ -15,7 +15,6 @@ use crate::{
     strategy::Strategy,
 };
 use baton_catalog::{Role, ScanPlan};
-use baton_scan::Limits;
 use baton_types::{
     Format, NodeId, QueryError,
     keyed::History,
@@ -110,33 +109,6 @@ impl<'a> Round<'_, 'a> {
             Ok(asked.into_iter().fold(rest, Gathered::with))
         }
         .boxed()
-    }
-
-    /// Scans the pieces that this broker's mirror has. If that fails for any reason, the ingesters are asked for the
-    /// same pieces.
-    pub async fn scan_mirrored(&self, Mirrored { pieces, inputs, rows, .. }: Mirrored) -> Gathering<'a> {
-        let Reader { broker, table, trace, .. } = self.reader;
-        trace.lock().mirrored(pieces.len());
-        if pieces.is_empty() {
-            return Ok(Gathered::default());
-        }
-        let (trial, priority, grouping) = (self.trial(rows), self.priority, self.grouping());
-        let limits = Limits {
-            memory_bytes: self.reader.node_bytes,
-            trial,
-            priority,
-            grouping,
-            query: Some(self.reader.query()),
-        };
-        let Ok((partial, stats)) = broker.pool.run(self.strategy.scan.clone(), inputs, limits).await else {
-            trace.lock().second_tries += 1;
-            return self.gather(SubRequest::of_tails(pieces, table), &[]).await;
-        };
-        trace.lock().add_read(baton_holder::rows_read(stats));
-        // As for a reply: what is encoded, what that decodes to, and its share of the merged partial.
-        self.reader.reserve(partial.heap_bytes() + 2 * partial.decoded_bytes())?;
-        let encoded = self.reader.work(partial.heap_bytes(), move || partial.encode()).await;
-        Ok(Gathered { replies: Replies::of_partial(encoded), lost: Vec::new() })
     }
 
     /// The trial, if any, for a node that reads `rows` of the round's rows.

@@ -21,13 +21,15 @@ use tokio::time::{Instant, timeout};
 const MAX_LENT_BYTES: usize = 4 << 20;
 /// So many brokers are asked for a window, at most.
 const MAX_LENDERS: usize = 16;
+/// For this long after its start, a broker's clients may still have their windows on other brokers.
+const WARMING_UP: Duration = Duration::from_secs(300);
 /// A broker that answers pings is waited for this long.
 const LENDING_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// Fills a window that has no rows with those of a borrowed one. `None` if it does not.
 pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentWindow) -> Option<()> {
     window.created = Instant::now().checked_sub(age).filter(|_| window.partial_bytes() == 0)?;
-    window.credit.worth = worth;
+    window.worth = worth;
     let decode = |LentPart { interval, version, partial }| {
         Some(Cached { interval, versions: version..=version, value: Partial::decode(&window.key.scan, partial).ok()? })
     };
@@ -38,7 +40,7 @@ pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentW
 
 impl WindowCache {
     pub(super) fn is_warming_up(&self) -> bool {
-        self.started.elapsed() < self.background.watched_for()
+        self.started.elapsed() < WARMING_UP
     }
 
     /// A copy of the window, from the first broker that has it.
@@ -91,7 +93,7 @@ impl WindowCache {
                 Some(LentPart { interval: *interval, version: *versions.end(), partial: value.encode() })
             };
             let parts = std::array::from_fn::<_, { RECENT + 1 }, _>(part);
-            LentWindow { age: window.created.elapsed(), worth: window.credit.worth, parts }
+            LentWindow { age: window.created.elapsed(), worth: window.worth, parts }
         };
         Some(broker.work(bytes, encode).await)
     }

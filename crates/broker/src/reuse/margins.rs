@@ -1,116 +1,101 @@
-//! Reads ahead where a window's start or end creeps through old time.
+//! Spares a window that slides the reading of old time in each refresh.
 //!
-//! `__time > NOW() - INTERVAL '1' DAY` has another start in every refresh, and last week's period also another end. Each would
-//! cost a request to a server. So a refresh reads the next few minutes there as a *margin*, with the time as a further key, and
-//! the following ones take their rows from that. Where a margin would be too large, the edge beyond it is still kept, so that a
-//! refresh reads minutes and not up to a day.
+//! `__time > NOW() - INTERVAL '1' DAY` has another start in every refresh. So the window's first minutes are a part of their own,
+//! its *margin*, which is read once with the time as a further key. The following refreshes take their first rows from those cells,
+//! and late events are added to them as to any part. Where the cells would be too many, the margin is a plain partial, so that
+//! a refresh reads minutes again and not up to a day.
 //!
-//! A window whose start is rounded to minutes is [prefetched](super::prefetch) instead, unless its table has live shards.
+//! Last week's period also has another end in every refresh, and reads the cells beyond that ahead.
 
 use super::{
-    Locked, WindowCache,
-    edge::PrefetchedEdge,
-    feed::Feed,
-    update::{Cached, Sources},
+    read::read_all,
+    reason::Reason,
+    update::{Cached, Derived, Update},
     window::{EDGE, RECENT, Window},
 };
-use crate::{gather::Reader, strategy::Strategy};
-use baton_catalog::Live;
-use baton_scan::{Cells, Panel, Partial};
+use crate::gather::Reader;
+use baton_scan::{Partial, scan_of_cells};
 use baton_types::{
-    Interval, Millis,
-    scan::Priority,
-    time::{MINUTE, SECOND},
+    Grain, Interval, Millis,
+    scan::{Expr, Priority, Scan},
+    time::{HOUR, MINUTE, SECOND},
 };
+use std::{borrow::Cow, sync::Arc};
 use tokio::time::timeout;
 
-/// The longest margin. It serves ten refreshes of a usual dashboard.
-const MARGIN: Millis = 5 * MINUTE;
-/// A margin is read only if it is likely to serve so many refreshes.
+/// A margin of this length serves ten refreshes of a usual dashboard.
+const USUAL_MARGIN: Millis = 5 * MINUTE;
+/// Few dashboards stay open for longer, and a longer margin could not be read from summaries by the hour.
+const LONGEST_MARGIN: Millis = HOUR;
+/// A margin is made only if it is likely to serve so many refreshes, and to last this long.
 const FEWEST_SERVED: Millis = 3;
-/// A margin is made short enough to have about so many cells at most, and is dropped if it takes more than so many bytes.
-const EXPECTED_CELLS: f64 = 512.0;
-const MAX_BYTES: usize = 64 << 10;
+const SHORTEST_MARGIN: Millis = MINUTE;
+/// A margin is longer than usual while it would have few cells, and shorter if it would have more than the most.
+const FEW_CELLS: f64 = 512.0;
+const MOST_CELLS: f64 = 4_096.0;
+/// Cells that take more than this many bytes all the same are not kept.
+const MAX_BYTES: usize = 512 << 10;
 /// Reading ahead may take the query's timeout divided by this. The query may not need the files that hold it up.
 const TIMEOUT_SHARE: u32 = 16;
 
-/// The rows of some minutes, by their time.
-struct Margin {
-    cells: Cached<Cells>,
-    panel: Panel,
-    /// The length of the cells' buckets of time.
+/// A scan with the time as a further key, in buckets of `step`.
+#[derive(Clone)]
+pub(super) struct Steps {
+    pub scan: Arc<Scan>,
     step: Millis,
 }
 
+impl Steps {
+    fn new(scan: &Scan, step: Millis) -> Option<Self> {
+        Some(Self { scan: scan_of_cells(scan, Expr::TimeFloor(Grain::every(step)))?.into(), step })
+    }
+}
+
+/// The rows of some minutes. With `steps` they are cells, and the interval starts at a multiple of the step.
+#[derive(Clone)]
+pub(super) struct Margin {
+    pub rows: Cached<Partial>,
+    pub steps: Option<Steps>,
+}
+
 impl Margin {
-    /// `None` if it fails or is too large. The ends of `interval` must be multiples of `step`.
-    async fn read(reader: &Reader<'_>, interval: Interval, step: Millis) -> Option<Self> {
-        let (by_step, panel) = Panel::in_steps(reader.scan, step)?;
-        let Cached { versions, value, .. } = read(reader, Strategy::whole(&by_step.scan), interval).await?.partial;
-        let value = (value.decoded_bytes() <= MAX_BYTES).then(|| Cells::new(&by_step, &value))?;
-        Some(Self { cells: Cached { interval, versions, value }, panel, step })
-    }
-
-    /// The cells that have exactly the rows of `time`, if it has those.
-    fn select(&self, time: Interval) -> Option<Vec<u32>> {
-        let is_whole = time.from % self.step == 0 && time.to % self.step == 0;
-        (is_whole && self.cells.interval.covers(time)).then(|| self.cells.value.select(&self.panel, time))
-    }
-}
-
-/// Reads on behalf of the `query`'s reader, which does without if this fails.
-async fn read(query: &Reader<'_>, strategy: Strategy, interval: Interval) -> Option<PrefetchedEdge> {
-    let scan = strategy.scan.clone();
-    let reader = query.for_part(&scan);
-    *reader.priority.lock() = Priority::Refresh;
-    let read = timeout(query.timeout() / TIMEOUT_SHARE, PrefetchedEdge::read(&reader, interval, strategy)).await;
-    query.trace.lock().add_reads(&reader.trace.lock());
-    read.ok()?.ok()?
-}
-
-/// What has been read ahead for one window.
-#[derive(Default)]
-pub(super) struct Margins {
-    /// It ends where `rest` starts.
-    start: Option<Box<Margin>>,
-    /// The edge, but for its first minutes.
-    rest: Option<Box<PrefetchedEdge>>,
-    end: Option<Box<Margin>>,
-    /// Set once a margin has failed, has been too large, or has been changed by late events. No other is then read.
-    is_unfit: bool,
-    /// Set once late events have changed the margin at the end, in a table with live shards.
-    is_end_unfit: bool,
-}
-
-impl Margins {
     pub fn bytes(&self) -> usize {
-        let margins = self.start.iter().chain(&self.end).map(|it| size_of::<Margin>() + it.cells.value.heap_bytes());
-        margins.chain(self.rest.iter().map(|it| size_of::<PrefetchedEdge>() + it.bytes())).sum()
+        self.rows.value.heap_bytes()
     }
 
-    /// Whether all their rows are the same at the pinned version.
-    fn are_current(&self, sources: &Sources) -> bool {
-        self.start.iter().chain(&self.end).all(|it| it.cells.is_current(sources))
-            && self.rest.iter().all(|it| it.partial.is_current(sources))
+    pub fn is_too_large(&self) -> bool {
+        self.steps.is_some() && self.rows.value.decoded_bytes() > MAX_BYTES
     }
 
-    /// Drops those that are of no use at the pinned version, in a table with live shards. Late events do the start no harm,
-    /// since an edge that is made from it catches up like any partial.
-    fn drop_outdated(&mut self, sources: &Sources, live: &Live) {
-        self.is_end_unfit |= self.end.take_if(|it| !it.cells.is_current(sources)).is_some();
-        let Some(rest) = &self.rest else { return };
-        let Cached { interval, versions, .. } = &rest.partial;
-        let from = self.start.as_ref().map_or(interval.from, |it| it.cells.interval.from);
-        let edge = Cached { interval: Interval::new(from, interval.to), versions: versions.clone(), value: () };
-        let has_ticks = || sources.reader.table.ticks_since(*versions.end(), &edge.interval.into()).is_some();
-        if !edge.lag(sources.reader, live).is_some_and(|lag| !lag.has_erasures && (!lag.has_appends || has_ticks())) {
-            (self.start, self.rest) = (None, None);
-        }
+    /// Its rows within `time` as a partial of `scan`, with how many of its groups that took. `None` if there are none.
+    pub fn rows_in(&self, time: Interval, scan: &Scan) -> Option<(Cow<'_, Partial>, usize)> {
+        let rows = Some(&self.rows.value).filter(|it| !it.is_empty())?;
+        let Some(steps) = &self.steps else { return Some((Cow::Borrowed(rows), rows.len())) };
+        let selected = Some(rows.cells_in(time)).filter(|it| !it.is_empty())?;
+        Some((Cow::Owned(Partial::of_cells(scan, (rows, &steps.scan), &selected)), selected.len()))
+    }
+}
+
+/// How many rows some time has, by which the cells of the next margin are foreseen.
+#[derive(Clone, Copy)]
+pub(super) struct Density {
+    rows_per_ms: f64,
+    groups_per_step: f64,
+}
+
+impl Density {
+    /// `None` if the time is too short to tell. `steps` says that the rows are cells.
+    pub fn of(Cached { interval, value, .. }: &Cached<Partial>, steps: Option<&Steps>) -> Option<Self> {
+        let length = Some(interval.length()).filter(|it| *it >= SECOND)? as f64;
+        let groups_per_step = value.len() as f64 * steps.map_or(1.0, |it| (it.step as f64 / length).min(1.0));
+        Some(Self { rows_per_ms: value.rows() as f64 / length, groups_per_step })
     }
 
-    fn are_newer_than(&self, reader: &Reader) -> bool {
-        let margins = self.start.iter().chain(&self.end).map(|it| &it.cells.versions);
-        margins.chain(self.rest.iter().map(|it| &it.partial.versions)).any(|it| *it.start() > reader.catalog.version)
+    /// The length of a margin of cells.
+    fn margin(self, step: Millis) -> Millis {
+        let cells_per_ms = self.rows_per_ms.min(self.groups_per_step / step as f64);
+        let [few, most] = [FEW_CELLS, MOST_CELLS].map(|cells| (cells / cells_per_ms) as Millis);
+        few.clamp(most.min(USUAL_MARGIN), LONGEST_MARGIN)
     }
 }
 
@@ -119,122 +104,110 @@ impl Margins {
 struct Creep(Interval);
 
 impl Creep {
-    /// `None` if it has not moved forwards, or too far for a margin to be of use.
+    /// `None` if it has not moved forwards.
     fn new(from: Millis, to: Millis) -> Option<Self> {
-        (from < to && to - from <= MARGIN / FEWEST_SERVED).then_some(Self(Interval { from, to }))
+        (from < to).then_some(Self(Interval { from, to }))
     }
 
     fn step(self) -> Millis {
         [MINUTE, SECOND].into_iter().find(|step| self.0.from % step == 0 && self.0.to % step == 0).unwrap_or(1)
     }
 
-    /// Where a margin should end whose rows are as dense as those of `like`. `None` if it would serve too few refreshes.
-    fn margin_end(self, like: &Cached<Partial>) -> Option<Millis> {
-        let rows_per_step = like.value.rows() as f64 * self.step() as f64 / like.interval.length().max(1) as f64;
-        let steps = EXPECTED_CELLS / rows_per_step.min(like.value.len() as f64);
-        let length = (steps as Millis).min(MARGIN / self.step()) * self.step();
-        (length >= FEWEST_SERVED * self.0.length()).then_some(self.0.to + length)
+    /// Where a margin of about this length ends, on a border of the summaries' buckets. `None` if it would serve too few refreshes.
+    fn margin_end(self, length: Millis) -> Option<Millis> {
+        let is_worthwhile = length >= SHORTEST_MARGIN && length / FEWEST_SERVED >= self.0.length();
+        is_worthwhile.then(|| (self.0.to + length + MINUTE / 2).div_euclid(MINUTE) * MINUTE)
     }
 }
 
-impl WindowCache {
-    /// Moves the ends of the window's parts towards `wanted`, where margins can do that. It may read new margins.
-    pub(super) async fn creep(
-        &self,
-        reader: &Reader<'_>,
-        feed: &Feed,
-        window: &mut Locked,
-        (wanted, now): (Interval, Millis),
-    ) {
-        let start = window.part(EDGE).and_then(|edge| Creep::new(edge.interval.from, wanted.from));
-        let is_rounded = |it: &Creep| it.0.from % self.least_step == 0 && it.0.to % self.least_step == 0;
-        let start = start.filter(|it| reader.table.live().is_some() || !is_rounded(it));
-        let end = window.part(RECENT).and_then(|recent| Creep::new(recent.interval.to, wanted.to));
-        // Newer time is still getting events.
-        let end = end.filter(|_| wanted.to + 2 * MARGIN < now);
-        if start.or(end).is_none() || !self.background.reads_margins || !window.strategy.can_be_whole() {
-            return;
+impl Window {
+    /// The update of the margin at the start, if the window is to have one, and how it is divided.
+    pub fn plan_margin<'a>(&mut self, reader: &Reader<'a>, from: Millis) -> Option<(Update<'a>, Option<Steps>)> {
+        let anew = |end: Millis, steps: Option<Steps>, reason| match &steps {
+            Some(it) => (Update::anew_in_cells(Interval::new(from, end), it.scan.clone(), reader, reason), steps),
+            None => (Update::anew(Interval::new(from, end), reader, reason), steps),
+        };
+        // Only summaries may be left of closed days, and cells need others than the scan does.
+        if from >= self.key.anchor || from < reader.table.closing.end() {
+            return None;
         }
-        if window.margins.are_newer_than(reader) {
-            return;
-        }
-        if let Some(live) = reader.table.live() {
-            window.margins.drop_outdated(&Sources { reader, history: &feed.history.read(), member: None }, live);
-        } else if !window.margins.are_current(&window.sources(reader, &feed.history.read())) {
-            window.margins = Margins { is_unfit: true, ..Margins::default() };
-        }
-        if window.margins.is_unfit {
-            return;
-        }
-        if let Some(creep) = start {
-            let is_of_use = |rest: &PrefetchedEdge| {
-                rest.interval().from >= wanted.from && rest.strategy.reads_like(&window.strategy)
+        let fits = |it: &&Margin| from < it.rows.interval.to && it.steps.as_ref().is_none_or(|it| from % it.step == 0);
+        if let Some(Margin { rows, steps }) = self.margin.as_ref().filter(fits) {
+            let has_cells = steps.is_some() && (reader.table.retained().from..=from).contains(&rows.interval.from);
+            let extended = match steps {
+                Some(_) if has_cells => Update::extending(rows, rows.interval, reader),
+                Some(_) if rows.interval.from <= from => {
+                    // Time that has expired must not be caught up with, and its cells are never selected again.
+                    let rows = &mut self.margin.as_mut()?.rows;
+                    rows.interval.from = from;
+                    return self.plan_margin(reader, from);
+                }
+                Some(_) => Err(Reason::Start),
+                None => Update::extending(rows, Interval::new(from, rows.interval.to), reader),
             };
-            if !window.margins.rest.as_deref().is_some_and(is_of_use) {
-                Box::pin(read_start(reader, window, creep)).await;
-            }
-            move_start(window, &Sources { reader, history: &feed.history.read(), member: None }, creep);
+            reader.trace.lock().is_start_read_ahead = has_cells && extended.is_ok() && rows.interval.from < from;
+            return Some(match extended {
+                Ok(update) => (Update { cells: steps.as_ref().map(|it| it.scan.clone()), ..update }, steps.clone()),
+                Err(reason) => anew(rows.interval.to, steps.clone(), reason),
+            });
         }
-        if let Some(creep) = end.filter(|_| !window.margins.is_end_unfit) {
-            if !window.margins.end.as_ref().is_some_and(|it| it.cells.interval.covers(creep.0))
-                && let Some(to) = window.part(RECENT).and_then(|recent| creep.margin_end(recent))
-            {
-                let margin = Box::pin(Margin::read(reader, Interval::new(creep.0.from, to), creep.step())).await;
-                window.margins.is_unfit |= margin.is_none();
-                window.margins.end = margin.map(Box::new);
-            }
-            move_end(window, &Sources { reader, history: &feed.history.read(), member: None }, creep);
+        let creep = Creep::new(self.last_start?, from)?;
+        let in_cells = || {
+            let density = self.density.filter(|_| !self.are_cells_unfit && self.strategy.can_be_whole())?;
+            Some((creep.margin_end(density.margin(creep.step()))?, Some(Steps::new(reader.scan, creep.step())?)))
+        };
+        let plain = || Some((creep.margin_end(USUAL_MARGIN).filter(|end| *end < self.key.anchor)?, None));
+        let (end, steps) = in_cells().or_else(plain)?;
+        Some(anew(end.min(self.key.anchor), steps, Reason::Margin))
+    }
+
+    /// Notes how dense the time at the start is, after it has been read anew.
+    pub fn note_density(&mut self) {
+        let of_margin = self.margin.as_ref().and_then(|it| Density::of(&it.rows, it.steps.as_ref()));
+        self.density = of_margin.or_else(|| Density::of(self.part(EDGE)?, None)).or(self.density);
+    }
+
+    /// Moves the end of the recent part through old time towards `to`, if cells can do that. It may read those ahead.
+    pub async fn creep_to(&mut self, reader: &Reader<'_>, to: Millis, now: Millis) -> Option<()> {
+        // Newer time is still getting events.
+        let is_old = to.saturating_add(2 * USUAL_MARGIN) < now;
+        let recent = self.part(RECENT).filter(|_| is_old && !self.is_end_unfit && self.strategy.can_be_whole())?;
+        let creep @ Creep(gained) = Creep::new(recent.interval.to, to)?;
+        if self.ahead.as_ref().is_some_and(|it| *it.rows.versions.start() > reader.catalog.version) {
+            return None;
         }
+        let has_gained = |it: &Margin| {
+            let is_whole = it.steps.as_ref().is_some_and(|it| gained.from % it.step == 0 && to % it.step == 0);
+            is_whole && it.rows.interval.covers(gained)
+        };
+        if !self.ahead.as_deref().is_some_and(has_gained) {
+            let end = creep.margin_end(Density::of(recent, None)?.margin(creep.step()).min(USUAL_MARGIN))?;
+            self.ahead = Box::pin(read_ahead(reader, Interval::new(gained.from, end), creep.step())).await;
+        }
+        // Once that has failed, or late events have changed the cells, no others are read.
+        self.ahead.take_if(|it| !it.rows.is_current(reader));
+        self.is_end_unfit = self.ahead.is_none();
+        let recent = self.part(RECENT).filter(|recent| recent.is_current(reader))?;
+        let grown = (Interval::new(recent.interval.from, to), reader.catalog.version);
+        let rows = self.ahead.as_deref().filter(|it| has_gained(it))?.rows_in(gained, reader.scan);
+        self.grow_recent(grown, rows.map(|(rows, _)| rows.into_owned()));
+        reader.trace.lock().is_end_read_ahead = true;
+        Some(())
     }
 }
 
-/// Reads the window's next edge in two parts: a margin, and the rest.
-async fn read_start(reader: &Reader<'_>, window: &mut Window, creep: Creep) {
-    let Some(edge) = window.part(EDGE) else { return };
-    let (anchor, margin_end) = (edge.interval.to, creep.margin_end(edge));
-    let first = Interval::new(creep.0.to, margin_end.unwrap_or(creep.0.to + MARGIN).min(anchor));
-    let is_wanted = margin_end.is_some() && first.to % creep.step() == 0;
-    let margin = async { if is_wanted { Margin::read(reader, first, creep.step()).await } else { None } };
-    let rest = read(reader, window.strategy.clone(), Interval::new(first.to, anchor));
-    let (margin, rest) = futures::future::join(margin, rest).await;
-    window.margins.is_unfit |= rest.is_none();
-    (window.margins.start, window.margins.rest) = (margin.map(Box::new), rest.map(Box::new));
-}
-
-/// Gives the edge its new start. Without a margin it gets a later one, and the refresh reads what it then lacks.
-fn move_start(window: &mut Window, sources: &Sources, Creep(left): Creep) -> Option<()> {
-    let (Margins { start, rest, .. }, edge) = (&window.margins, window.part(EDGE)?);
-    let (interval, version) = (Interval::new(left.to, edge.interval.to), sources.reader.catalog.version);
-    let has_no_rows =
-        |it: &Margin| it.select(left).is_some_and(|cells| cells.is_empty()) && it.cells.is_current(sources);
-    if start.as_deref().is_some_and(has_no_rows) && edge.is_current(sources) {
-        window.resize(EDGE, (interval, version), None);
-    } else {
-        // The margin was read at the same version as the rest.
-        let mut edge = rest.as_ref()?.partial.clone();
-        let first = Interval::new(left.to, edge.interval.from);
-        if let Some((margin, cells)) = start.as_ref().and_then(|it| Some((it, it.select(first)?))) {
-            margin.cells.value.add_to(&mut edge.value, &margin.panel, &cells);
-            edge.interval = interval;
-        }
-        if edge.is_current(sources) {
-            edge.versions = version..=version;
-        }
-        window.replace(EDGE, edge);
-    }
-    sources.reader.trace.lock().is_start_read_ahead = true;
-    Some(())
-}
-
-/// Adds the gained time to the recent part. The margins must be current.
-fn move_end(window: &mut Window, sources: &Sources, Creep(gained): Creep) -> Option<()> {
-    let recent = window.part(RECENT).filter(|recent| recent.is_current(sources))?;
-    let grown = (Interval::new(recent.interval.from, gained.to), sources.reader.catalog.version);
-    let cells = window.margins.end.as_ref()?.select(gained)?;
-    let margin = window.margins.end.take()?;
-    let add = |partial: &mut Partial| margin.cells.value.add_to(partial, &margin.panel, &cells);
-    window.resize(RECENT, grown, if cells.is_empty() { None } else { Some(&add) });
-    window.margins.end = Some(margin);
-    sources.reader.trace.lock().is_end_read_ahead = true;
-    Some(())
+/// Reads cells on behalf of a query that does without if this fails.
+async fn read_ahead(query: &Reader<'_>, interval: Interval, step: Millis) -> Option<Box<Margin>> {
+    let steps = Steps::new(query.scan, step)?;
+    *query.priority.lock() = Priority::Refresh;
+    let update = Update::anew_in_cells(interval, steps.scan.clone(), query, Reason::Margin);
+    let whole = crate::strategy::Strategy::whole(&steps.scan);
+    let step =
+        timeout(query.timeout() / TIMEOUT_SHARE, read_all(vec![update], query, &whole)).await.ok()?.ok()??.pop()?;
+    let (effort, reserved) = (step.effort(), query.reservation());
+    let merge = move || {
+        let rows = step.apply(None, &mut Derived::default(), &steps.scan, &reserved).ok()??;
+        Some(Box::new(Margin { rows: rows.lean(), steps: Some(steps) })).filter(|it| !it.is_too_large())
+    };
+    query.work(effort, merge).await
 }

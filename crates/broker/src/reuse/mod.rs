@@ -1,35 +1,25 @@
 //! Cached partials, so that a refresh of a sliding window reads little or nothing. See docs/concepts/caching.md.
 //!
 //! ```text
-//! from ── edge ── anchor ────────── settled ────────── split ── recent ── to
+//! from ── margin ── edge ── anchor ────────── settled ────────── split ── recent ── to
 //! ```
 //!
-//! The anchor stays put while the window slides towards it, and the short edge is read again when `from` moves. The other
-//! parts only grow: by the time that `to` has gained, and by the events that have been saved since. Those rows mostly come
-//! from the cells of the scan's [`family`]. A part that cannot be brought up to date is read again by itself.
+//! The anchor stays put while the window slides towards it, and the start takes its rows from the [`margins`]. The other
+//! parts only grow: by the time that `to` has gained, and by the events that have been saved since. Those rows come from live
+//! shards, in one scan for all parts ([`read`]). A part that cannot be brought up to date is read again by itself, and
+//! [`reason`] counts why. Nothing is done between queries.
 //!
 //! A partial is named by the rows that it stands for (an interval, at some versions), never by files or offsets, so seals,
 //! handoffs and compaction do not touch it.
 //!
-//! In a table with [`live`] shards, those rows come from the shards instead, and nothing is done between queries.
-//!
-//! Between queries, [`background`] keeps windows usable, and [`prefetch`] reads what one will need when it next slides.
-//! A window that slides a little in each query reads [`margins`] instead. A scan that compares [`periods`] has a window for each.
-//! A broker that has just started gets its windows by [`lending`].
+//! A scan that compares [`periods`] has a window for each. A broker that has just started gets its windows by [`lending`].
 
-mod background;
-mod edge;
-mod family;
-mod feed;
 mod forgetting;
-mod history;
 mod lending;
-mod live;
 mod margins;
-mod motion;
 mod periods;
-mod prefetch;
-mod schedule;
+mod read;
+mod reason;
 mod update;
 mod window;
 
@@ -41,11 +31,10 @@ use baton_types::{
     scan::{Output, Priority, Scan},
     time::{DAY, HOUR, MINUTE},
 };
-use feed::{Feed, Feeds};
 use foldhash::fast::FixedState;
-use motion::Motion;
+use margins::Steps;
 use quick_cache::{Weighter, sync::Cache};
-use schedule::{Schedule, SharedWindow};
+use reason::Reason;
 use std::{
     convert::Infallible,
     hash::{Hash, Hasher},
@@ -61,8 +50,6 @@ use tokio::{
 };
 use update::Update;
 use window::{EDGE, Keeping, Outcome, RECENT, SETTLED, Window};
-
-pub use background::BackgroundRefresh;
 
 /// The lengths that an edge may grow to, longest first. Each comes with the step by which the anchors of different
 /// scans are staggered, so that they do not all move at once.
@@ -111,7 +98,7 @@ impl WindowKey {
 /// A cached window. Its lock makes equal requests in flight share their work: those that waited find the result.
 #[derive(Clone)]
 struct Entry {
-    window: SharedWindow,
+    window: Arc<tokio::sync::Mutex<Window>>,
     /// The end of the time that a query has last had to read for it, which others can tell without the lock.
     read_until: Arc<AtomicI64>,
     bytes: u64,
@@ -156,21 +143,11 @@ impl Weighter<WindowKey, Entry> for ByBytes {
 pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
-    feeds: Feeds,
-    background: BackgroundRefresh,
-    refreshes: Schedule,
-    /// Windows that slide by a multiple of this are prefetched.
-    least_step: Millis,
-    prefetches: Schedule,
     started: Instant,
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
     broker.env.start(forgetting::keep_forgetting(broker.clone()));
-    broker.env.start(feed::keep_reviewing(broker.clone()));
-    broker.env.start(feed::keep_folding(broker.clone()));
-    broker.env.start(background::keep_refreshing(broker.clone()));
-    broker.env.start(prefetch::keep_prefetching(broker.clone()));
 }
 
 /// The time at which a window is cut into its edge and its body, and the anchor that it had before it slid to this one.
@@ -209,52 +186,61 @@ fn can_split(table: &Table, body: Interval, split: Millis) -> bool {
     body.contains(split) && (is_raw || split.rem_euclid(DAY) == 0)
 }
 
-/// Plans an update for each of the window's parts.
-fn plan<'a>(reader: &Reader<'a>, feed: &Feed, window: &mut Window, wanted: Interval, now: Millis) -> [Update<'a>; 3] {
-    let (history, anchor) = (feed.history.read(), window.key.anchor);
+/// Plans an update for the window's margin, if it is to have one, and for each of its parts. Also says how the margin is divided.
+fn plan<'a>(
+    reader: &Reader<'a>,
+    window: &mut Window,
+    wanted: Interval,
+    now: Millis,
+) -> (Vec<Update<'a>>, Option<Steps>) {
+    let (anchor, is_repeat) = (window.key.anchor, window.last_start.is_some());
     let body = Interval::new(anchor, wanted.to);
-    let extending = |window: &Window, position, interval| {
-        Update::extending(window.part(position)?, interval, &window.sources(reader, &history))
+    let absent = match (is_repeat, window.was_answered) {
+        (false, _) => Reason::Opening,
+        (true, false) => Reason::Anchor,
+        (true, true) => Reason::Dropped,
     };
+    let extending =
+        |window: &Window, position, interval| Update::extending(window.part(position).ok_or(absent)?, interval, reader);
     window.split.take_if(|split| !can_split(reader.table, body, *split));
     let recent = extending(window, RECENT, Interval::new(window.split.unwrap_or(anchor), wanted.to));
     // A split costs a read, so it is made only for a window that is likely to outlive a change to its rows.
-    if recent.is_none() && window.split.is_none() && matches!(reader.scan.output, Output::Groups { .. }) {
-        let is_watched = window.motion.is_some() || reader.shape == ShapeKind::Dashboard;
+    if recent.is_err() && window.split.is_none() && matches!(reader.scan.output, Output::Groups { .. }) {
+        let is_watched = is_repeat || reader.shape == ShapeKind::Dashboard;
         let is_streamed =
             || reader.table.live().is_some() || reader.table.tails.iter().any(|tail| !tail.entries.is_empty());
         window.split =
             Some(split(wanted, now)).filter(|it| is_watched && can_split(reader.table, body, *it) && is_streamed());
     }
     let split = window.split.unwrap_or(anchor);
-    let part =
-        |position, interval| extending(window, position, interval).unwrap_or_else(|| Update::anew(interval, reader));
-    [
-        part(EDGE, Interval::new(wanted.from, anchor)),
-        part(SETTLED, Interval::new(anchor, split)),
-        recent.unwrap_or_else(|| Update::anew(Interval::new(split, wanted.to), reader)),
-    ]
+    let (margin, steps) = window.plan_margin(reader, wanted.from).unzip();
+    let edge = Interval::new(margin.as_ref().map_or(wanted.from, |it| it.interval().to), anchor);
+    let part = |position, interval| {
+        extending(window, position, interval).unwrap_or_else(|reason| Update::anew(interval, reader, reason))
+    };
+    let recent = recent.unwrap_or_else(|reason| Update::anew(Interval::new(split, wanted.to), reader, reason));
+    let parts = [part(EDGE, edge), part(SETTLED, Interval::new(anchor, split)), recent];
+    (margin.into_iter().chain(parts).collect(), steps.flatten())
 }
 
-/// Notes what the cache supplies, and returns whether more than the edge must be read anew.
-fn trace_reuse(reader: &Reader, updates: &[Update; 3]) -> bool {
-    let is_read_anew = |position: usize| !updates[position].adds() && !updates[position].interval().is_empty();
-    let is_kept = |position: usize| updates[position].adds() && !updates[position].interval().is_empty();
-    let is_miss = is_read_anew(SETTLED) || !updates[RECENT].adds();
+/// Notes what the cache supplies, and returns whether more than the start must be read anew.
+fn trace_reuse(reader: &Reader, updates: &[Update]) -> bool {
+    let [start @ .., settled, recent] = updates else { unreachable!("a window has three parts") };
+    let is_kept = |update: &Update| update.adds() && !update.interval().is_empty();
+    let is_miss = !settled.adds() && !settled.interval().is_empty() || !recent.adds();
     let mut trace = reader.trace.lock();
     trace.reused = match is_miss {
-        false if updates[EDGE].adds() => Some("all but the newest rows"),
+        false if start.iter().all(Update::adds) => Some("all but the newest rows"),
         false => Some("all but the window's two edges"),
-        true => (is_kept(SETTLED) || is_kept(RECENT)).then_some("a part of the window"),
+        true => (is_kept(settled) || is_kept(recent)).then_some("a part of the window"),
     };
     trace.uncached = Some(updates.iter().flat_map(|update| update.gained.iter()).collect());
     trace.is_cache_corrected = updates.iter().any(Update::subtracts);
-    trace.is_shared = updates.iter().any(Update::is_shared);
     is_miss
 }
 
 impl WindowCache {
-    pub fn new(bytes: u64, background: BackgroundRefresh, least_step: Millis, seed: u64) -> Self {
+    pub fn new(bytes: u64, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
             .estimated_items_capacity((bytes / 8_192) as usize + 1)
@@ -262,26 +248,12 @@ impl WindowCache {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByBytes, FixedState::with_seed(seed), Default::default());
-        Self {
-            cache,
-            largest: (bytes / LARGEST_SHARE) as usize,
-            feeds: Feeds::new(background, bytes as usize),
-            background,
-            refreshes: Schedule::new(bytes),
-            least_step,
-            prefetches: Schedule::new(bytes),
-            started: Instant::now(),
-        }
+        Self { cache, largest: (bytes / LARGEST_SHARE) as usize, started: Instant::now() }
     }
 
     /// Drops the windows that are too old to be used. One that is locked is in use, and its next query empties it.
     pub fn forget_old(&self) {
         self.cache.retain(|_, entry| !entry.window.try_lock().is_ok_and(|it| it.created.elapsed() >= MAX_AGE));
-    }
-
-    /// Whether commits are waiting to be folded, or windows are overdue for their background refresh.
-    pub fn is_behind(&self) -> bool {
-        self.feeds.has_backlog() || self.refreshes.is_late_by(self.feeds.review_interval())
     }
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
@@ -290,7 +262,7 @@ impl WindowCache {
     }
 
     async fn answer_as<T: Outcome>(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<T, QueryError> {
-        let ((key, former_anchor), feed) = (WindowKey::of(reader, wanted, now), self.feeds.of(reader));
+        let (key, former_anchor) = WindowKey::of(reader, wanted, now);
         let former = || self.cache.peek(&WindowKey { anchor: former_anchor?, ..key.clone() });
         let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
         let borrowed = if may_borrow { Box::pin(self.borrow(reader, &key)).await.map(Box::new) } else { None };
@@ -300,20 +272,15 @@ impl WindowCache {
             window = entry.lock() => window,
             () = entry.held_for_later_time(wanted.to) => {
                 let own = Entry::new(&key).lock().await;
-                return Ok(Box::pin(self.update(reader, &feed, own, (wanted, now), true)).await?.1);
+                return Ok(Box::pin(self.update(reader, own, wanted, now)).await?.1);
             }
         };
-        let result = window.result(wanted, reader, &feed.history.read()).and_then(T::of_result);
-        let moved = |window: &Window| Motion::after(window.motion.as_ref(), wanted, now, reader.options, reader.shape);
-        if let Some(rows) = result {
+        if let Some(rows) = window.result(wanted, reader).and_then(T::of_result) {
             reader.trace.lock().reused = Some("the whole result");
-            window.motion = Some(moved(&window));
-            if reader.table.live().is_none() {
-                self.queue_prefetch(&mut window, Instant::now());
-            }
+            Reason::Cached.count();
             return Ok(rows);
         }
-        if window.motion.is_none()
+        if window.last_start.is_none()
             && let Some(former) = former()
             && let Ok(former) = former.window.try_lock()
         {
@@ -322,29 +289,13 @@ impl WindowCache {
         if borrowed.and_then(|lent| lending::adopt(&mut window, *lent)).is_some() {
             reader.trace.lock().is_borrowed = true;
             // It has been asked for before, of the other broker.
-            window.motion = Some(moved(&window));
-        }
-        let motion = moved(&window);
-        if reader.table.live().is_some() {
-            window.membership = None;
-        } else if window.membership.is_none() && motion.is_watched() {
-            window.membership = Some(self.feeds.join(&feed, reader.table.id, reader.scan));
+            window.last_start = Some(wanted.from);
         }
         entry.read_until.store(wanted.to.min(now), Relaxed);
-        let (mut window, rows) = self.update(reader, &feed, window, (wanted, now), true).await?;
-        window.motion = Some(motion);
-        // Live shards keep their rows for minutes, so nothing needs doing between such a table's queries.
-        if reader.table.live().is_none() {
-            self.renew(&mut window);
-            self.queue_prefetch(&mut window, motion.asked_at);
-        }
+        let (mut window, rows) = self.update(reader, window, wanted, now).await?;
+        window.last_start = Some(wanted.from);
         self.store(window);
         Ok(rows)
-    }
-
-    /// Locks the key's window, which is empty if it had none or one that was too old.
-    async fn lock(&self, key: &WindowKey) -> Locked {
-        self.entry(key).lock().await
     }
 
     fn entry(&self, key: &WindowKey) -> Entry {
@@ -352,33 +303,29 @@ impl WindowCache {
         entry
     }
 
-    /// Brings the window's parts to `wanted` and to the reader's version, and gives their result. `is_awaited` says that a
-    /// client is waiting for it.
+    /// Brings the window's parts to `wanted` and to the reader's version, and gives their result.
     async fn update<T: Outcome>(
         &self,
         reader: &Reader<'_>,
-        feed: &Feed,
         mut window: Locked,
-        (wanted, now): (Interval, Millis),
-        is_awaited: bool,
+        wanted: Interval,
+        now: Millis,
     ) -> Result<(Locked, T), QueryError> {
-        let (is_repeat, is_dashboard) = (window.motion.is_some(), reader.shape == ShapeKind::Dashboard);
+        let (is_repeat, is_dashboard) = (window.last_start.is_some(), reader.shape == ShapeKind::Dashboard);
         let keeping = Keeping { largest: self.largest, is_repeat, is_dashboard };
-        let has_slid = is_awaited && is_repeat && !window.was_answered;
+        let (has_slid, mut reason) = (is_repeat && !window.was_answered, Reason::Cached);
         reader.trace.lock().is_overtaken = window.go_back_to(wanted.to, reader.catalog.version);
-        if is_repeat && is_awaited {
-            self.creep(reader, feed, &mut window, (wanted, now)).await;
-        }
+        window.creep_to(reader, wanted.to, now).await;
         loop {
-            reader.trace.lock().is_prefetched |= window.use_prefetched_edge(wanted.from);
-            let updates = plan(reader, feed, &mut window, wanted, now);
+            let (updates, cells) = plan(reader, &mut window, wanted, now);
             // Erased rows can be subtracted only from all groups, and all parts must be read in the same way.
-            if updates.iter().any(Update::needs_correction) && !window.strategy.is_whole() {
+            if updates.iter().any(|it| it.plan.needs_correction) && !window.strategy.is_whole() {
                 window.restart_with(Strategy::whole(reader.scan));
                 continue;
             }
             let is_miss = trace_reuse(reader, &updates);
-            if is_repeat && is_awaited {
+            reason = reason.min(read::reason_of(&updates, reader, &window.strategy));
+            if is_repeat {
                 if is_miss {
                     metrics::counter!("baton_broker_repaired_windows_total").increment(1);
                 }
@@ -388,29 +335,34 @@ impl WindowCache {
             }
             let before = reader.trace.lock().effort();
             let subtracts = updates.iter().any(Update::subtracts);
-            let read = Update::read_all(updates, reader, &window.strategy);
-            let read = reader.broker.door.pace(&reader.options, is_miss && !has_slid, read).await;
-            // Erased rows are read before they are subtracted, and the query must not fail on one of those.
-            if subtracts && matches!(read, Err(QueryError::Invalid(_) | QueryError::TooLarge(_))) {
-                window.clear();
-                continue;
-            }
-            let Some(steps) = read? else {
-                // The next query joins the family again.
-                window.membership = None;
-                continue;
+            let read = read::read_all(updates, reader, &window.strategy);
+            let steps = match reader.broker.door.pace(&reader.options, is_miss && !has_slid, read).await {
+                // Erased rows are read before they are subtracted, and the query must not fail on one of those.
+                Err(QueryError::Invalid(_) | QueryError::TooLarge(_)) if subtracts => {
+                    window.clear();
+                    continue;
+                }
+                // Nor on a late event that the start has passed, or on having more cells than groups.
+                Err(QueryError::Invalid(_) | QueryError::TooLarge(_)) if cells.is_some() => {
+                    window.drop_margin();
+                    window.are_cells_unfit = true;
+                    continue;
+                }
+                read => read?,
             };
+            let Some(steps) = steps else { continue };
 
             // No row is added before this point, and what follows is one step, so a cancelled query leaves the parts right.
-            let kept = if reader.trace.lock().reused.is_some() { window.credit.worth } else { 0 };
+            let kept = if reader.trace.lock().reused.is_some() { window.worth } else { 0 };
             let read = reader.trace.lock().effort() - before;
-            window.credit.worth = if is_miss { kept.max(read) } else { kept + read };
+            window.worth = if is_miss { kept.max(read) } else { kept + read };
             let (effort, reserved, version) = (window.effort(&steps), reader.reservation(), reader.catalog.version);
             let advance =
-                move || window.advance(steps, (wanted, version), keeping, &reserved).map(|rows| (window, rows));
+                move || window.advance((steps, cells), (wanted, version), keeping, &reserved).map(|it| (window, it));
             let rows;
             (window, rows) = reader.work(effort, advance).await?;
             if let Some(rows) = rows {
+                reason.count();
                 return Ok((window, rows));
             }
         }

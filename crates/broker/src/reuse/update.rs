@@ -1,25 +1,16 @@
-//! How one cached partial is brought to another interval and version.
+//! How one cached partial is brought to another interval and version. That needs nothing but the catalog, and with live shards
+//! its cost grows neither with the partitions nor with the commits since.
 
-use super::{
-    family::{Delta, Member},
-    history::History,
-    live::{Appended, Lag, read_parts},
-};
+use super::reason::Reason;
 use crate::{
     corrections::ErasedRows,
     gather::{Reader, Replies},
     memory::Reservation,
-    strategy::Strategy,
 };
-use baton_catalog::{CatchUp, ScanPlan};
+use baton_catalog::{Change, ScanPlan};
 use baton_scan::Partial;
-use baton_types::{Interval, Intervals, Millis, QueryError, Version, scan::Scan, time::SECOND};
+use baton_types::{Interval, Intervals, QueryError, Version, live::Shard, scan::Scan};
 use std::{ops::RangeInclusive, sync::Arc};
-
-/// Gained time is read from the table if more commits than this have passed since it had no rows.
-const MAX_COMMITS_FOR_GAINED_TIME: usize = 1_024;
-/// Adding a cell takes about as long as merging so many bytes of partials.
-const CELL_BYTES: usize = 32;
 
 /// A partial or a result for the rows in `interval`. Those rows are the same at all of `versions`.
 #[derive(Clone)]
@@ -29,106 +20,50 @@ pub(super) struct Cached<T> {
     pub value: T,
 }
 
-/// What updates are planned from.
-pub(super) struct Sources<'r, 'a> {
-    pub reader: &'r Reader<'a>,
-    pub history: &'r History,
-    /// Set if the partial can take its family's cells.
-    pub member: Option<&'r Arc<Member>>,
+/// What has changed in a cached value's time, up to the pinned version.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Lag {
+    /// Whether events may have been appended there.
+    has_appends: bool,
+    /// Whether rows have been erased there, which can be subtracted.
+    has_erasures: bool,
 }
 
-/// The rows that an update takes from a family's cells.
-#[derive(Default)]
-struct Shared {
-    /// Commits' cells, each with the seconds that are wanted of them.
-    deltas: Vec<(Arc<Delta>, Interval)>,
-    /// The newest commit whose appends are wanted, but are not among the cells. Nor are those of any before it.
-    lacking: Option<Version>,
+/// All the table's changes after the version `since`, newest first, if it remembers them.
+fn changes_after<'a>(reader: &Reader<'a>, since: Version) -> Result<impl Iterator<Item = &'a Change>, Reason> {
+    let (changes, complete_after) = reader.table.changes_after(since);
+    if complete_after == since { Ok(changes) } else { Err(Reason::Forgotten) }
 }
 
 impl<T> Cached<T> {
-    /// What has changed in the interval between the cached value and the pinned version, but for the appends after
-    /// `appends_to`. `None` if the value cannot be brought to that version.
-    fn behind(&self, Sources { reader, history, .. }: &Sources, appends_to: Version) -> Option<CatchUp> {
-        let (since, pinned) = (*self.versions.end(), reader.catalog.version);
-        if self.versions.contains(&pinned) {
-            return Some(CatchUp::default());
+    /// Fails if the value cannot be brought to the pinned version.
+    fn lag(&self, reader: &Reader) -> Result<Lag, Reason> {
+        let (table, since, pinned) = (reader.table, *self.versions.end(), reader.catalog.version);
+        if self.versions.contains(&pinned) || self.interval.is_empty() {
+            return Ok(Lag::default());
+        } else if pinned < since {
+            return Err(Reason::Overtaken);
         }
-        if pinned < since || !history.covers(since, pinned) {
-            return None;
-        }
-        let newer = history.up_to(pinned).take_while(|commit| commit.version > since);
-        let changes = newer.filter(|commit| commit.spans.overlaps(self.interval)).flat_map(|commit| {
-            let appends = if commit.version <= appends_to { &commit.appends[..] } else { &[] };
-            commit.others.iter().chain(appends)
-        });
-        let subtractable = Some(&**reader.scan).filter(|scan| scan.is_subtractable());
-        reader.table.plan_catch_up(changes, &self.interval.into(), subtractable)
+        let (time, subtractable) = (self.interval.into(), Some(&**reader.scan).filter(|scan| scan.is_subtractable()));
+        let (has_appends, revised) = match table.live().and_then(|live| Some((live, live.revisions_after(since)?))) {
+            Some((live, revisions)) => {
+                let has_appends = live.append_times.has_any_after(since, self.interval);
+                (has_appends, table.plan_catch_up(revisions, &time, subtractable))
+            }
+            None => {
+                let (appends, revisions): (Vec<_>, Vec<_>) = changes_after(reader, since)?
+                    .filter(|change| change.spans.overlaps(self.interval))
+                    .partition(|change| change.appended.is_some());
+                (!appends.is_empty(), table.plan_catch_up(revisions.into_iter(), &time, subtractable))
+            }
+        };
+        Ok(Lag { has_appends, has_erasures: revised.ok_or(Reason::Revised)?.has_erasures })
     }
 
     /// Whether its rows are the same at the pinned version.
-    pub fn is_current(&self, sources: &Sources) -> bool {
-        if let Some(live) = sources.reader.table.live() {
-            return self.lag(sources.reader, live) == Some(Lag::default());
-        }
-        let commits = sources.history.up_to(sources.reader.catalog.version);
-        let newer = commits.take_while(|commit| commit.version > *self.versions.end());
-        let mut appends =
-            newer.filter(|commit| commit.spans.overlaps(self.interval)).flat_map(|commit| &commit.appends);
-        !appends.any(|change| change.spans.overlaps(self.interval))
-            && self.behind(sources, Version::default()).is_some_and(|it| !it.has_erasures)
+    pub fn is_current(&self, reader: &Reader) -> bool {
+        self.lag(reader) == Ok(Lag::default())
     }
-
-    /// The cells for what has been appended in its interval since, and for what has been appended in `gained` after the
-    /// version `vacant`. `gained` starts where its interval ends.
-    fn shared(&self, sources: &Sources, gained: Interval, vacant: Version) -> Shared {
-        let (since, mut deltas) = (*self.versions.end(), Vec::new());
-        let commits = sources.history.up_to(sources.reader.catalog.version);
-        for commit in commits.take_while(|commit| commit.version > since.min(vacant)) {
-            let wanted = if commit.version > since { Interval::new(self.interval.from, gained.to) } else { gained };
-            // No deletion is subtracted from gained time, and a load's rows are in no cell.
-            if commit.others.iter().any(|change| change.spans.overlaps(gained)) {
-                return Shared { deltas, lacking: Some(commit.version) };
-            }
-            if commit.appends.is_empty() || !commit.spans.overlaps(wanted) {
-                continue;
-            }
-            let seconds = whole_seconds(wanted, &commit.spans);
-            match seconds.and_then(|seconds| Some((sources.member?.delta(commit)?, seconds))) {
-                Some((delta, seconds)) if sources.member.is_some_and(|it| can_take(it, &delta, seconds)) => {
-                    deltas.push((delta, seconds));
-                }
-                _ => return Shared { deltas, lacking: Some(commit.version) },
-            }
-        }
-        Shared { deltas, lacking: None }
-    }
-
-    /// The cells for all that it lacks of `interval`, unless some of that must be read from the table.
-    fn all_shared(&self, sources: &Sources, interval: Interval) -> Option<Shared> {
-        let (gained, pinned) = (Interval::new(self.interval.to, interval.to), sources.reader.catalog.version);
-        if gained.is_empty() || interval.from != self.interval.from || !sources.history.covers(pinned, pinned) {
-            return None;
-        }
-        let vacant = sources.history.last_vacant(gained, pinned, MAX_COMMITS_FOR_GAINED_TIME)?;
-        Some(self.shared(sources, gained, vacant)).filter(|shared| shared.lacking.is_none())
-    }
-}
-
-/// Whether a commit's cells can stand for its rows. For a member that only watches, they can if it has none. It never waits for
-/// them, since how long they take depends on other tenants' rows.
-fn can_take(Member { panel, .. }: &Member, delta: &Delta, seconds: Interval) -> bool {
-    !panel.only_watches || matches!(delta.cells.get(), Some(Some(cells)) if cells.select(panel, seconds).is_empty())
-}
-
-/// Whole seconds that have the same of a commit's rows as `wanted` has. `None` if an end of it divides a second's rows.
-fn whole_seconds(wanted: Interval, spans: &Intervals) -> Option<Interval> {
-    let round = |end: Millis| {
-        let before = end - end.rem_euclid(SECOND);
-        let is_same = |other: &Millis| !spans.overlaps(Interval::new(end.min(*other), end.max(*other)));
-        [before, before + SECOND].into_iter().find(is_same)
-    };
-    Some(Interval::new(round(wanted.from)?, round(wanted.to)?))
 }
 
 impl Cached<Partial> {
@@ -140,20 +75,21 @@ impl Cached<Partial> {
 
 /// What must be read to bring a partial to an interval and the pinned version.
 pub(super) struct Update<'a> {
-    plan: ScanPlan<'a>,
-    deltas: Vec<(Arc<Delta>, Interval)>,
+    pub plan: ScanPlan<'a>,
+    /// Set for a partial of cells, which this scan makes. An update that replaces those has no plan yet.
+    pub cells: Option<Arc<Scan>>,
+    pub reason: Reason,
     /// The time that is read from the table, beside events that were saved since.
     pub gained: Intervals,
     /// Complete but for its rows.
-    step: Step,
+    pub step: Step,
 }
 
 /// An [`Update`] whose rows have been read.
 pub(super) struct Step {
-    replies: Replies,
-    /// Commits' cells, each with those that were selected.
-    cells: Vec<(Arc<Delta>, Vec<u32>)>,
-    member: Option<Arc<Member>>,
+    pub replies: Replies,
+    /// Its share of a scan that has read for several parts.
+    pub share: Option<Partial>,
     /// What is then to be subtracted.
     erased: Option<Box<ErasedRows>>,
     /// Whether the rows add to the cached partial, or replace it.
@@ -163,61 +99,79 @@ pub(super) struct Step {
 }
 
 impl<'a> Update<'a> {
-    fn new(interval: Interval, gained: Intervals, adds: bool, reader: &Reader<'a>) -> Self {
-        let plan = if gained.is_empty() { ScanPlan::default() } else { reader.plan_with_live(&gained, adds) };
-        let (replies, cells, member, erased) = Default::default();
-        let step = Step { replies, cells, member, erased, adds, interval, version: reader.catalog.version };
-        Self { plan, deltas: Vec::new(), gained, step }
+    fn unplanned(interval: Interval, gained: Intervals, adds: bool, reader: &Reader<'a>) -> Self {
+        let (plan, cells, replies, share, erased) = Default::default();
+        let step = Step { replies, share, erased, adds, interval, version: reader.catalog.version };
+        Self { plan, cells, reason: Reason::Cached, gained, step }
+    }
+
+    /// `reason` counts unless live shards have all that is gained.
+    fn new(interval: Interval, gained: Intervals, adds: bool, reader: &Reader<'a>, reason: Reason) -> Self {
+        let mut update = Self::unplanned(interval, gained, adds, reader);
+        if !update.gained.is_empty() {
+            update.plan = reader.plan_with_live(&update.gained, adds);
+            update.note_plan(reason);
+        }
+        update
+    }
+
+    fn note_plan(&mut self, unless_live: Reason) {
+        if !self.plan.is_empty() {
+            self.reason = self.reason.min(if self.is_live() { Reason::Live } else { unless_live });
+        }
     }
 
     /// Plans an update that replaces the partial.
-    pub fn anew(interval: Interval, reader: &Reader<'a>) -> Self {
-        Self::new(interval, interval.into(), false, reader)
+    pub fn anew(interval: Interval, reader: &Reader<'a>, reason: Reason) -> Self {
+        Self::new(interval, interval.into(), false, reader, reason)
     }
 
-    /// Plans an update that adds to the cached partial. `None` if the partial cannot be extended to `interval` and the
-    /// pinned version.
-    pub fn extending(cached: &Cached<Partial>, interval: Interval, sources: &Sources<'_, 'a>) -> Option<Self> {
+    /// An update that replaces a partial with the cells that `scan` makes.
+    pub fn anew_in_cells(interval: Interval, scan: Arc<Scan>, reader: &Reader<'a>, reason: Reason) -> Self {
+        Self { cells: Some(scan), reason, ..Self::unplanned(interval, interval.into(), false, reader) }
+    }
+
+    /// Plans an update that adds to the cached partial, unless that cannot be extended to `interval` and the pinned version.
+    pub fn extending(cached: &Cached<Partial>, interval: Interval, reader: &Reader<'a>) -> Result<Self, Reason> {
         if !interval.covers(cached.interval) {
-            return None;
+            return Err(if cached.interval.to > interval.to { Reason::Overtaken } else { Reason::Start });
         }
-        let (reader, since, end) = (sources.reader, *cached.versions.end(), cached.interval.to);
-        if let Some(live) = reader.table.live() {
-            return Self::extending_live(cached, interval, cached.lag(reader, live)?, reader);
-        }
-        let (shared, gained) = match cached.all_shared(sources, interval) {
-            Some(shared) => (shared, Intervals::default()),
-            None => {
-                let gained = Intervals::from(interval).subtract(&cached.interval.into());
-                (cached.shared(sources, Interval::new(end, end), since), gained)
-            }
+        let (lag, since) = (cached.lag(reader)?, *cached.versions.end());
+        let gained = Intervals::from(interval).subtract(&cached.interval.into());
+        let reason = match reader.table.live() {
+            None => Reason::NoShards,
+            Some(_) if interval.from < cached.interval.from => Reason::Start,
+            Some(_) => Reason::End,
         };
-        let CatchUp { appended, has_erasures } = cached.behind(sources, shared.lacking.unwrap_or_default())?;
-        let mut update = Self { deltas: shared.deltas, ..Self::new(interval, gained, true, reader) };
-        // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
-        if !update.plan.gone.is_empty() {
-            return None;
-        }
-        if update.is_shared() {
-            // Joined with the pieces of the gained time, they would reach the offsets that the cells have.
-            update.plan.tails.extend(appended);
-        } else {
-            update.plan.add_appended(appended);
-        }
-        update.step.erased = has_erasures.then(|| Box::new(reader.erased_since(since, &cached.interval.into())));
-        update.step.member = sources.member.filter(|_| update.is_shared()).cloned();
-        Some(update)
-    }
-
-    fn extending_live(cached: &Cached<Partial>, interval: Interval, lag: Lag, reader: &Reader<'a>) -> Option<Self> {
-        let since = *cached.versions.end();
-        let mut update = Self::new(interval, Intervals::from(interval).subtract(&cached.interval.into()), true, reader);
+        let mut update = Self::new(interval, gained, true, reader, reason);
         if lag.has_appends {
-            Appended::plan(reader, since, cached.interval)?.add_to(&mut update.plan);
+            update.add_appended(since, &cached.interval.into(), reader)?;
         }
         update.step.erased = lag.has_erasures.then(|| Box::new(reader.erased_since(since, &cached.interval.into())));
         // The cached interval may end within a bucket of a rolled-up leaf, which can be read only whole.
-        update.plan.gone.is_empty().then_some(update)
+        if update.plan.gone.is_empty() { Ok(update) } else { Err(Reason::Dropped) }
+    }
+
+    /// Adds the events that have been appended in `time` since a version, with no tombstone applied. They come from live shards
+    /// if possible, and else from the ingesters.
+    fn add_appended(&mut self, since: Version, time: &Intervals, reader: &Reader<'a>) -> Result<(), Reason> {
+        let table = reader.table;
+        let Some(rows) = table.ticks_since(since, time) else {
+            let reason = if table.live().is_some() { Reason::Forgotten } else { Reason::NoShards };
+            let appends = changes_after(reader, since)?.filter(|change| change.appended.is_some());
+            self.plan.add_appended(table.plan_catch_up(appends, time, None).ok_or(reason)?.appended);
+            self.reason = self.reason.min(reason);
+            return Ok(());
+        };
+        if let Some(pieces) = reader.live_pieces(&rows) {
+            self.plan.add_live(pieces);
+            self.note_plan(Reason::End);
+        } else {
+            let tails = rows.piece(Shard(0)).and_then(|piece| table.tail_pieces_of(&piece));
+            self.plan.add_appended(tails.ok_or(Reason::NoHolder)?);
+            self.reason = self.reason.min(Reason::NoHolder);
+        }
+        Ok(())
     }
 
     pub fn interval(&self) -> Interval {
@@ -233,55 +187,19 @@ impl<'a> Update<'a> {
         self.step.erased.is_some()
     }
 
-    pub fn is_shared(&self) -> bool {
-        !self.deltas.is_empty()
-    }
-
-    /// Whether it reads from the table, and not only from cells.
-    pub fn has_pieces(&self) -> bool {
-        !self.plan.is_empty()
-    }
-
-    pub fn needs_correction(&self) -> bool {
-        self.plan.needs_correction
-    }
-
-    /// Reads the rows of all `updates` at once. `None` if they must be planned again, because a family has failed to make some
-    /// cells, or a live shard has no holder left.
-    pub async fn read_all(
-        updates: impl IntoIterator<Item = Self>,
-        reader: &Reader<'a>,
-        strategy: &Strategy,
-    ) -> Result<Option<Vec<Step>>, QueryError> {
-        let mut updates = Vec::from_iter(updates);
-        if updates.iter().any(Self::has_pieces) {
-            let plans: Vec<_> = updates.iter_mut().map(|it| std::mem::take(&mut it.plan)).collect();
-            let starts: Vec<_> = updates.iter().map(|it| it.interval().from).collect();
-            let Some(replies) = read_parts(reader, strategy, plans, &starts).await? else { return Ok(None) };
-            updates.iter_mut().zip(replies).for_each(|(update, replies)| update.step.replies = replies);
-        }
-        let mut steps = Vec::with_capacity(updates.len());
-        for Self { deltas, mut step, .. } in updates {
-            for (delta, seconds) in deltas {
-                let (Some(cells), Some(member)) = (delta.cells.wait().await, &step.member) else { return Ok(None) };
-                let selected = cells.select(&member.panel, seconds);
-                if !selected.is_empty() {
-                    step.cells.push((delta, selected));
-                }
-            }
-            steps.push(step);
-        }
-        Ok(Some(steps))
+    /// Whether it reads live shards, and nothing else.
+    pub fn is_live(&self) -> bool {
+        !self.plan.live.is_empty() && self.plan.len() == self.plan.live.len()
     }
 }
 
 /// What is derived from all the partials of a window. A [`Step`] keeps it right, or drops it.
 #[derive(Default)]
 pub(super) struct Derived {
-    /// The partials, merged.
+    /// The partials but the margin's, merged.
     pub whole: Option<Partial>,
-    /// That, finished.
-    pub rows: Option<arrow_array::RecordBatch>,
+    /// The window's result, with how many of the margin's groups went into it.
+    pub rows: Option<(arrow_array::RecordBatch, usize)>,
 }
 
 impl Step {
@@ -291,8 +209,9 @@ impl Step {
 
     /// The cost of applying it, as the bytes of partials that would take as long to merge.
     pub fn effort(&self) -> usize {
-        let cells: usize = self.cells.iter().map(|(_, selected)| selected.len()).sum();
-        self.replies.bytes() + cells * CELL_BYTES + self.erased.as_deref().map_or(0, ErasedRows::effort)
+        self.replies.bytes()
+            + self.share.as_ref().map_or(0, Partial::decoded_bytes)
+            + self.erased.as_deref().map_or(0, ErasedRows::effort)
     }
 
     /// Takes the cached partial, so that after an error none is left half merged. `None` if erased rows cannot be
@@ -304,17 +223,17 @@ impl Step {
         scan: &Scan,
         reserved: &Reservation,
     ) -> Result<Option<Cached<Partial>>, QueryError> {
-        let Self { replies, cells, member, erased, adds, interval, version } = self;
+        let Self { replies, share, erased, adds, interval, version } = self;
         // An update that adds has read only the new rows, so without the cached partial the others would be missing.
         assert!(cached.is_some() || !adds, "the partial that an update extends must still be there");
         let Some(Cached { interval: former, versions, mut value }) = cached.filter(|_| adds) else {
             *derived = Derived::default();
-            let value = replies.merge_into(None, scan, reserved)?;
+            let value = replies.merge_into(share, scan, reserved)?;
             return Ok(Some(Cached { interval, versions: version..=version, value }));
         };
-        let read = (!replies.is_empty()).then(|| replies.merge_into(None, scan, reserved)).transpose()?;
+        let read = if replies.is_empty() { share } else { Some(replies.merge_into(share, scan, reserved)?) };
         let read = read.filter(|read| !read.is_empty());
-        if read.is_none() && cells.is_empty() && erased.is_none() {
+        if read.is_none() && erased.is_none() {
             let since_first = *versions.start()..=version.max(*versions.end());
             let versions = if former == interval { since_first } else { version..=version };
             return Ok(Some(Cached { interval, versions, value }));
@@ -324,16 +243,6 @@ impl Step {
             derived.whole.iter_mut().for_each(|whole| whole.merge(scan, &read));
             value.absorb(scan, read);
         }
-        for (delta, selected) in cells {
-            let (Some(Some(cells)), Some(member)) = (delta.cells.get(), &member) else {
-                unreachable!("they were selected")
-            };
-            derived
-                .whole
-                .iter_mut()
-                .chain([&mut value])
-                .for_each(|partial| cells.add_to(partial, &member.panel, &selected));
-        }
         let value = match erased {
             Some(erased) => {
                 derived.whole = None;
@@ -342,21 +251,5 @@ impl Step {
             None => Some(value),
         };
         Ok(value.map(|value| Cached { interval, versions: version..=version, value }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_end_within_a_second_moves_to_the_side_that_has_no_rows() {
-        let spans = Intervals::from(Interval::new(1_400, 3_200));
-        let rounded = |from, to| whole_seconds(Interval::new(from, to), &spans).map(|it| (it.from, it.to));
-        assert_eq!(rounded(2_000, 3_000), Some((2_000, 3_000)));
-        assert_eq!(rounded(1_400, 3_200), Some((1_000, 4_000)));
-        assert_eq!(rounded(-1, 1_300), Some((-1_000, 1_000)));
-        assert_eq!(rounded(1_401, 4_000), None);
-        assert_eq!(rounded(0, 3_199), None);
     }
 }

@@ -2,13 +2,8 @@
 
 use super::{
     MAX_AGE, WindowKey,
-    background::RefreshBudget,
-    edge::{PrefetchedEdge, SteppedEdge},
-    family::Member,
-    history::History,
-    margins::Margins,
-    motion::Motion,
-    update::{Cached, Derived, Sources, Step},
+    margins::{Density, Margin, Steps},
+    update::{Cached, Derived, Step},
 };
 use crate::{gather::Reader, memory::Reservation, strategy::Strategy};
 use arrow_array::RecordBatch;
@@ -17,13 +12,15 @@ use baton_scan::{
     sieve::{self, Verdict},
 };
 use baton_types::{Interval, Millis, QueryError, Version};
-use std::{borrow::Cow, sync::Arc, time::Duration};
+use std::{borrow::Cow, time::Duration};
 use tokio::time::Instant;
 
 /// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
 const RESULTS_KEPT: usize = 2;
-/// A query that is this late still finds a state of the recent part that it can add to.
+/// A query that is this late still finds a state of a shared window that it can add to.
 const EARLIER_STATE_EVERY: Duration = Duration::from_secs(10);
+/// Two queries that move a window within this time show that it has several viewers, who may overtake each other.
+const SHARED_WITHIN: Duration = Duration::from_secs(2);
 /// Partials up to this size are kept as they are. Larger ones are mostly analysts', which may never be asked for again.
 const SMALL_BYTES: usize = 64 << 10;
 /// Large partials are kept from their first query only if each of their bytes saves reading so many rows.
@@ -43,16 +40,6 @@ pub(super) struct Keeping {
     pub largest: usize,
     pub is_repeat: bool,
     pub is_dashboard: bool,
-}
-
-/// The edges of a window's further slides.
-#[derive(Default)]
-pub(super) enum LaterEdges {
-    #[default]
-    Unread,
-    Read(Box<SteppedEdge>),
-    /// They were too large, or late events changed them, so each edge is read by itself.
-    Unfit,
 }
 
 /// What a query takes from a window whose parts are up to date.
@@ -92,19 +79,30 @@ pub(super) struct Unfinished(pub Partial);
 impl Outcome for Unfinished {
     fn of(
         window: &mut Window,
-        _: (Interval, Version),
+        (wanted, _): (Interval, Version),
         keeping: Keeping,
         _: &Reservation,
     ) -> Result<Option<Self>, QueryError> {
         window.was_answered = true;
         let own = |whole: Cow<Partial>| if let Cow::Owned(whole) = whole { whole } else { whole.lean() };
-        Ok(Some(Self(window.conclude(keeping, own))))
+        Ok(Some(Self(window.conclude(keeping, window.first_rows(wanted).0, own))))
     }
 }
 
 struct EarlierState {
     at: Instant,
-    part: Cached<Partial>,
+    margin: Option<Margin>,
+    parts: [Option<Cached<Partial>>; 3],
+}
+
+impl EarlierState {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + bytes_of(&self.margin, &self.parts)
+    }
+}
+
+fn bytes_of(margin: &Option<Margin>, parts: &[Option<Cached<Partial>>]) -> usize {
+    margin.iter().map(Margin::bytes).chain(parts.iter().flatten().map(|part| part.value.heap_bytes())).sum()
 }
 
 /// All that is cached for one scan and anchor.
@@ -116,22 +114,27 @@ pub(super) struct Window {
     pub strategy: Strategy,
     /// Where the recent part starts, unless that is at the anchor.
     pub split: Option<Millis>,
+    /// The time before the edge, if the window slides.
+    pub margin: Option<Margin>,
     parts: [Option<Cached<Partial>>; 3],
-    /// Invariant: what it has is of exactly the rows of all three parts.
+    /// Invariant: what it has is of exactly the rows of all three parts, and of the margin.
     derived: Derived,
-    /// For a family's member: the recent part as it was at two earlier moments, the later one first.
+    /// For a shared window: its parts at two earlier moments, the later one first.
     earlier: [Option<Box<EarlierState>>; 2],
+    is_shared: bool,
+    moved_at: Option<Instant>,
     results: Vec<Cached<RecordBatch>>,
-    pub next_edge: Option<Box<PrefetchedEdge>>,
-    pub later_edges: LaterEdges,
-    pub margins: Margins,
+    pub density: Option<Density>,
+    /// Set once the cells of a margin have failed.
+    pub are_cells_unfit: bool,
+    /// Cells of the time after the window's end.
+    pub ahead: Option<Box<Margin>>,
+    pub is_end_unfit: bool,
     pub was_answered: bool,
-    /// `None` until a query has been answered.
-    pub motion: Option<Motion>,
-    /// `None` until it has tried to join a family, and again once nobody watches it.
-    pub membership: Option<Option<Arc<Member>>>,
-    pub credit: RefreshBudget,
-    pub is_prefetch_queued: bool,
+    /// The start of the last query that it, or the window with the anchor before, has answered.
+    pub last_start: Option<Millis>,
+    /// What it would cost to make again, in rows.
+    pub worth: u64,
     scan_bytes: usize,
     /// What the cache takes its size to be.
     pub weight: u64,
@@ -139,24 +142,27 @@ pub(super) struct Window {
 
 impl Window {
     pub fn new(key: &WindowKey) -> Self {
-        let (split, parts, derived, results, next_edge, motion, membership, credit) = Default::default();
+        let (split, margin, parts, derived, earlier, moved_at, results, density, ahead, last_start) =
+            Default::default();
         let mut window = Self {
             key: key.clone(),
             created: Instant::now(),
             strategy: Strategy::first(&key.scan),
             split,
+            margin,
             parts,
             derived,
-            earlier: Default::default(),
+            earlier,
+            is_shared: false,
+            moved_at,
             results,
-            next_edge,
-            later_edges: LaterEdges::default(),
-            margins: Margins::default(),
+            density,
+            are_cells_unfit: false,
+            ahead,
+            is_end_unfit: false,
             was_answered: false,
-            motion,
-            membership,
-            credit,
-            is_prefetch_queued: false,
+            last_start,
+            worth: 0,
             scan_bytes: key.scan.estimated_bytes(),
             weight: 0,
         };
@@ -170,12 +176,12 @@ impl Window {
         // Windows that were made together must not all grow too old together, so their rows go when their anchors move.
         let lifetime = Duration::from_millis(self.key.anchor.abs_diff(former.key.anchor));
         let may_keep_rows = former.created.elapsed() + 2 * lifetime < MAX_AGE;
-        (self.motion, self.membership) = (former.motion, former.membership.clone());
+        (self.last_start, self.density, self.is_shared) = (former.last_start, former.density, former.is_shared);
         let recent = former.parts[RECENT].as_ref().filter(|it| may_keep_rows && it.interval.from > self.key.anchor);
         if let Some(recent) = recent {
             self.restart_with(former.strategy.clone());
             (self.split, self.parts[RECENT]) = (Some(recent.interval.from), Some(recent.lean()));
-            (self.created, self.credit.worth) = (former.created, former.credit.worth);
+            (self.created, self.worth) = (former.created, former.worth);
         }
     }
 
@@ -183,71 +189,56 @@ impl Window {
         self.parts[position].as_ref()
     }
 
-    /// Its place in a family, if its parts can take cells.
-    pub fn member(&self) -> Option<&Arc<Member>> {
-        self.membership.as_ref()?.as_ref().filter(|_| self.strategy.can_be_whole())
-    }
-
-    pub fn sources<'r, 'a>(&'r self, reader: &'r Reader<'a>, history: &'r History) -> Sources<'r, 'a> {
-        Sources { reader, history, member: self.member() }
-    }
-
-    /// Makes the prefetched edge the present one, if it starts at `from`, and returns whether it did. One that the
-    /// window has slid past is dropped.
-    pub fn use_prefetched_edge(&mut self, from: Millis) -> bool {
-        let reached = self.next_edge.take_if(|next| next.interval().from <= from);
-        let Some(next) = reached.filter(|it| it.interval().from == from && it.strategy.reads_like(&self.strategy))
-        else {
-            return false;
-        };
-        self.replace(EDGE, next.partial);
-        true
-    }
-
-    pub fn replace(&mut self, position: usize, part: Cached<Partial>) {
-        (self.parts[position], self.derived) = (Some(part), Derived::default());
-    }
-
-    /// Gives another interval to a part that is right at `version`. That must have the same rows, but for those that `add` adds.
-    pub fn resize(
-        &mut self,
-        position: usize,
-        (interval, version): (Interval, Version),
-        add: Option<&dyn Fn(&mut Partial)>,
-    ) {
-        let Some(part) = &mut self.parts[position] else { return };
+    /// Gives a longer interval to the recent part, which must be right at `version`. `rows` are those of the time that it gains.
+    pub fn grow_recent(&mut self, (interval, version): (Interval, Version), rows: Option<Partial>) {
+        let Some(part) = &mut self.parts[RECENT] else { return };
         (part.interval, part.versions) = (interval, version..=version);
-        if let Some(add) = add {
+        if let Some(rows) = rows {
             self.derived.rows = None;
-            self.derived.whole.iter_mut().chain([&mut part.value]).for_each(add);
+            let partials = self.derived.whole.iter_mut().chain([&mut part.value]);
+            partials.for_each(|partial| partial.merge(&self.strategy.scan, &rows));
         }
     }
 
-    /// Takes the recent part back to an earlier state, if it has overtaken a query that ends at `end` and has pinned `version`.
-    /// Under overload many requests pass each other, and computing their windows again would add to it.
+    /// Takes the parts that have overtaken a query, which ends at `end` and has pinned `version`, back to an earlier state. Under
+    /// overload many requests pass each other, and computing their windows again would add to it. Returns whether any went back.
     pub fn go_back_to(&mut self, end: Millis, version: Version) -> bool {
         let is_ahead = |part: &Cached<Partial>| part.interval.to > end || *part.versions.start() > version;
-        if !self.parts[RECENT].as_ref().is_some_and(is_ahead) {
-            return false;
+        let mut has_gone_back = false;
+        let states = || self.earlier.iter().flatten();
+        for (position, part) in self.parts.iter_mut().enumerate().filter(|(_, it)| it.as_ref().is_some_and(is_ahead)) {
+            self.is_shared = true;
+            if let Some(earlier) = states().flat_map(|it| &it.parts[position]).find(|it| !is_ahead(it)) {
+                (*part, has_gone_back) = (Some(earlier.clone()), true);
+            }
         }
-        let Some(earlier) = self.earlier.iter().flatten().find(|it| !is_ahead(&it.part)) else { return false };
-        self.replace(RECENT, earlier.part.clone());
-        true
+        if let Some(margin) = self.margin.as_mut().filter(|it| is_ahead(&it.rows))
+            && let Some(earlier) = states().flat_map(|it| &it.margin).find(|it| !is_ahead(&it.rows))
+            && earlier.rows.interval.to == margin.rows.interval.to
+        {
+            (*margin, has_gone_back) = (earlier.clone(), true);
+        }
+        if has_gone_back {
+            self.derived = Derived::default();
+        }
+        has_gone_back
     }
 
     fn keep_earlier_state(&mut self) {
-        let is_due = self.earlier[0].as_ref().is_none_or(|it| it.at.elapsed() >= EARLIER_STATE_EVERY);
-        let takes_cells = matches!(&self.membership, Some(Some(member)) if !member.panel.only_watches);
-        if let Some(recent) = self.parts[RECENT].as_ref().filter(|_| is_due && takes_cells) {
-            self.earlier =
-                [Some(Box::new(EarlierState { at: Instant::now(), part: recent.lean() })), self.earlier[0].take()];
+        let now = Instant::now();
+        self.is_shared |= self.moved_at.replace(now).is_some_and(|at| now - at < SHARED_WITHIN);
+        let is_due = self.earlier[0].as_ref().is_none_or(|it| now - it.at >= EARLIER_STATE_EVERY);
+        if self.is_shared && is_due && self.parts[RECENT].is_some() {
+            let margin = self.margin.as_ref().map(|it| Margin { rows: it.rows.lean(), steps: it.steps.clone() });
+            let parts = self.parts.each_ref().map(|part| part.as_ref().map(Cached::lean));
+            self.earlier = [Some(Box::new(EarlierState { at: now, margin, parts })), self.earlier[0].take()];
         }
     }
 
     /// Changes the strategy and drops the parts, since partials that were read in different ways cannot be merged.
     pub fn restart_with(&mut self, strategy: Strategy) {
         self.strategy = strategy;
-        (self.parts, self.derived, self.earlier) = Default::default();
+        (self.margin, self.parts, self.derived, self.earlier) = Default::default();
     }
 
     /// Replaces its parts with some that were read without a sieve.
@@ -257,91 +248,113 @@ impl Window {
         self.parts = parts;
     }
 
+    pub fn drop_margin(&mut self) {
+        if self.margin.take().is_some() {
+            self.derived.rows = None;
+        }
+    }
+
     /// Drops all that it has read.
     pub fn clear(&mut self) {
         self.restart_with(Strategy::first(&self.key.scan));
-        (self.results, self.next_edge, self.later_edges, self.split) = Default::default();
-        (self.margins, self.was_answered) = Default::default();
+        (self.results, self.split, self.density, self.ahead) = Default::default();
+        (self.are_cells_unfit, self.is_end_unfit, self.was_answered) = Default::default();
         self.created = Instant::now();
     }
 
     pub fn partial_bytes(&self) -> usize {
-        self.parts.iter().flatten().map(|part| part.value.heap_bytes()).sum()
+        bytes_of(&self.margin, &self.parts)
     }
 
     /// The cost of applying `steps` and finishing the result, as the bytes of partials that would take as long to merge.
     pub fn effort(&self, steps: &[Step]) -> usize {
         let of_steps: usize = steps.iter().map(Step::effort).sum();
+        let of_margin = self.margin.as_ref().map_or(0, Margin::bytes);
         match (&self.derived, steps.iter().all(Step::only_adds)) {
-            (Derived { rows: Some(_), .. }, true) if of_steps == 0 => 0,
-            (Derived { whole: Some(whole), .. }, true) => of_steps + whole.decoded_bytes() / FINISHED_PER_MERGED,
+            (Derived { rows: Some(_), .. }, true) if of_steps == 0 && self.margin.is_none() => 0,
+            (Derived { whole: Some(whole), .. }, true) => {
+                of_steps + (whole.decoded_bytes() + of_margin) / FINISHED_PER_MERGED
+            }
             _ => of_steps + self.partial_bytes(),
         }
     }
 
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
-        let next_edge = self.next_edge.as_deref().map_or(0, PrefetchedEdge::bytes) + self.margins.bytes();
-        let edges = next_edge + if let LaterEdges::Read(edges) = &self.later_edges { edges.bytes() } else { 0 };
+        let ahead = self.ahead.as_ref().map_or(0, |it| size_of::<Margin>() + it.bytes());
         let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
         let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
-        let panel = if matches!(self.membership, Some(Some(_))) { 2 * self.scan_bytes } else { 0 };
-        let earlier: usize = self.earlier.iter().flatten().map(|it| it.part.value.heap_bytes()).sum();
-        size_of::<Self>() + self.partial_bytes() + earlier + whole + edges + results + self.scan_bytes + sieve + panel
+        let scans = 1 + self.margin.iter().chain(self.ahead.as_deref()).flat_map(|it| &it.steps).count();
+        let earlier: usize = self.earlier.iter().flatten().map(|it| it.bytes()).sum();
+        size_of::<Self>() + self.partial_bytes() + earlier + whole + ahead + results + scans * self.scan_bytes + sieve
     }
 
     /// A cached result for `wanted` that is still right at the pinned version.
-    pub fn result(&mut self, wanted: Interval, reader: &Reader, history: &History) -> Option<RecordBatch> {
-        let sources = Sources { reader, history, member: None };
-        let result = self.results.iter_mut().find(|it| it.interval == wanted && it.is_current(&sources))?;
+    pub fn result(&mut self, wanted: Interval, reader: &Reader) -> Option<RecordBatch> {
+        let result = self.results.iter_mut().find(|it| it.interval == wanted && it.is_current(reader))?;
         result.versions = *result.versions.start()..=reader.catalog.version.max(*result.versions.end());
         Some(result.value.clone())
     }
 
-    /// Applies each step to the part at its position. A part for which that fails is dropped.
-    pub fn apply(
+    /// Applies a step to the margin, if there are four, and to each part. Returns whether all could be kept.
+    fn apply(
         &mut self,
-        steps: impl IntoIterator<Item = (usize, Step)>,
+        mut steps: Vec<Step>,
+        cells: Option<Steps>,
         reserved: &Reservation,
-    ) -> Result<(), QueryError> {
+    ) -> Result<bool, QueryError> {
         self.keep_earlier_state();
-        let mut derived = std::mem::take(&mut self.derived);
-        for (position, step) in steps {
-            let part = &mut self.parts[position];
+        let is_start_new = !steps[0].only_adds();
+        let (mut derived, mut is_complete) = (std::mem::take(&mut self.derived), true);
+        let former = self.margin.take().map(|it| it.rows);
+        if steps.len() > self.parts.len() {
+            let mut own = Derived { whole: None, rows: derived.rows };
+            let scan = cells.as_ref().map_or(&self.strategy.scan, |it| &it.scan);
+            let rows = steps.remove(0).apply(former, &mut own, scan, reserved)?;
+            (is_complete, derived.rows) = (rows.is_some(), own.rows);
+            self.margin = rows.map(|rows| Margin { rows, steps: cells });
+        } else if former.is_some() {
+            derived.rows = None;
+        }
+        for (part, step) in self.parts.iter_mut().zip(steps) {
             *part = step.apply(part.take(), &mut derived, &self.strategy.scan, reserved)?;
         }
-        if self.parts.iter().all(Option::is_some) {
+        if is_start_new {
+            self.note_density();
+        }
+        is_complete &= self.parts.iter().all(Option::is_some);
+        if is_complete {
             self.derived = derived;
         }
-        Ok(())
+        Ok(is_complete)
     }
 
-    /// Drops the indexes of large partials, which a dashboard would need again within seconds.
-    pub fn make_lean(&mut self) {
-        if self.partial_bytes() > SMALL_BYTES {
-            self.parts.iter_mut().flatten().for_each(|part| *part = part.lean());
-            self.derived.whole = None;
-        }
-    }
-
-    /// Applies a step to each part, and returns the outcome for `wanted` at `version`. `None` means that the caller must plan
-    /// and read again: a part had to be dropped, or the strategy has changed.
+    /// Applies the steps, and returns the outcome for `wanted` at `version`. `cells` says how the margin is divided. `None` means
+    /// that the caller must plan and read again: a part had to be dropped, or the strategy has changed.
     pub fn advance<T: Outcome>(
         &mut self,
-        steps: Vec<Step>,
+        (steps, cells): (Vec<Step>, Option<Steps>),
         (wanted, version): (Interval, Version),
         keeping: Keeping,
         reserved: &Reservation,
     ) -> Result<Option<T>, QueryError> {
-        self.apply(steps.into_iter().enumerate(), reserved)?;
-        if self.parts.iter().any(Option::is_none) {
+        if !self.apply(steps, cells, reserved)? {
             return Ok(None);
         }
         let outcome = T::of(self, (wanted, version), keeping, reserved)?;
         if outcome.is_some() {
             self.strategy.succeeded();
         }
+        if self.margin.as_ref().is_some_and(Margin::is_too_large) {
+            self.drop_margin();
+        }
         Ok(outcome)
+    }
+
+    /// What the margin has of `wanted`, and how many of its groups that is.
+    fn first_rows(&self, wanted: Interval) -> (Option<Partial>, usize) {
+        let rows = self.margin.as_ref().and_then(|it| it.rows_in(wanted, &self.strategy.scan));
+        rows.map_or((None, 0), |(rows, groups)| (Some(rows.into_owned()), groups))
     }
 
     fn finish(
@@ -350,9 +363,11 @@ impl Window {
         keeping: Keeping,
         reserved: &Reservation,
     ) -> Result<Option<RecordBatch>, QueryError> {
-        let (known, scan) = (self.derived.rows.take(), self.strategy.scan.clone());
+        // As the start moves, the cells of an unchanged margin only become more or fewer.
+        let (first, cells) = self.first_rows(wanted);
+        let (known, scan) = (self.derived.rows.take().filter(|it| it.1 == cells), self.strategy.scan.clone());
         let conclude = |whole: Cow<Partial>| sieve::conclude(&whole, &scan, &|bytes| reserved.grow(bytes));
-        let rows = match known.map_or_else(|| self.conclude(keeping, conclude), |it| Ok(Verdict::Exact(it)))? {
+        let rows = match known.map_or_else(|| self.conclude(keeping, first, conclude), |it| Ok(Verdict::Exact(it.0)))? {
             Verdict::Exact(rows) => rows,
             Verdict::Again(sieve) => {
                 self.restart_with(self.strategy.next(sieve));
@@ -361,7 +376,7 @@ impl Window {
         };
         if rows.get_array_memory_size() <= keeping.largest {
             self.was_answered = true;
-            self.derived.rows = self.parts.iter().all(Option::is_some).then(|| rows.clone());
+            self.derived.rows = self.parts.iter().all(Option::is_some).then(|| (rows.clone(), cells));
             self.results.retain(|result| result.interval != wanted);
             self.results.insert(0, Cached { interval: wanted, versions: version..=version, value: rows.clone() });
             self.results.truncate(RESULTS_KEPT);
@@ -369,10 +384,14 @@ impl Window {
         Ok(Some(rows))
     }
 
-    /// Merges the parts for `conclude`, and keeps of them what is worth its memory.
-    fn conclude<T>(&mut self, keeping: Keeping, conclude: impl FnOnce(Cow<Partial>) -> T) -> T {
+    /// Merges the margin's `first` rows and the parts for `conclude`, and keeps of them what is worth its memory.
+    fn conclude<T>(&mut self, keeping: Keeping, first: Option<Partial>, conclude: impl FnOnce(Cow<Partial>) -> T) -> T {
         let (Keeping { largest, is_repeat, is_dashboard }, scan) = (keeping, self.strategy.scan.clone());
-        let bytes = self.partial_bytes();
+        let conclude = |mut whole: Cow<Partial>| {
+            first.into_iter().for_each(|first| whole.to_mut().absorb(&scan, first));
+            conclude(whole)
+        };
+        let bytes = bytes_of(&None, &self.parts);
         if bytes <= largest.min(SMALL_BYTES) || is_repeat && is_dashboard && bytes <= largest / 2 {
             if self.derived.whole.is_none() {
                 let mut parts = self.parts.each_ref().map(|part| &part.as_ref().expect("all are there").value);
@@ -392,13 +411,13 @@ impl Window {
         }
 
         // The cache keeps lean copies if any, so the originals can be merged in place.
+        let fits = self.partial_bytes() <= largest;
         let (parts, _) = (std::mem::take(&mut self.parts), std::mem::take(&mut self.derived));
-        let body_bytes: usize = parts[SETTLED..].iter().flatten().map(|part| part.value.heap_bytes()).sum();
-        if bytes <= largest && (is_repeat || self.credit.worth >= body_bytes as u64 * ROWS_PER_BYTE) {
+        if fits && (is_repeat || self.worth >= bytes_of(&None, &parts[SETTLED..]) as u64 * ROWS_PER_BYTE) {
             let kept = self.parts.iter_mut().zip(&parts).skip(if is_repeat { EDGE } else { SETTLED });
             kept.for_each(|(kept, part)| *kept = part.as_ref().map(Cached::lean));
         } else {
-            self.credit.worth = 0;
+            (self.worth, self.margin, self.earlier) = Default::default();
         }
         let mut whole = Partial::empty(&scan);
         parts.into_iter().flatten().for_each(|part| whole.absorb(&scan, part.value));

@@ -55,10 +55,8 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.server(settings::Server::defaults());
                 // Each of these sizes a cache, and as much again for what scans are using.
                 let cached = config.read_through_bytes + config.open_file_bytes;
-                let coordinator = self.settings.coordinator.apply(settings::Coordinator::defaults(), 0);
-                let live = if coordinator.live_shards { config.live_bytes } else { 0 };
                 scans
-                    + live as usize
+                    + config.live_bytes as usize
                     + self.operator_bytes()
                     + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
             }
@@ -66,10 +64,7 @@ impl<'a> MemoryPlan<'a> {
                 let config = self.broker(settings::Broker::defaults());
                 let partials = config.cache_bytes + config.merge_bytes;
                 let query_log = QUERY_LOG_COPIES * config.tuning.log_bytes;
-                self.in_flight_bytes()
-                    + self.sql_worker_bytes()
-                    + query_log
-                    + (partials + config.upload_bytes + config.mirror_bytes) as usize
+                self.in_flight_bytes() + self.sql_worker_bytes() + query_log + (partials + config.upload_bytes) as usize
             }
             Role::Log | Role::Coordinator => 0,
         };

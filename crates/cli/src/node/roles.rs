@@ -121,9 +121,8 @@ pub async fn start(
             let mut config = plan.broker(baton_broker::Config::new(node, coordinators));
             config.pin.is_sequence_remote = !args.storage.etcd.is_empty() || args.storage.has_catalog_in_bucket();
             let (replica, deep) = catalog(&env, args, admitted);
-            let pool = Pool::new(threads, config.mirror_pool_bytes());
             let log = log();
-            let broker = Broker::start(env, config, transport.clone(), replica, deep, log.clone(), pool.into());
+            let broker = Broker::start(env, config, transport.clone(), replica, deep, log.clone());
             baton_types::in_flight::set_limit(plan.in_flight_bytes());
             let threads = threads.min(memory.div_ceil(MEMORY_PER_SQL_THREAD));
             let workers = crate::sql_worker::config(plan.sql_worker_bytes(), args.dir.clone())?;

@@ -27,8 +27,7 @@ pub(crate) async fn keep_sharding(term: Arc<Term>) {
         let catalog = term.catalog();
         if catalog.format >= Format::V0_5 {
             let (servers, new_id) = (term.members(Role::Server), || ShardingId(term.env.random()));
-            let policy = term.config.live_shards.then_some(&term.config.live);
-            let changes = policy::changes(policy, &catalog, &servers, term.env.now(), new_id);
+            let changes = policy::changes(&term.config.live, &catalog, &servers, term.env.now(), new_id);
             let op = |(table, change)| Op::Table(table, TableOp::Live(change));
             let ops: Vec<_> = changes.into_iter().take(CHANGES_AT_ONCE).map(op).collect();
             if !ops.is_empty() {

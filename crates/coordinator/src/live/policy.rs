@@ -36,17 +36,14 @@ impl Default for LivePolicy {
     }
 }
 
-/// What should change now. Without a `policy`, no table has live shards.
+/// What should change now.
 pub(super) fn changes(
-    policy: Option<&LivePolicy>,
+    policy: &LivePolicy,
     catalog: &Catalog,
     servers: &[Member],
     now: Millis,
     new_id: impl Fn() -> ShardingId,
 ) -> Vec<(TableId, LiveOp)> {
-    let Some(policy) = policy else {
-        return catalog.tables.values().filter(|it| it.live().is_some()).map(|it| (it.id, LiveOp::End)).collect();
-    };
     let (mut changes, mut servers) = (Vec::new(), Servers::new(catalog, servers));
     // A table that is only loaded has no new rows to hold.
     for table in catalog.tables.values().filter(|it| it.keyed.is_none() && it.next_tick() > TickNumber(0)) {

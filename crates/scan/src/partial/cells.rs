@@ -1,116 +1,56 @@
-//! The groups of a [family's scan](FamilyScan), arranged so that a panel finds its own without looking at the others.
+//! A scan's groups with the time as a further key. Those *cells* give the scan's own groups for any part of their time.
 
-use super::{Body, Groups, Partial, dictionary::Dictionary, state::AggregateState, totals::Counts};
-use crate::{
-    family::{FamilyScan, Panel, PanelKey, is_listed},
-    vector::Cell,
-};
+use super::{Body, Partial};
 use baton_types::{
-    Interval, Millis,
-    scan::{Aggregate, Function, Output},
+    Interval,
+    scan::{Aggregate, Expr, Function, Output, Scan},
 };
-use std::ops::Range;
 
 /// Whether the aggregate's state can be taken group by group. Those listed here are kept for all groups together.
-pub(crate) fn can_hold(aggregate: &Aggregate) -> bool {
+fn can_divide(aggregate: &Aggregate) -> bool {
     !matches!(aggregate.function, Function::CountDistinct(..) | Function::Funnel(..) | Function::FirstRow(..))
 }
 
-/// What a family's scan has made of some rows.
-#[derive(Debug)]
-pub struct Cells {
-    /// For each of the family's keys: its values, and the id that each cell has among them.
-    keys: Vec<(Dictionary, Vec<u32>)>,
-    /// The position of the key that is the second.
-    second: usize,
-    /// The selector with the most values. The cells are in the order of its ids.
-    lead: Option<usize>,
-    /// Where the cells of each of those ids start, and then where the last ones end.
-    starts: Vec<u32>,
-    rows: Counts,
-    states: Vec<AggregateState>,
+/// Whether there is a [`scan_of_cells`] for it.
+pub fn has_cells(scan: &Scan) -> bool {
+    matches!(&scan.output, Output::Groups { aggregates, .. } if aggregates.iter().all(can_divide))
 }
 
-impl Cells {
-    /// `partial` must be of the family's scan, and have all its groups.
-    pub fn new(family: &FamilyScan, partial: &Partial) -> Self {
-        let (Body::Groups(groups @ Groups { ceilings: None, .. }), Output::Groups { aggregates, .. }) =
-            (&partial.0, &family.scan.output)
+/// The scan that makes all of `scan`'s groups, with `time` as a first key. That must give a timestamp for every row.
+pub fn scan_of_cells(scan: &Scan, time: Expr) -> Option<Scan> {
+    let Output::Groups { keys, aggregates } = &scan.output else { return None };
+    let others = keys.iter().filter(|key| **key != time).cloned();
+    let output =
+        Output::Groups { keys: [time.clone()].into_iter().chain(others).collect(), aggregates: aggregates.clone() };
+    has_cells(scan).then(|| Scan { is_exact: scan.is_exact, ..Scan::new(scan.filter.clone(), output) })
+}
+
+impl Partial {
+    /// Of a partial of cells, those whose time is in `time`.
+    pub fn cells_in(&self, time: Interval) -> Vec<u32> {
+        let Body::Groups(groups) = &self.0 else { panic!("cells are groups") };
+        let times = &groups.keys.columns[0].values().words;
+        (0..groups.keys.len() as u32).filter(|cell| time.contains(times[groups.keys.id(0, *cell) as usize])).collect()
+    }
+
+    /// The partial of `scan` for the rows of some cells, which `of` has made. A key that `of` lacks takes the cells' time.
+    pub fn of_cells(scan: &Scan, (cells, of): (&Self, &Scan), selected: &[u32]) -> Self {
+        let mut partial = Self::empty(scan);
+        let (
+            Body::Groups(groups),
+            Body::Groups(cells),
+            Output::Groups { keys, .. },
+            Output::Groups { keys: theirs, .. },
+        ) = (&mut partial.0, &cells.0, &scan.output, &of.output)
         else {
-            panic!("cells are made of all the groups of a family's scan")
+            panic!("cells are groups")
         };
-        let (columns, ids, count) = (&groups.keys.columns, groups.keys.ids(), groups.keys.len());
-        let lead = (0..family.selectors).max_by_key(|&selector| columns[selector].len());
-        let (order, starts) = match lead {
-            Some(lead) => sort_by_id(&ids[lead], columns[lead].len()),
-            None => ((0..count as u32).collect(), vec![0, count as u32]),
-        };
-        let in_order = |ids: &Vec<u32>| order.iter().map(|&group| ids[group as usize]).collect();
-        let values = columns.iter().map(|column| Dictionary::of(column.values().clone()));
-        let mut keys: Vec<_> = values.zip(ids.iter().map(in_order)).collect();
-        if let Some(lead) = lead {
-            keys[lead].0.index_all();
-        }
-        // The last cell comes first, so that each array is allocated once, at its full size.
-        let moves = || order.iter().copied().zip(0..count as u32).rev();
-        let (mut rows, mut states) = (Counts::default(), AggregateState::for_all(aggregates));
-        moves().for_each(|(group, cell)| rows.add(cell, groups.rows.get(group)));
-        for (state, theirs) in states.iter_mut().zip(&groups.states) {
-            state.grow(count);
-            state.merge_groups(theirs, moves());
-        }
-        Self { keys, second: family.selectors, lead, starts, rows, states }
-    }
-
-    pub fn heap_bytes(&self) -> usize {
-        let keys = self.keys.iter().map(|(values, ids)| values.heap_bytes() + size_of_val(&ids[..]));
-        let states = self.states.iter().map(AggregateState::heap_bytes);
-        keys.chain(states).sum::<usize>() + size_of_val(&self.starts[..]) + self.rows.heap_bytes()
-    }
-
-    #[inline]
-    fn key(&self, position: usize, cell: u32) -> Cell<'_> {
-        let (values, ids) = &self.keys[position];
-        values.values().get(ids[cell as usize] as usize)
-    }
-
-    #[inline]
-    fn second(&self, cell: u32) -> Millis {
-        let (values, ids) = &self.keys[self.second];
-        values.values().words[ids[cell as usize] as usize]
-    }
-
-    fn of_id(&self, id: u32) -> Range<u32> {
-        self.starts[id as usize]..self.starts[id as usize + 1]
-    }
-
-    /// The cells that a panel of this family counts, among those whose second starts within `seconds`.
-    pub fn select(&self, panel: &Panel, seconds: Interval) -> Vec<u32> {
-        let is_wanted = |&cell: &u32| {
-            let key = |position| self.key(position, cell);
-            let mut others = panel.selected.iter().enumerate().filter(|(position, _)| Some(*position) != self.lead);
-            seconds.contains(self.second(cell)) && others.all(|(position, values)| is_listed(values, key(position)))
-        };
-        let Some(lead) = self.lead else { return self.of_id(0).filter(is_wanted).collect() };
-        let mut selected = Vec::new();
-        for id in panel.selected[lead].iter().filter_map(|value| self.keys[lead].0.find(value.into())) {
-            selected.reserve(self.of_id(id).len());
-            selected.extend(self.of_id(id).filter(is_wanted));
-        }
-        selected
-    }
-
-    /// Adds the rows of cells that [`Self::select`] gave to a partial of the panel's scan, which must not have a sieve.
-    pub fn add_to(&self, partial: &mut Partial, panel: &Panel, selected: &[u32]) {
-        let Body::Groups(groups) = &mut partial.0 else { panic!("a panel has groups") };
-        assert!(!panel.only_watches, "its cells are not of its scan");
+        assert!(cells.ceilings.is_none(), "a sieve leaves cells out");
         let (mut targets, mut ids) = (vec![0; selected.len()], Vec::new());
-        for (column, key) in panel.keys.iter().enumerate() {
-            let value = |nth: usize| match key {
-                PanelKey::Shared(position) => self.key(*position, selected[nth]),
-                PanelKey::Constant(value) => value.into(),
-                PanelKey::Bucket(grain) => Cell::Word(grain.floor(self.second(selected[nth]))),
-            };
+        for (column, key) in keys.iter().enumerate() {
+            let source = theirs.iter().position(|it| it == key).unwrap_or(0);
+            let values = cells.keys.columns[source].values();
+            let value = |nth: usize| values.get(cells.keys.id(source, selected[nth]) as usize);
             let into = if column == 0 { &mut targets } else { &mut ids };
             groups.keys.columns[column].intern_cells(selected.len(), value, into);
             if column > 0 {
@@ -119,25 +59,10 @@ impl Cells {
         }
         groups.grow();
         let moves = || selected.iter().copied().zip(targets.iter().copied());
-        moves().for_each(|(cell, group)| groups.rows.add(group, self.rows.get(cell)));
-        for (state, source) in groups.states.iter_mut().zip(&panel.aggregates) {
-            let source = &self.states[self.states[*source].owner().unwrap_or(*source)];
-            if state.owner().is_none() {
-                state.merge_groups(source, moves());
-            }
+        moves().for_each(|(cell, group)| groups.rows.add(group, cells.rows.get(cell)));
+        for (position, state) in groups.states.iter_mut().enumerate().filter(|(_, state)| state.owner().is_none()) {
+            state.merge_groups(cells.state(position), moves());
         }
+        partial
     }
-}
-
-/// Orders the positions of `ids`, which are below `count`, by their ids. Also returns where each id starts.
-fn sort_by_id(ids: &[u32], count: usize) -> (Vec<u32>, Vec<u32>) {
-    let mut starts = vec![0; count + 1];
-    ids.iter().for_each(|&id| starts[id as usize + 1] += 1);
-    (0..count).for_each(|id| starts[id + 1] += starts[id]);
-    let (mut order, mut next) = (vec![0; ids.len()], starts.clone());
-    for (position, &id) in (0..).zip(ids) {
-        order[next[id as usize] as usize] = position;
-        next[id as usize] += 1;
-    }
-    (order, starts)
 }

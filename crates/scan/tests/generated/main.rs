@@ -1,8 +1,8 @@
 //! Generated scans over generated files must agree with a row-by-row reference, however they are split, merged and
 //! sent. `SEEDS=1000` runs more of them.
 
+mod cells;
 mod draw;
-mod families;
 mod ordered;
 mod packed;
 mod paged;

@@ -1,4 +1,4 @@
-//! Several tenants' dashboards, whose panels differ only in constants and windows, and so form families on the brokers.
+//! Several tenants' dashboards, whose panels differ only in constants and windows.
 
 use super::{
     events::{KEYS, Row},
@@ -151,7 +151,7 @@ pub async fn keep_watching(cluster: &Arc<Cluster>) {
 }
 
 /// Erases a few of a panel's rows between two of its refreshes, in the seeds that have deletions. The second refresh then needs
-/// both its family's cells and a correction, which chance alone seldom brings about. Runs until it is dropped.
+/// both live rows and a correction, which chance alone seldom brings about. Runs until it is dropped.
 pub async fn keep_erasing(cluster: &Arc<Cluster>) {
     let (world, dice) = (&cluster.world, &cluster.world.dice);
     if !cluster.scenario.dashboards || !cluster.scenario.changes.contains(&Change::Delete) || dice.chance(0.5) {

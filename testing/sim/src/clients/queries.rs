@@ -406,8 +406,6 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("cache: a part", "answers that repaired a cached window"),
             ("borrowed:", "answers from another broker's cache"),
             ("overtaken:", "answers that were overtaken"),
-            ("family:", "answers that used a family's cells"),
-            ("prefetched:", "answers that used a prefetched edge"),
             ("periods:", "answers that were cached by period"),
             ("read ahead: the time at the window's start", "answers whose start was read ahead"),
             ("read ahead: the time at the window's end", "answers whose end was read ahead"),
@@ -422,21 +420,15 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("corrected:", "answers from which erased rows were subtracted"),
             ("live:", "answers that used live shards"),
             ("live shards given up:", "answers whose live shards had no holder"),
-            ("mirror:", "answers that used a mirror"),
             ("sieve:", "answers that used a sieve"),
         ] {
             explained.iter().find(|line| line.starts_with(word)).inspect(|_| world.count(what));
-        }
-        if ["family:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
-            world.count("answers that took both cells and a deletion");
         }
         if ["live:", "cache corrected:"].iter().all(|word| explained.iter().any(|line| line.starts_with(word))) {
             world.count("answers that took both live rows and a deletion");
         }
         if is_restricted {
-            // The time of such a refresh would show the tenant that others have panels open.
-            assert!(!explained.iter().any(|line| line.starts_with("family:")), "a tenant's answer has used a family");
-            world.count("tenants' answers that shared nothing");
+            world.count("tenants' answers");
         }
         let table = answer.as_of.catalog.table(TABLE).expect("it was queried");
         let missing: Intervals = answer.missing.iter().map(|missing| missing.interval).collect();

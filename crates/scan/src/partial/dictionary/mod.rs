@@ -217,20 +217,6 @@ impl Dictionary {
         }
     }
 
-    pub fn index_all(&mut self) {
-        self.prepare_for(0, &mut Vec::new());
-    }
-
-    /// A value's id. All values must have been [indexed](Self::index_all).
-    pub fn find(&self, cell: Cell) -> Option<u32> {
-        assert_eq!(self.indexed(), self.len(), "a value that is not indexed would not be found");
-        if self.len() == 0 {
-            return None;
-        }
-        let place = self.index.probe(hash_cell(&self.seed, cell), |id| self.values.get(id) == cell);
-        (self.index.slots[place] as u32).checked_sub(1)
-    }
-
     /// Gives an id to a word that the caller knows is not in the dictionary yet.
     #[inline]
     pub fn add_new(&mut self, word: i64) -> u32 {
