@@ -228,7 +228,14 @@ mod tests {
 
     fn file(nonce: u64, content: Content) -> SegmentMeta {
         let file = FileRef { id: FileId { nonce, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
-        SegmentMeta { file, decoded_bytes: 1, spans: TWO_DAYS.into(), ranges: Default::default(), content }
+        SegmentMeta {
+            file,
+            decoded_bytes: 1,
+            spans: TWO_DAYS.into(),
+            ranges: Default::default(),
+            tenants: None,
+            content,
+        }
     }
 
     fn commit(catalog: &mut Catalog, op: Op) {

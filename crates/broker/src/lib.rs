@@ -635,12 +635,28 @@ impl Broker {
         upload: Bytes,
         key: Option<RequestKey>,
     ) -> Result<u64, CallError> {
+        self.stage_in_shard(table, load, upload, key, None).await
+    }
+
+    /// As [`Self::stage`]. If the file's rows turn out to be of one shard with so many `bits`, it is recorded as such.
+    pub async fn stage_in_shard(
+        &self,
+        table: TableId,
+        load: LoadId,
+        upload: Bytes,
+        key: Option<RequestKey>,
+        bits: Option<u8>,
+    ) -> Result<u64, CallError> {
         let catalog = self.head().await?;
         let dropped = || Refusal::NotFound("the table has been dropped".into());
         let into = catalog.tables.get(&table).ok_or_else(dropped)?;
         // The head has every load that has begun. If this one has ended, the catalog will refuse the file.
         let one_in = into.loads.get(&load).and_then(|load| load.sampled).map_or(1, |sampled| sampled.one_in);
         let spec = into.spec.clone();
+        let division = bits.and_then(|bits| {
+            let finest = catalog.division(into, u64::MAX, 1)?;
+            Some(baton_types::Division { bits: bits.min(finest.bits), ..finest })
+        });
         let refused = |error| Refusal::Invalid(format!("the uploaded file will not do: {error}"));
         let UploadSize { is_small, expanded_bytes } =
             size_of_upload(&upload, self.max_upload_bytes()).map_err(refused)?;
@@ -649,7 +665,7 @@ impl Broker {
         let check = move || {
             let _until_checked = memory;
             let key = key.map(|key| upload_key(key, &upload));
-            (key, check_upload(upload, &spec, id, upload_drawer(load, key, id).among_one_in(one_in)))
+            (key, check_upload(upload, &spec, division, id, upload_drawer(load, key, id).among_one_in(one_in)))
         };
         let (key, checked) = if is_small { check() } else { self.env.compute(check).await };
         let (file, bytes) = checked.map_err(refused)?;
@@ -701,6 +717,7 @@ fn upload_drawer(load: LoadId, key: Option<RequestKey>, file: FileId) -> DrawGen
 fn check_upload(
     bytes: Bytes,
     spec: &TableSpec,
+    division: Option<baton_types::Division>,
     id: FileId,
     drawer: DrawGenerator,
 ) -> baton_segment::Result<(SegmentMeta, Bytes)> {
@@ -715,7 +732,8 @@ fn check_upload(
         Some((name, _)) => Err(baton_segment::Error::Input(format!("the table has no column {name:?} of that type"))),
         None => {
             let drawn = segment.with_draws(drawer)?;
-            Ok((drawn.describe_new(id)?, drawn.bytes().clone()))
+            let tenants = division.map_or(Ok(None), |it| drawn.tenant_range(&it))?;
+            Ok((SegmentMeta { tenants, ..drawn.describe_new(id)? }, drawn.bytes().clone()))
         }
     }
 }

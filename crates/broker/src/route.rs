@@ -1,6 +1,6 @@
 //! Chooses the node to ask for each piece: first its holders, then servers that read it through from deep storage.
 
-use crate::{busy::Stripes, gather::shards_named_by, peers::DOWN_PENALTY};
+use crate::{busy::Stripes, peers::DOWN_PENALTY};
 use baton_catalog::{PlannedSegment, SegmentEntry, SegmentPiece, Table, TailPiece};
 use baton_types::{
     Content, Intervals, NodeId,
@@ -11,7 +11,7 @@ use baton_types::{
 use baton_wire::{AlikeTails, Piece};
 use smallvec::SmallVec;
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     hash::{BuildHasher, Hash},
     sync::Arc,
 };
@@ -118,7 +118,7 @@ impl<'a> SubRequest<'a> {
         let mut of_all_shards = table.remembered_rows();
         of_all_shards.ticks = piece.ticks.clone();
         let rows = table.live().map_or(0, |live| {
-            let seeks = shards_named_by(&scan.filter, &live.sharding).is_some();
+            let seeks = live.sharding.shards_named_by(&scan.filter).is_some();
             of_all_shards.rows() / u64::from(live.sharding.shards) / if seeks { SEEK_SAVING } else { 1 }
         });
         let holders = live_holders(&piece, table);
@@ -229,6 +229,9 @@ pub(crate) fn route<'a>(
     let (mut routed, mut unroutable) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     let mut nodes: BTreeMap<NodeId, (Option<u8>, u64)> = BTreeMap::new();
     let servers = std::cell::LazyCell::new(servers);
+    let needless = needless_holders(&sub_requests, affinity, |node| {
+        nodes.entry(node).or_insert_with(|| (health_penalty(node), 0)).0 == Some(0)
+    });
     let mut waiting = VecDeque::from(sub_requests);
     while let Some(sub_request) = waiting.pop_front() {
         let mut state = |node| *nodes.entry(node).or_insert_with(|| (health_penalty(node), 0));
@@ -247,7 +250,8 @@ pub(crate) fn route<'a>(
         let holders = sub_request.holders.iter().enumerate().filter_map(|(position, &node)| {
             let (health_penalty, rows) = state(node);
             let staler = sub_request.first_is_fresher && position > 0;
-            Some(((health_penalty?, staler, rows / ROWS_BEFORE_SPREADING, stable_hash((affinity, node))), node))
+            let preference = (needless.contains(&node), stable_hash((affinity, node)));
+            Some(((health_penalty?, staler, rows / ROWS_BEFORE_SPREADING, preference), node))
         });
         let target = holders.min().map(|(_, node)| Target { node, read_through: false }).or_else(|| {
             // Every broker sends a file to the same server, which then fetches it once.
@@ -272,6 +276,36 @@ pub(crate) fn route<'a>(
         }
     }
     (routed, unroutable)
+}
+
+/// The servers that need not be asked, since healthy ones among the others hold all their pieces too. Those that hold few are
+/// left out first. Among like ones `affinity` decides, so that both copies of a shard share its queries.
+///
+/// Files that are not placed by shard have too many different holders for this to pay.
+fn needless_holders(
+    sub_requests: &[SubRequest],
+    affinity: u64,
+    mut is_healthy: impl FnMut(NodeId) -> bool,
+) -> BTreeSet<NodeId> {
+    if !sub_requests.iter().filter_map(|it| it.segment).any(|segment| segment.file.tenants.is_some()) {
+        return BTreeSet::new();
+    }
+    let (mut pieces_of, mut holders_left) = (BTreeMap::<NodeId, Vec<usize>>::new(), vec![0; sub_requests.len()]);
+    for (position, sub_request) in sub_requests.iter().enumerate().filter(|(_, it)| !matches!(it.piece, Piece::Tail(_)))
+    {
+        for &holder in sub_request.holders.iter().filter(|holder| is_healthy(**holder)) {
+            pieces_of.entry(holder).or_default().push(position);
+            holders_left[position] += 1;
+        }
+    }
+    let mut holders = Vec::from_iter(pieces_of);
+    holders.sort_by_cached_key(|(node, pieces)| (pieces.len().ilog2(), stable_hash((affinity, node))));
+    holders.retain(|(_, pieces)| {
+        let is_needless = pieces.iter().all(|position| holders_left[*position] > 1);
+        pieces.iter().for_each(|position| holders_left[*position] -= u32::from(is_needless));
+        is_needless
+    });
+    holders.into_iter().map(|(node, _)| node).collect()
 }
 
 /// Gives each stripe's sub-requests to one of its servers, or to a few if they are large. `load` is `None` for a server that

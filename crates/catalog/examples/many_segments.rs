@@ -28,6 +28,7 @@ fn segment(stamp: Version, number: i64) -> SegmentMeta {
             layout: FileLayout { rows_per_value: [900, 4_000].into_iter().collect(), ..FileLayout::default() },
         },
         ranges: None,
+        tenants: None,
     }
 }
 

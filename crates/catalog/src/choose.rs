@@ -5,7 +5,7 @@
 
 use crate::{Cause, PlannedSegment, SegmentEntry, SegmentPiece, Table, Tombstone};
 use baton_types::{
-    Column, Content, Interval, Intervals, Level, Summary, SummaryId, SummarySection,
+    Column, Content, Interval, Intervals, Level, NamedTenants, Summary, SummaryId, SummarySection,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Output, Scan},
 };
@@ -37,6 +37,8 @@ pub(crate) struct Chooser<'a, 's, F> {
     has_quantiles: bool,
     /// Whether the reader subtracts the erased rows that tombstones know a summary to count.
     can_subtract: bool,
+    /// The tenants that the filter names, if files can be cut by them.
+    tenants: Option<NamedTenants>,
     usable: OnceCell<Usable>,
 }
 
@@ -87,7 +89,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         let is_sampled = Sampling::restricts(&scan.filter);
         let has_quantiles =
             matches!(&scan.output, Output::Groups { aggregates, .. } if aggregates.iter().any(Aggregate::is_quantile));
-        Self { table, scan, window, answers, is_sampled, has_quantiles, can_subtract: false, usable: OnceCell::new() }
+        let (tenants, usable) = (table.tenants_named_by(&scan.filter), OnceCell::new());
+        Self { table, scan, window, answers, is_sampled, has_quantiles, can_subtract: false, tenants, usable }
     }
 
     pub fn with_subtraction(self, can_subtract: bool) -> Self {
@@ -152,7 +155,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             let values = self.scan.filter.values_of(&key.column);
             values.is_some_and(|values| !values.iter().any(|it| (&key.min..=&key.max).contains(&it)))
         };
-        !segment.file.spans.meets(wanted) || lacks_values()
+        let is_of_others = self.tenants.as_ref().is_some_and(|named| !named.may_be_in(segment.file.tenants));
+        is_of_others || !segment.file.spans.meets(wanted) || lacks_values()
     }
 
     /// What the segment and its attachments can supply of `wanted`. Whole buckets are taken, coarsest first, and each

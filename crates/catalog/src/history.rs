@@ -5,6 +5,7 @@ use crate::{
     Tombstone,
     commit::{Step, require},
     receipt::LoadEnd,
+    timeline::tenants_of,
     tombstone::fence_of,
 };
 use baton_types::{Content, FileId, Format, Interval, Intervals, LoadId, Offset, SegmentMeta, Version, scan::Filter};
@@ -450,7 +451,10 @@ impl Table {
             Stale,
             "a replacement is in the way"
         );
-        let rewrites = inputs.iter().map(|segment| segment.rewrites()).max().unwrap_or(0).saturating_add(1);
+        // Rows that have been cut by shard are in small files again, which must be able to grow. A shard is halved only so often.
+        let is_cut = outputs.iter().any(|file| file.tenants > tenants_of(&inputs));
+        let before = inputs.iter().map(|segment| segment.rewrites()).max().filter(|_| !is_cut);
+        let rewrites = before.unwrap_or(0).saturating_add(1);
         self.swap_rows(read_at, &inputs, outputs, Origin::Compacted { rewrites, shard }, step)
     }
 
@@ -504,7 +508,11 @@ impl Table {
         let split: BTreeSet<_> = chains.iter().flatten().copied().filter(|id| !is_common(id)).collect();
         inputs.iter().map(|segment| segment.id()).chain(split).try_for_each(|id| self.retire(id, step))?;
 
-        let segment = |file| SegmentEntry { parent, ..SegmentEntry::new(file, origin.clone(), read_at) };
+        let of_inputs = tenants_of(inputs);
+        let segment = |file: SegmentMeta| {
+            let file = SegmentMeta { tenants: file.tenants.or(of_inputs), ..file };
+            SegmentEntry { parent, ..SegmentEntry::new(file, origin.clone(), read_at) }
+        };
         outputs.into_iter().try_for_each(|file| self.timeline.insert(segment(file)))?;
         // Each summary's spans must go on holding its children's, or a search by time could miss a child.
         let mut below = parent;

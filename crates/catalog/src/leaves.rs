@@ -9,6 +9,7 @@ use crate::{
     closing::{midnight_before, obstacle},
     commit::{Step, require},
     sample_leaves::{sample_in, sample_to_read},
+    timeline::tenants_of,
 };
 use baton_types::{
     Content, FileId, Format, Interval, Intervals, Level, Millis, SegmentMeta, Summary, SummaryId, Version,
@@ -142,6 +143,7 @@ impl Table {
         plan: &mut ScanPlan<'a>,
     ) {
         let leaves: Vec<_> = self.leaves(wanted.hull()).map(|leaf| (self.kept_in(leaf), leaf)).collect();
+        let mut pieces = std::mem::take(&mut plan.segments);
         // Hundreds of leaves share a list, and comparing its summaries with the scan is the dear part.
         for of_list in leaves.chunk_by(|one, next| std::ptr::eq(one.0, next.0)) {
             let (list, _) = of_list[0];
@@ -152,6 +154,12 @@ impl Table {
                 self.plan_leaf(leaf, scan, wanted, sample, &answering, plan);
             }
         }
+        // The leaves of other shards still count for `gone`, which must not depend on how files were cut.
+        let named = (!leaves.is_empty()).then(|| self.tenants_named_by(&scan.filter)).flatten();
+        let is_needed =
+            |it: &PlannedSegment| named.as_ref().is_none_or(|named| named.may_be_in(it.segment.file.tenants));
+        pieces.extend(plan.segments.drain(..).filter(is_needed));
+        plan.segments = pieces;
     }
 
     fn plan_leaf<'a>(
@@ -220,10 +228,11 @@ impl Table {
         &mut self,
         read_at: Version,
         inputs: &[FileId],
-        outputs: Vec<SegmentMeta>,
+        mut outputs: Vec<SegmentMeta>,
         step: &mut Step,
     ) -> Result<(), Refusal> {
         let inputs = self.job_inputs(read_at, inputs, step)?;
+        outputs.iter_mut().for_each(|file| file.tenants = tenants_of(&inputs));
         step.admit(&outputs)?;
         require!(inputs.iter().all(|segment| !segment.is_derived()), Invalid, "only originals are rolled up");
         require!(

@@ -14,8 +14,11 @@ pub(crate) fn size(file: &FileRef) -> Result<(), Refusal> {
     Ok(())
 }
 
-pub(crate) fn file(SegmentMeta { file, decoded_bytes, spans, content, .. }: &SegmentMeta) -> Result<(), Refusal> {
+pub(crate) fn file(
+    SegmentMeta { file, decoded_bytes, spans, content, tenants, .. }: &SegmentMeta,
+) -> Result<(), Refusal> {
     require!(!spans.is_empty(), Invalid, "{} covers no time", file.id);
+    require!(tenants.is_none_or(|it| it.is_sound()), Invalid, "{} names no shard", file.id);
     let rows = match content {
         Content::Rows { rows, .. } => *rows,
         Content::Summaries(sections) => sections.iter().map(|section| section.rows).max().unwrap_or(0),

@@ -3,6 +3,7 @@
 use crate::{
     KeptSummary, Origin, Refusal, SegmentEntry, Table,
     commit::{Step, require},
+    timeline::tenants_of,
 };
 use baton_types::{
     Content, FileId, Format, Interval, Intervals, Millis, SegmentMeta, SummaryId, SummarySection, Version,
@@ -89,6 +90,7 @@ impl Table {
             spans = spans.intersect(&Interval::new(below.min(file.spans.hull().from), Interval::ALL.to).into());
         }
         file.spans = spans.coarsen(SegmentMeta::MAX_SPANS);
+        file.tenants = tenants_of(&children);
         step.admit([&file])?;
         let id = file.file.id;
         let rows = children.iter().map(|child| child.rows()).fold(0, u64::saturating_add);
@@ -122,6 +124,7 @@ impl Table {
         self.timeline.change(host.id(), |host| host.unprofitable = unprofitable)?;
         let Some(mut file) = file else { return Ok(()) };
         file.spans = host.file.spans.clone();
+        file.tenants = host.file.tenants;
         step.admit([&file])?;
         let origin = Origin::Attached { rows: host.rows() };
         self.timeline.insert(SegmentEntry { parent: Some(host.id()), ..SegmentEntry::new(file, origin, read_at) })
@@ -148,6 +151,7 @@ impl Table {
         let as_of = segments.iter().map(|segment| segment.as_of).max().unwrap_or(first.as_of);
         let spans: Intervals = segments.iter().flat_map(|segment| segment.file.spans.iter()).collect();
         file.spans = spans.coarsen(SegmentMeta::MAX_SPANS);
+        file.tenants = tenants_of(&segments);
         step.admit([&file])?;
 
         let (id, old) = (file.file.id, first.id());

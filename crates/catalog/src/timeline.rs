@@ -6,7 +6,8 @@
 
 use crate::{Refusal, commit::require};
 use baton_types::{
-    Content, FileId, Interval, Millis, NodeId, Offsets, Partition, SegmentMeta, SummaryId, SummarySection, Version,
+    Content, FileId, Interval, Millis, NodeId, Offsets, Partition, SegmentMeta, SummaryId, SummarySection, TenantRange,
+    Version,
 };
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -126,11 +127,20 @@ impl SegmentEntry {
         if self.holders.is_empty() { 0 } else { self.file.file.bytes }
     }
 
+    fn divided_bytes(&self) -> u64 {
+        if self.file.tenants.is_some() { self.file.file.bytes } else { 0 }
+    }
+
     fn place(&self) -> Place {
         let hull = self.file.spans.hull();
         let size = if self.is_attachment() { ATTACHED } else { (hull.length().max(1).ilog2() / 2 + 1) as u8 };
         Place { parent: self.parent, size, from: hull.from, id: self.id() }
     }
+}
+
+/// The shard that has all the tenants of these segments, and so of any file that is made from them.
+pub(crate) fn tenants_of(segments: &[Arc<SegmentEntry>]) -> Option<TenantRange> {
+    TenantRange::around(segments.iter().map(|segment| segment.file.tenants))
 }
 
 /// The size that attachments are listed under. No child has it.
@@ -156,6 +166,8 @@ pub struct Timeline {
     rolled_up_rows: u64,
     bytes: u64,
     local_bytes: u64,
+    /// The size of the segments that are of one shard.
+    divided_bytes: u64,
 }
 
 impl Timeline {
@@ -185,6 +197,11 @@ impl Timeline {
     /// The size of one copy of every segment that a server holds.
     pub fn local_bytes(&self) -> u64 {
         self.local_bytes
+    }
+
+    /// Whether most of its bytes are in files of one shard each.
+    pub fn is_divided(&self) -> bool {
+        self.divided_bytes > self.bytes / 2
     }
 
     pub fn get(&self, id: FileId) -> Option<&Arc<SegmentEntry>> {
@@ -281,6 +298,7 @@ impl Timeline {
         self.rolled_up_rows = self.rolled_up_rows.wrapping_add(segment.rolled_up_rows());
         self.bytes += segment.file.file.bytes;
         self.local_bytes += segment.local_bytes();
+        self.divided_bytes += segment.divided_bytes();
         let segment = Arc::new(segment);
         self.by_place.insert(segment.place(), segment.clone());
         self.by_id.insert(segment.id(), segment);
@@ -295,6 +313,7 @@ impl Timeline {
         self.rolled_up_rows = self.rolled_up_rows.wrapping_sub(segment.rolled_up_rows());
         self.bytes -= segment.file.file.bytes;
         self.local_bytes -= segment.local_bytes();
+        self.divided_bytes -= segment.divided_bytes();
         Ok(segment)
     }
 

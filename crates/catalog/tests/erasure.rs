@@ -27,6 +27,7 @@ fn file(nonce: u64, content: Content) -> SegmentMeta {
         decoded_bytes: 1,
         spans: OLD_DAY.into(),
         ranges: Default::default(),
+        tenants: None,
         content,
     }
 }

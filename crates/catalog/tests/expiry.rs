@@ -27,6 +27,7 @@ fn file(time: Millis) -> SegmentMeta {
         spans: Interval::new(time, time + 1).into(),
         content: Content::Rows { rows: 1, key: None, layout: Default::default() },
         ranges: None,
+        tenants: None,
     }
 }
 

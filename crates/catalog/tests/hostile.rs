@@ -22,6 +22,7 @@ fn checkpoint(from: u64, rows: u64) -> TableOp {
         spans: Interval::new(0, 1).into(),
         content: Content::Rows { rows, key: None, layout: Default::default() },
         ranges: None,
+        tenants: None,
     };
     TableOp::Checkpoint(Checkpoint {
         partition: PARTITION,

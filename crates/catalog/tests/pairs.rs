@@ -158,7 +158,7 @@ impl World {
     fn write(&mut self, rows: Vec<Row>, sections: Option<Vec<SummarySection>>) -> Vec<SegmentMeta> {
         let raw = Content::Rows { rows: rows.len() as u64, key: None, layout: Default::default() };
         let (file, content) = (self.file_ref(), sections.map_or(raw, |it| Content::Summaries(it.into())));
-        let meta = SegmentMeta { file, decoded_bytes: 1, spans: THE_DAY.into(), ranges: None, content };
+        let meta = SegmentMeta { file, decoded_bytes: 1, spans: THE_DAY.into(), ranges: None, tenants: None, content };
         let files = Vec::from_iter(Some(meta).filter(|_| !rows.is_empty()));
         self.files.insert(file.id, rows);
         files

@@ -33,7 +33,7 @@ fn delete(filter: Filter) -> TableOp {
 fn file(nonce: u64) -> SegmentMeta {
     let file = FileRef { id: FileId { nonce, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
     let content = Content::Rows { rows: 1, key: None, layout: Default::default() };
-    SegmentMeta { file, decoded_bytes: 1, spans: Interval::new(0, 1).into(), ranges: None, content }
+    SegmentMeta { file, decoded_bytes: 1, spans: Interval::new(0, 1).into(), ranges: None, tenants: None, content }
 }
 
 impl Fixture {

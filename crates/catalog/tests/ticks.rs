@@ -45,7 +45,14 @@ fn hour(number: i64) -> Interval {
 fn file((time, id): Row) -> SegmentMeta {
     let file = FileRef { id: FileId { nonce: id, ..FileId::default() }, bytes: 1, checksum: 0, packed: None };
     let content = Content::Rows { rows: 1, key: None, layout: Default::default() };
-    SegmentMeta { file, decoded_bytes: 1, spans: Interval::new(time, time + 1).into(), content, ranges: None }
+    SegmentMeta {
+        file,
+        decoded_bytes: 1,
+        spans: Interval::new(time, time + 1).into(),
+        content,
+        ranges: None,
+        tenants: None,
+    }
 }
 
 impl World {

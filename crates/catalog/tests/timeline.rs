@@ -99,6 +99,7 @@ impl World {
             spans,
             content,
             ranges: None,
+            tenants: None,
         }
     }
 

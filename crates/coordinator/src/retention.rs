@@ -494,6 +494,7 @@ mod tests {
             spans: Interval::new(time, time + 1).into(),
             content: Content::Rows { rows: 1, key: None, layout: Default::default() },
             ranges: None,
+            tenants: None,
         };
         let mut draft = Draft::new(&Catalog::default(), START, 0);
         draft.add([Op::CreateTable(spec.unwrap().into()), Op::StartClocks(START)]).unwrap();

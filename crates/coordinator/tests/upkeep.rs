@@ -82,7 +82,14 @@ impl World {
             Content::Rows { rows, .. } => rows * self.row_bytes,
             Content::Summaries(sections) => sections.iter().map(|it| it.bytes).sum::<u64>().max(1),
         };
-        SegmentMeta { file, decoded_bytes, spans: spans.coarsen(SegmentMeta::MAX_SPANS), content, ranges: None }
+        SegmentMeta {
+            file,
+            decoded_bytes,
+            spans: spans.coarsen(SegmentMeta::MAX_SPANS),
+            content,
+            ranges: None,
+            tenants: None,
+        }
     }
 
     /// `None` if it does not pay. Summaries with a filter never do.

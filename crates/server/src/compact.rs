@@ -13,7 +13,7 @@ use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    Clustering, Column, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
+    Clustering, Column, Division, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut};
@@ -48,12 +48,13 @@ pub(crate) struct Selection {
 }
 
 impl Server {
-    /// Writes the visible rows of the pieces as new segments, cut as `cut` says, and stores them in deep storage.
+    /// Writes the visible rows of the pieces as new segments, cut as `cut` and `division` say, and stores them in deep storage.
     pub(crate) async fn compact(
         &self,
         run: &JobContext,
         pieces: &[SegmentPiece],
         cut: Cut,
+        division: Option<Division>,
     ) -> Result<Vec<SegmentMeta>, CallError> {
         let (spec, inputs) = (&run.spec, run.opened.inputs(pieces));
         let (rows, bytes) = sizes(&inputs).fold((0, 0), |sum, (rows, bytes)| (sum.0 + rows, sum.1 + bytes));
@@ -72,7 +73,8 @@ impl Server {
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
             let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;
-            files.extend(self.write_slices(run, spec, Arc::new(selection), cut, |_| ()).await?);
+            let split = Split { division: division.clone(), ..self.split_for(&selection, cut) };
+            files.extend(self.write_split(run, spec, Arc::new(selection), (cut, split), |_| ()).await?);
         }
         Ok(files)
     }
@@ -100,12 +102,17 @@ impl Server {
         cut: Cut,
         written: impl FnMut(&Segment),
     ) -> Result<Vec<SegmentMeta>, CallError> {
-        let has_edges = cut == Cut::Months && selection.hull.from <= selection.hull.to;
-        let edges = if has_edges { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
-        let split = Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() };
+        let split = self.split_for(&selection, cut);
         self.write_split(run, spec, selection, (cut, split), written).await
     }
 
+    fn split_for(&self, selection: &Selection, cut: Cut) -> Split {
+        let has_edges = cut == Cut::Months && selection.hull.from <= selection.hull.to;
+        let edges = if has_edges { month_edges(selection.hull, self.env.now()) } else { Vec::new() };
+        Split { edges, time_buckets: cut != Cut::Nowhere, ..Split::default() }
+    }
+
+    /// As [`Self::write_slices`], for any `split`. If that has a division, each file records its shard.
     pub(crate) async fn write_split(
         &self,
         run: &JobContext,
@@ -127,10 +134,17 @@ impl Server {
             let memory = if outgrew_guess { run.memory } else { guess.min(run.memory) };
             let (selected, rows) = (selection.clone(), slice.clone());
             let (spec, limits, split) = (spec.clone(), run.limits, split.clone());
-            match self.step(run, memory, move || selected.write(&spec, rows, limits, cut, split, memory)).await? {
-                (Ok(segments), _until_stored) => {
+            let write = move || {
+                let division = split.division.clone();
+                let segments = selected.write(&spec, rows, limits, cut, split, memory)?;
+                let shard = |segment: &Segment| division.as_ref().map_or(Ok(None), |it| segment.tenant_range(it));
+                Ok((segments.iter().map(shard).collect::<Result<Vec<_>, Error>>()?, segments))
+            };
+            match self.step(run, memory, write).await? {
+                (Ok((shards, segments)), _until_stored) => {
                     segments.iter().for_each(&mut written);
-                    files.extend(self.store(run.read_at, segments).await?);
+                    let stored = self.store(run.read_at, segments).await?;
+                    files.extend(stored.into_iter().zip(shards).map(|(file, tenants)| SegmentMeta { tenants, ..file }));
                 }
                 (Err(Error::TooLarge), _) if memory < run.memory => {
                     outgrew_guess = true;

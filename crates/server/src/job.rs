@@ -34,6 +34,8 @@ use tokio::time::Instant;
 const ROWS_A_THREAD: u64 = 8_000_000;
 /// One connection to deep storage brings a large job's inputs more slowly than the job can read them.
 const FILES_OPENED_AT_ONCE: usize = 4;
+/// A job has one connection to deep storage for each so many files that it stores together.
+const FILES_STORED_IN_TURN: usize = 4;
 
 pub fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
@@ -119,15 +121,15 @@ impl Server {
             Job::Compact { .. } | Job::Cluster { .. } | Job::RollUp { .. } | Job::SplitLeaf { .. } | Job::OnlySamples
         );
         let purges = rewrites && request.inputs().iter().any(|piece| !piece.hidden.is_empty());
-        let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, precision, .. } = request;
+        let RunJob { limits, memory_bytes, read_at, spec, job, mut samples, precision, division, .. } = request;
         let memory = memory_bytes.clamp(1, self.job_memory.total());
         let (limits, started) = (limits.within(memory), Instant::now());
         let (slow_place, cpu) = Default::default();
         let run = JobContext { read_at, spec, opened, limits, precision, memory, started, slow_place, purges, cpu };
         let mut outputs = match &job {
             Job::OnlySamples => Ok(Vec::new()),
-            Job::SealShard(piece) => self.seal_shard(&run, piece).await,
-            Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut).await,
+            Job::SealShard(piece) => self.seal_shard(&run, piece, division).await,
+            Job::Compact { inputs, cut } => self.compact(&run, inputs, *cut, division).await,
             Job::Cluster { inputs, clustering } => self.cluster(&run, inputs, clustering).await,
             Job::Summarise { sections, spans } => {
                 let summarised = self.summarise(&run, sections, spans.clone());
@@ -186,14 +188,15 @@ impl Server {
 
     /// Verifies the segments whole, gives them new ids, writes them to deep storage, and describes them for the catalog.
     pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<SegmentMeta>, CallError> {
-        let mut files = Vec::new();
-        for segment in segments {
+        let store = |segment: Segment| async move {
             let (id, described) = (self.env.new_file(read_at), segment.clone());
             let verified = self.env.background(move || described.verify().and_then(|()| described.describe(id)));
-            files.push(verified.await.map_err(failed)?);
-            self.deep.put(id, &segment).await.map_err(failed)?;
-        }
-        Ok(files)
+            let file = verified.await.map_err(failed)?;
+            self.deep.put(id, &segment).await.map_err(failed).map(|_| file)
+        };
+        // Only files that were cut by shard are many. Each of those is small, and would mostly wait for deep storage.
+        let at_once = segments.len().div_ceil(FILES_STORED_IN_TURN).max(1);
+        stream::iter(Vec::from_iter(segments.into_iter().map(store))).buffered(at_once).try_collect().await
     }
 
     async fn is_damaged(&self, source: &OpenSegment) -> bool {

@@ -60,7 +60,8 @@ impl Server {
             stay_raw.extend(taken.rest_of(pieces, &days));
             leaf
         };
-        let mut files = if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time).await? };
+        let mut files =
+            if stay_raw.is_empty() { Vec::new() } else { self.compact(run, &stay_raw, Cut::Time, None).await? };
         files.extend(self.store(run.read_at, leaf.into_iter().collect()).await?);
         Ok(files)
     }

@@ -3,10 +3,9 @@
 //! A *tick* is what one ingester saves of one table at one time, from all its partitions. Its rows are cut by tenant into
 //! one *slice* for each *shard*, and two servers hold each shard's slices in memory.
 
-use crate::{Column, ColumnType, Intervals, TableId, Value};
+use crate::{Division, Intervals, ShardKey, TableId, Value, scan::Filter};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A tick's position among its table's ticks, which its commit gives it. There are no gaps, and several ticks can share a version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -22,22 +21,21 @@ pub struct TickId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard(pub u16);
 
-/// Tells a [`Sharding`] from all others. It is drawn at random, and is also the seed of that sharding's hash.
+/// Tells a [`Sharding`] from all others. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardingId(pub u64);
 
-/// How a table's new rows are divided. Values are hashed into buckets, and each shard has an equal range of those.
+/// How a table's new rows are divided.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sharding {
     pub id: ShardingId,
-    /// The stored column, of strings or longs, whose value decides a row's shard. `None` if there is only one shard.
-    pub key: Option<Column>,
+    /// `None` if there is only one shard.
+    pub key: Option<ShardKey>,
+    /// A power of two.
     pub shards: u16,
 }
 
 impl Sharding {
-    pub const BUCKETS: u16 = 4_096;
-
     /// All rows in one shard.
     pub fn whole(id: ShardingId) -> Self {
         Self { id, key: None, shards: 1 }
@@ -47,32 +45,29 @@ impl Sharding {
         (0..self.shards).map(Shard)
     }
 
-    /// The shard of the rows whose key has this value. `None` if the value has another type, so that any shard may have rows
-    /// that compare equal to it.
-    pub fn shard_of(&self, value: &Value) -> Option<Shard> {
-        match (self.key.as_ref().map(|key| key.kind), value) {
-            (None, _) | (_, Value::Null) => Some(Shard(0)),
-            (Some(ColumnType::Long), Value::Long(number)) => Some(self.shard_of_bytes(&number.to_le_bytes())),
-            (Some(ColumnType::String), Value::String(text)) => Some(self.shard_of_bytes(text.as_bytes())),
-            _ => None,
-        }
+    /// `None` if there is only one shard.
+    pub fn division(&self) -> Option<Division> {
+        Some(Division { key: self.key.clone()?, bits: self.shards.trailing_zeros() as u8 })
     }
 
-    /// The shard of a string, or of a long in little-endian order. Nodes of different releases must agree on it.
-    #[inline]
-    pub fn shard_of_bytes(&self, value: &[u8]) -> Shard {
-        let bucket = xxh3_64_with_seed(value, self.id.0) % u64::from(Self::BUCKETS);
-        Shard((bucket * u64::from(self.shards) / u64::from(Self::BUCKETS)) as u16)
+    /// The shard of the rows whose key has this value. `None` if any shard may have rows that compare equal to it.
+    pub fn shard_of(&self, value: &Value) -> Option<Shard> {
+        let Some(division) = self.division() else { return Some(Shard(0)) };
+        Some(Shard(division.index_of(division.key.bucket_of(value)?)))
+    }
+
+    /// The only shards that can have rows which pass the filter, if it names its tenants. See [`ShardKey::named_by`].
+    pub fn shards_named_by(&self, filter: &Filter) -> Option<Vec<Shard>> {
+        let division = self.division()?;
+        let buckets = division.key.named_by(filter)?.buckets;
+        let mut shards: Vec<_> = buckets.into_iter().map(|bucket| Shard(division.index_of(bucket))).collect();
+        shards.dedup();
+        Some(shards)
     }
 
     /// Whether it has a shard, and a key if it has several.
     pub fn is_sound(&self) -> bool {
-        match &self.key {
-            None => self.shards == 1,
-            Some(key) => {
-                matches!(key.kind, ColumnType::String | ColumnType::Long) && (2..=Self::BUCKETS).contains(&self.shards)
-            }
-        }
+        self.shards.is_power_of_two() && self.division().map_or(self.shards == 1, |it| it.is_sound())
     }
 }
 
@@ -101,13 +96,14 @@ pub struct LivePiece {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Column, ColumnType};
 
     #[test]
     fn values_spread_evenly_and_a_value_of_another_type_has_no_shard() {
-        let key = Some(Column { name: "tenant".into(), kind: ColumnType::Long });
-        let sharding = Sharding { id: ShardingId(7), key, shards: 3 };
-        let mut counts = [0; 3];
-        (0..30_000).for_each(|it| counts[sharding.shard_of(&Value::Long(it)).unwrap().0 as usize] += 1);
+        let key = Some(ShardKey { column: Column { name: "tenant".into(), kind: ColumnType::Long }, seed: 7 });
+        let sharding = Sharding { id: ShardingId(7), key, shards: 4 };
+        let mut counts = [0; 4];
+        (0..40_000).for_each(|it| counts[sharding.shard_of(&Value::Long(it)).unwrap().0 as usize] += 1);
         assert!(counts.iter().all(|count| (9_500..10_500).contains(count)), "{counts:?}");
         assert_eq!(sharding.shard_of(&Value::Double(1.0)), None);
         assert_eq!(Sharding::whole(ShardingId(7)).shard_of(&Value::Double(1.0)), Some(Shard(0)));

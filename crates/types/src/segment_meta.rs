@@ -1,8 +1,8 @@
 //! What is known about a segment without opening it.
 
 use crate::{
-    FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, Value, sample::ValueRanges,
-    scan::Filter,
+    FileId, Interval, Intervals, LayoutId, Level, Offset, Partition, SummaryId, TenantRange, Value,
+    sample::ValueRanges, scan::Filter,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -61,6 +61,10 @@ pub struct SegmentMeta {
     pub content: Content,
     /// Set in a checkpoint or an upload, whose rows are new to the table. The catalog moves them into the table's own.
     pub ranges: Option<ValueRanges>,
+    /// If this is set, every row that the file has or stands for has a tenant in this shard, or none. A writer of raw rows finds
+    /// it from their values, and the catalog gives all other files that of the segments which they were made from.
+    #[serde(with = "crate::format::Since0_5")]
+    pub tenants: Option<TenantRange>,
 }
 
 impl SegmentMeta {
@@ -99,6 +103,9 @@ pub struct FileLimits {
 }
 
 impl FileLimits {
+    /// The limits unless an operator sets others.
+    pub const DEFAULT: Self = Self { rows: 8_000_000, bytes: 512 << 20 };
+
     /// Sorting and encoding need this for each row: its place in the order, and its value in one column at a time.
     const WRITING_BYTES_PER_ROW: u64 = 96;
     /// Each decoded byte is in memory up to so many times: in a checked copy, in a merged dictionary, and in the output.
@@ -128,6 +135,12 @@ impl FileLimits {
     pub fn fill(self, rows: u64, decoded_bytes: u64) -> u64 {
         let by_bytes = u128::from(decoded_bytes) * u128::from(self.rows) / u128::from(self.bytes);
         rows.max(by_bytes.min(u32::MAX.into()) as u64)
+    }
+
+    /// The fewest rows that are worth a file for each of so many shards. So late events first gather in files of all tenants.
+    pub fn rows_worth_cutting(self, shards: u64) -> u64 {
+        const PIECES_PER_FILE: u64 = 2_048;
+        shards * (self.rows / PIECES_PER_FILE).max(1)
     }
 
     /// How many rows fit one file, if they are like these.

@@ -630,6 +630,9 @@ pub struct RunJob {
     /// That of the sketches of quantiles in the summaries that it builds.
     #[serde(with = "Since0_3_1")]
     pub precision: Precision,
+    /// If this is set, a compaction or a shard's seal also cuts its rows into these shards.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub division: Option<baton_types::Division>,
 }
 
 impl RunJob {

@@ -9,13 +9,18 @@ use crate::{ApiError, Code};
 use axum::{body::Body, http::HeaderMap};
 use baton_broker::UPLOAD_COPIES;
 use baton_catalog::{Op, Right, SampledLoad, TableOp};
-use baton_types::{Env, Interval, LoadId, SystemEnv, TableSpec, dedupe::Dedupe};
+use baton_types::{Env, FileLimits, Interval, LoadId, SystemEnv, TableSpec, dedupe::Dedupe};
 use serde::Deserialize;
 use serde_json::json;
 
 /// The lowest size limit of an upload. However small segments are configured to be, one that holds a single event of
 /// the largest size must be accepted.
 const MIN_UPLOAD_LIMIT_BYTES: u64 = 4 << 20;
+
+/// The header in which the start of a load may say about how many rows it will have.
+pub const EXPECTED_ROWS: &str = "baton-expected-rows";
+/// The header in which an upload may give the `bits` of the division that its load was cut by.
+pub const SHARD_BITS: &str = "baton-shard-bits";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,13 +65,24 @@ pub(super) fn id(access: &TableWriter, Name(name): Name) -> Result<LoadId, ApiEr
     check_right(access, load.is_some_and(|load| load.replace.is_some() || load.sampled.is_some())).map(|()| id)
 }
 
-pub async fn begin(access: TableWriter, Json(begin): Json<Begin>) -> Reply {
+fn number_in<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Result<Option<T>, ApiError> {
+    let number = |value: &axum::http::HeaderValue| value.to_str().ok()?.parse().ok();
+    let refusal = || Code::BadRequest.because(format!("the header {name} must be a whole number"));
+    headers.get(name).map(|value| number(value).ok_or_else(refusal)).transpose()
+}
+
+pub async fn begin(access: TableWriter, headers: HeaderMap, Json(begin): Json<Begin>) -> Reply {
     let replaced = |text| if text == "all" { Ok(Interval::ALL) } else { message::interval(text) };
     let (load, replace) = (LoadId(SystemEnv.random()), begin.replace.as_deref().map(replaced).transpose()?);
     check_right(&access, replace.is_some() || begin.sampled.is_some())?;
     let (max_file_bytes, format) = (access.service.broker.max_upload_bytes(), access.caller.catalog.format);
     let mut reply = json!({"load": load.to_string(), "max_file_bytes": max_file_bytes, "format": format});
     note_if_deduplicated(&access.table.spec, &mut reply);
+    if let Some(rows) = number_in(&headers, EXPECTED_ROWS)?
+        && let Some(division) = access.caller.catalog.division(&access.table, rows, FileLimits::DEFAULT.rows)
+    {
+        reply["division"] = json!(division);
+    }
     let op = match begin.sampled {
         None => TableOp::BeginLoad { load, replace },
         Some(Sampled { one_in, interval }) => {
@@ -116,7 +132,7 @@ pub async fn upload(access: TableWriter, load: Name, headers: HeaderMap, body: B
     let (load, broker) = (id(&access, load)?, &access.service.broker);
     let limit = broker.max_upload_bytes().max(MIN_UPLOAD_LIMIT_BYTES) as usize;
     let (file, _memory) = message::read_upload(&access, UPLOAD_COPIES, body, limit).await?;
-    let rows = broker.stage(access.table.id, load, file, key).await?;
+    let rows = broker.stage_in_shard(access.table.id, load, file, key, number_in(&headers, SHARD_BITS)?).await?;
     Ok(json!({"rows": rows}).into())
 }
 

@@ -35,6 +35,7 @@ pub(crate) use druid::lenient;
 pub use idempotency::IDEMPOTENCY_KEY;
 pub use listen::{Site, serve};
 pub use loaded_objects::{ListedFolders, listed_name};
+pub use loads::{EXPECTED_ROWS, SHARD_BITS};
 pub use message::interval;
 pub(crate) use message::{UploadShare, UploadShares};
 pub(crate) use restored::was_just_restored;

@@ -44,7 +44,8 @@ impl Stripes {
     ) -> Option<Self> {
         let with_role = |role| catalog.nodes.iter().filter(move |(_, node)| node.role == role).map(|(id, _)| *id);
         let all: Vec<_> = with_role(Role::Server).filter(|id| !catalog.draining.contains(id)).collect();
-        if all.len() < config.fewest_servers.max(2) || room == 0 {
+        // A tenant of a divided table asks few servers as it is, and every new file would be copied for the scans of all tenants.
+        if all.len() < config.fewest_servers.max(2) || room == 0 || table.timeline.is_divided() {
             return None;
         }
         let stripes = 1 << MAX_STRIPES.min(all.len() / 2).ilog2();

@@ -6,28 +6,13 @@
 use super::{Reader, Replies};
 use crate::{peers::DOWN_PENALTY, route::live_holders, strategy::Strategy};
 use baton_catalog::{LiveRows, ScanPlan};
-use baton_types::{
-    Grain, Interval, Intervals, QueryError,
-    live::{LivePiece, Shard, Sharding},
-    scan::{Filter, Scan},
-    time::MINUTE,
-};
+use baton_types::{Grain, Interval, Intervals, QueryError, live::LivePiece, scan::Scan, time::MINUTE};
 use std::sync::Arc;
 use tokio::time::Instant;
 
 /// A new scan of all shards reads at most so many live rows. Beyond that, the summaries and samples of the rows that have
 /// been handed off save more than the ingesters' requests cost.
 const MOST_ROWS_OF_ALL_SHARDS: u64 = 8_000_000;
-
-/// The only shards that can have rows which pass the filter, if it names its tenants. Under a row filter that alone decides,
-/// so nothing that the user wrote chooses a node.
-pub(crate) fn shards_named_by(filter: &Filter, sharding: &Sharding) -> Option<Vec<Shard>> {
-    let tenants = filter.values_of(&sharding.key.as_ref()?.name)?;
-    let mut shards: Vec<_> = tenants.iter().map(|tenant| sharding.shard_of(tenant)).collect::<Option<_>>()?;
-    shards.sort_unstable();
-    shards.dedup();
-    Some(shards)
-}
 
 impl<'a> Reader<'a> {
     /// A piece for each shard that this scan needs of `rows`. `None` if some shard has no holder that is likely to answer.
@@ -39,7 +24,7 @@ impl<'a> Reader<'a> {
         let (peers, now) = (&self.broker.peers, Instant::now());
         let is_up =
             |node| peers.get(self.catalog, node).is_some_and(|it| peers.health_penalty(&it, now) < DOWN_PENALTY);
-        let shards = shards_named_by(&self.scan.filter, &live.sharding);
+        let shards = live.sharding.shards_named_by(&self.scan.filter);
         let shards = shards.unwrap_or_else(|| live.sharding.all().collect());
         let has_holder = |piece: &LivePiece| live_holders(piece, self.table).into_iter().any(is_up);
         shards.into_iter().map(|shard| rows.piece(shard).filter(has_holder)).collect()
@@ -60,7 +45,7 @@ impl<'a> Reader<'a> {
         let live = self.table.live().filter(|_| !self.options.is_long && !self.options.is_of_stored_rows)?;
         let rows = self.table.live_tail(intervals)?;
         let is_light =
-            rows.rows() <= MOST_ROWS_OF_ALL_SHARDS || shards_named_by(&self.scan.filter, &live.sharding).is_some();
+            rows.rows() <= MOST_ROWS_OF_ALL_SHARDS || live.sharding.shards_named_by(&self.scan.filter).is_some();
         is_light.then(|| self.live_pieces(&rows))?
     }
 
@@ -81,7 +66,7 @@ impl<'a> Reader<'a> {
         let rows = self.table.live_in(&newest)?;
         let is_light = is_gained && older.is_empty()
             || rows.rows() <= MOST_ROWS_OF_ALL_SHARDS
-            || shards_named_by(&self.scan.filter, &live.sharding).is_some();
+            || live.sharding.shards_named_by(&self.scan.filter).is_some();
         let live = is_light.then(|| self.live_pieces(&rows))??;
         let plan = if older.is_empty() { ScanPlan::default() } else { self.plan(&older) };
         plan.gone.is_empty().then_some(ScanPlan { live, ..plan })

@@ -11,7 +11,6 @@ mod race;
 mod replies;
 mod round;
 
-pub(crate) use live::shards_named_by;
 pub(crate) use replies::Replies;
 
 use crate::{

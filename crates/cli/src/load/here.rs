@@ -40,11 +40,13 @@ const CONCURRENT_UPLOADS: usize = 16;
 pub struct Limits {
     pub cluster_format: Format,
     pub file_bytes: u64,
+    pub division: Option<baton_types::Division>,
     pub memory: Option<Size>,
 }
 
 struct Uploader {
     load: OpenLoad,
+    shard_bits: Option<u8>,
     bar: ProgressBar,
     files: AtomicU64,
     rows: AtomicU64,
@@ -53,6 +55,8 @@ struct Uploader {
 impl Uploader {
     async fn upload(&self, file: Segment) -> anyhow::Result<()> {
         let request = self.load.request(Method::POST, &["files"]).body(file.bytes().clone());
+        let request =
+            self.shard_bits.iter().fold(request, |it, bits| it.header(baton_api::http::SHARD_BITS, u16::from(*bits)));
         let rows = self.load.client.change(request).await?["rows"].as_u64().unwrap_or(0);
         self.files.fetch_add(1, Relaxed);
         self.bar.set_message(terminal::count(self.rows.fetch_add(rows, Relaxed) + rows, "row"));
@@ -63,14 +67,16 @@ impl Uploader {
 pub async fn run(
     load: &OpenLoad,
     Surveyed { declared, spec, inputs, slices, nulls }: Surveyed,
-    Limits { cluster_format, file_bytes, memory }: Limits,
+    Limits { cluster_format, file_bytes, division, memory }: Limits,
     interrupt: &CancellationToken,
 ) -> anyhow::Result<FinishedLoad> {
     let memory = memory.unwrap_or(Size((machine::memory().0 / 4).min(6 << 30)));
     let bar = terminal::progress_bar();
     bar.set_length(slices.iter().map(|slice| slice.bytes).sum());
     bar.enable_steady_tick(Duration::from_millis(200));
-    let uploader = Arc::new(Uploader { load: load.clone(), bar: bar.clone(), files: 0.into(), rows: 0.into() });
+    let shard_bits = division.as_ref().map(|it| it.bits);
+    let uploader =
+        Arc::new(Uploader { load: load.clone(), shard_bits, bar: bar.clone(), files: 0.into(), rows: 0.into() });
     let upload = {
         let (uploader, runtime) = (uploader.clone(), Handle::current());
         Box::new(move |files: Vec<Segment>| {
@@ -82,7 +88,7 @@ pub async fn run(
         plan: plan::plan(&slices, &spec, machine::cores(), memory.0),
         spec,
         cluster_format,
-        split: gather::by_month(),
+        split: baton_segment::Split { division, ..gather::by_month() },
         file_bytes,
         upload,
         abandoned: false.into(),

@@ -244,13 +244,16 @@ impl Run {
         if let Some(one_in) = args.sampled_one_in {
             begin["sampled"] = json!({"one_in": one_in, "interval": args.sampled_time});
         }
-        let begun =
-            self.prepare(async { Ok(client.post_change(&["tables", &args.table, "loads"], &begin).await?) }).await?;
+        let rows: u64 = surveyed.slices.iter().map(|slice| slice.rows).sum();
+        let begin = client.request(reqwest::Method::POST, &["tables", &args.table, "loads"]).json(&begin);
+        let begin = begin.header(baton_api::http::EXPECTED_ROWS, rows);
+        let begun = self.prepare(async { Ok(client.change(begin).await?) }).await?;
         let load = self.open_load(terminal::cell(&begun["load"]));
         let limits = here::Limits {
             // Only brokers of the previous release do not name it.
             cluster_format: serde_json::from_value(begun["format"].clone()).unwrap_or(Format::PREVIOUS),
             file_bytes: begun["max_file_bytes"].as_u64().unwrap_or(u64::MAX),
+            division: serde_json::from_value(begun["division"].clone()).ok(),
             memory: args.memory,
         };
         if !objects.is_empty() && limits.cluster_format < Format::V0_4 {

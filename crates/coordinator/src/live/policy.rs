@@ -4,7 +4,7 @@
 use crate::members::{Liveness, Member};
 use baton_catalog::{Catalog, LiveOp, Table};
 use baton_types::{
-    Column, Millis, NodeId, TableId,
+    Millis, NodeId, ShardKey, TableId,
     live::{Sharding, ShardingId, TickNumber},
 };
 use std::{collections::BTreeMap, time::Duration};
@@ -69,9 +69,8 @@ pub(super) fn changes(
 
 impl LivePolicy {
     /// The key and the number of shards that the table should have.
-    fn division(&self, table: &Table, servers: usize) -> (Option<Column>, u16) {
-        let spec = &table.physical.spec;
-        let key = spec.sort_by.first().filter(|name| spec.may_be_tenant(name)).and_then(|name| spec.column(name));
+    fn division(&self, table: &Table, servers: usize) -> (Option<ShardKey>, u16) {
+        let key = table.physical.spec.sort_by.first().and_then(|name| table.shard_key_of(name));
         let now = table.live().map_or(1, |live| u64::from(live.sharding.shards));
         let needed = |rate: u64| rate.div_ceil(self.rows_per_second.max(1)).next_power_of_two();
         // More shards than pairs of servers would spread no load. A lost server does not make them fewer.
@@ -81,7 +80,7 @@ impl LivePolicy {
             Some(rate) if needed(rate * SHRINKS_AT_ONE_IN) <= now => needed(2 * rate).min(now),
             _ => now,
         };
-        key.filter(|_| shards > 1).map_or((None, 1), |key| (Some(key.clone()), shards as u16))
+        key.filter(|_| shards > 1).map_or((None, 1), |key| (Some(key), shards as u16))
     }
 
     /// The rows that the table has lately saved in a second, if that is known.

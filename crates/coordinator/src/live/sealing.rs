@@ -170,6 +170,10 @@ impl TableSealer<'_> {
             samples: Vec::new(),
             filters: Default::default(),
             precision: Precision::of(catalog.format),
+            division: table
+                .live()
+                .and_then(|it| it.sharding.division())
+                .filter(|it| table.shard_key().as_ref() == Some(&it.key)),
         };
         let (mut untried, mut running) = (holders.into_iter(), FuturesUnordered::new());
         let mut failure = CallError::Failed("no holder has all ticks of a shard".into());

@@ -1,4 +1,5 @@
 //! Evens out the bytes on the servers' disks. Each move narrows a gap between two servers, so balancing always ends.
+//! It leaves the files of divided tables to `homes`.
 
 use super::{
     Cause, Move, Placement, SegmentKey, Server,
@@ -130,6 +131,9 @@ impl Placement {
                 let Some((_, segment)) = self.segment(key).filter(|_| !self.reserved.contains_key(&key.id)) else {
                     continue;
                 };
+                if key.tenants.is_some() || self.awaits_division(key.table, &segment.file) {
+                    continue;
+                }
                 let bytes = segment.file.file.bytes;
                 let mut staying = segment.holders.clone();
                 staying.retain(|it| *it != donor);

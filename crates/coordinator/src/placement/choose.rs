@@ -1,4 +1,5 @@
 //! Picks a server for a copy of a segment: one in another zone, that is not full and holds few segments of a similar time.
+//! For the file of one shard, `homes` chooses instead.
 
 use super::{Placement, SegmentKey, Server};
 use baton_types::{FileId, NodeId, SegmentMeta, TableId};
@@ -31,6 +32,16 @@ impl Placement {
         move |server| !(others.contains(&server.id) || zone_is_free && used.contains(&server.zone))
     }
 
+    /// Whether a server is among those that `may` take a copy beside those on `others`, and is able to.
+    pub(super) fn can_hold<'a>(
+        &'a self,
+        others: &'a [NodeId],
+        may: impl Fn(&Server) -> bool + 'a,
+    ) -> impl Fn(&&Server) -> bool + 'a {
+        let apart = self.apart(others);
+        move |it| it.is_available() && !it.is_full() && apart(it) && may(it)
+    }
+
     /// Chooses a server for one more copy of `file`, beside those on `others`, from the servers that `may` take it.
     pub(super) fn choose(
         &self,
@@ -38,16 +49,18 @@ impl Placement {
         others: &[NodeId],
         may: impl Fn(&Server) -> bool,
     ) -> Option<NodeId> {
-        let apart = self.apart(others);
+        let can_hold = self.can_hold(others, may);
+        if let Some(shard) = file.tenants {
+            return self.choose_home(shard, file.file.bytes, self.servers.iter().filter(can_hold));
+        }
         let walk = shuffled(self.servers.len(), file.file.id.nonce ^ others.len() as u64).map(|it| &self.servers[it]);
-        let mut sample: Vec<_> =
-            walk.filter(|it| it.is_available() && !it.is_full() && apart(it) && may(it)).take(SAMPLE).collect();
+        let mut sample: Vec<_> = walk.filter(can_hold).take(SAMPLE).collect();
         sample.sort_by_key(|server| server.load());
         let middling = sample.get(sample.len().checked_sub(1)? / 2)?.load();
         let full = middling + middling / 32 + file.file.bytes;
 
         let span = file.spans.hull();
-        let key = |end| SegmentKey { end: Reverse(end), table: TableId(0), id: FileId::default() };
+        let key = |end| SegmentKey { end: Reverse(end), table: TableId(0), id: FileId::default(), tenants: None };
         let near = key(span.to + span.length())..key(span.from - 1);
         let crowd = |it: &Server| {
             it.segments.range(near.clone()).chain(it.incoming.range(near.clone())).take(MAX_NEIGHBOURS).count()

@@ -7,6 +7,7 @@
 mod balance;
 mod choose;
 mod damping;
+mod homes;
 mod moves;
 mod pace;
 mod surplus;
@@ -17,8 +18,9 @@ pub use pace::Pace;
 use crate::members::{Liveness, Member};
 use balance::Balance;
 use baton_catalog::{Catalog, SegmentEntry, Table, Timeline};
-use baton_types::{FileId, Interval, Millis, NodeId, SegmentMeta, TableId};
+use baton_types::{FileId, Interval, Millis, NodeId, SegmentMeta, TableId, TenantRange};
 use damping::Damping;
+use homes::Homes;
 use pace::CopyBudget;
 use std::{
     cmp::Reverse,
@@ -40,11 +42,12 @@ pub struct SegmentKey {
     end: Reverse<Millis>,
     pub table: TableId,
     pub id: FileId,
+    tenants: Option<TenantRange>,
 }
 
 impl SegmentKey {
     pub fn of(table: TableId, file: &SegmentMeta) -> Self {
-        Self { end: Reverse(file.spans.hull().to), table, id: file.file.id }
+        Self { end: Reverse(file.spans.hull().to), table, id: file.file.id, tenants: file.tenants }
     }
 }
 
@@ -177,6 +180,7 @@ pub struct Placement {
     /// The limit on the copying of all servers together.
     budget: CopyBudget,
     balance: Balance,
+    homes: Homes,
     /// The last time that a caller passed in.
     now: Instant,
 }
@@ -202,6 +206,7 @@ impl Placement {
             releases: VecDeque::new(),
             budget: CopyBudget::new(now),
             balance: Balance::Unknown,
+            homes: Homes::default(),
             now,
         };
         this.update_servers(servers);
@@ -213,6 +218,7 @@ impl Placement {
                 for holder in &segment.holders {
                     let (keys, bytes, squares) = held.entry(*holder).or_default();
                     keys.push(key);
+                    this.homes.add(key, *holder, segment.file.file.bytes);
                     *bytes += segment.file.file.bytes;
                     *squares += square(segment);
                 }
@@ -328,6 +334,7 @@ impl Placement {
     fn index(&mut self, table: &Table, segment: &SegmentEntry, lacking: &[NodeId]) {
         let key = SegmentKey::of(table.id, &segment.file);
         for holder in &segment.holders {
+            self.homes.add(key, *holder, segment.file.file.bytes);
             let server = self.server_mut(*holder);
             server.segments.insert(key);
             server.bytes += segment.file.file.bytes;
@@ -345,6 +352,7 @@ impl Placement {
     fn forget(&mut self, table: TableId, segment: &SegmentEntry) {
         let key = SegmentKey::of(table, &segment.file);
         for holder in &segment.holders {
+            self.homes.remove(key, *holder, segment.file.file.bytes);
             let server = self.server_mut(*holder);
             server.segments.remove(&key);
             server.bytes -= segment.file.file.bytes;
@@ -411,6 +419,7 @@ impl Placement {
             return false;
         }
         self.balance = Balance::NewServers;
+        self.homes.disturb();
         self.needs_move.append(&mut self.stuck);
         let had = self.usable_zones.len();
         self.usable_zones = self.servers.iter().filter(|it| it.counts_as_replica()).map(|it| it.zone).collect();
@@ -441,10 +450,13 @@ impl Placement {
         now: Instant,
     ) -> Option<NodeId> {
         let untried = |server: &Server| !tried.contains(&server.id);
-        let server = self
-            .choose(file, have, |it| untried(it) && it.avoided_until <= now)
-            .or_else(|| self.choose(file, have, untried))
-            .or_else(|| self.choose(file, &[], untried))?;
+        let choose = |others: &[NodeId], may: &dyn Fn(&Server) -> bool| match self.awaits_division(table, file) {
+            true => self.choose_for_undivided(table, self.servers.iter().filter(self.can_hold(others, may))),
+            false => self.choose(file, others, may),
+        };
+        let server = choose(have, &|it| untried(it) && it.avoided_until <= now)
+            .or_else(|| choose(have, &untried))
+            .or_else(|| choose(&[], &untried))?;
         self.expect(SegmentKey::of(table, file), file.file.bytes, server);
         Some(server)
     }
@@ -470,6 +482,7 @@ impl Placement {
     /// Notes that a copy is on its way to the server.
     fn expect(&mut self, key: SegmentKey, bytes: u64, server: NodeId) {
         *self.reserved.entry(key.id).or_default() += 1;
+        self.homes.add(key, server, bytes);
         let server = self.server_mut(server);
         server.incoming.insert(key);
         server.has_empty_disk = false;
@@ -480,6 +493,7 @@ impl Placement {
     /// Ends a reservation. Unless the catalog has the copy by now, it will be released.
     pub fn unreserve(&mut self, key: SegmentKey, bytes: u64, id: NodeId, now: Instant) {
         self.now = now;
+        self.homes.remove(key, id, bytes);
         let server = self.server_mut(id);
         server.incoming.remove(&key);
         server.expected -= bytes as i64;
@@ -593,6 +607,7 @@ impl Placement {
             && self.backing_off.is_empty()
             && !self.has_damped()
             && self.reserved.is_empty()
+            && !self.homes.is_unsettled
             && matches!(self.balance, Balance::Even | Balance::GivenUp { .. })
             && self.servers.iter().all(is_known)
     }

@@ -185,6 +185,7 @@ impl Placement {
             self.release_spares();
             if self.needs_move.is_empty() && !self.has_damped() {
                 self.even_out(&mut moves);
+                self.rehome(&mut moves);
             }
         }
         moves

@@ -1,9 +1,10 @@
 //! Decides when segments of raw rows are rewritten. Only siblings in the timeline are merged, so compaction loses no summary.
 
-use super::{UpkeepContext, UpkeepTask, Work, erase, runs, scope::MergeScope, tier};
+use super::{UpkeepContext, UpkeepTask, Work, divide, erase, runs, scope::MergeScope, tier};
 use baton_catalog::SegmentEntry;
 use baton_types::{Content, Intervals, Layout, Level, time::DAY};
 use baton_wire::Cut;
+use std::collections::BTreeSet;
 
 /// Rows that have been rewritten this often are merged no more, which bounds write amplification. They are still rewritten
 /// for a purge or a new sort key.
@@ -16,7 +17,7 @@ pub(super) const MAX_SHARDS: u64 = 16;
 
 /// The merges, shardings, purges, sorts and splits that are due among the `siblings` of one scope.
 pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&SegmentEntry]) -> Vec<UpkeepTask> {
-    let UpkeepContext { table, version, now, policy } = *context;
+    let UpkeepContext { table, version, now, policy, division } = *context;
     let raw = || {
         siblings
             .iter()
@@ -64,9 +65,14 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
         if fits { run } else { &run[..run.len() - 1] }
     });
     let merges = merges.filter(|run| run.len() > 1);
-    let mut tasks: Vec<_> = merges.map(|run| task("merge", run)).collect();
+    let merge = |run| divide::rewrite(context, "merge", run).unwrap_or_else(|| task("merge", run));
+    let mut tasks: Vec<_> = merges.map(merge).collect();
 
-    if table.physical.spec.sort_by.first().is_some_and(|key| policy.may_shard_by(key)) && !scope.is_open() {
+    if division.is_some() {
+        let merging: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
+        let others = raw().filter(|it| policy.compaction && !merging.contains(&it.id()) && !must_be_purged(it));
+        tasks.extend(divide::due(context, others.collect()));
+    } else if table.physical.spec.sort_by.first().is_some_and(|key| policy.may_shard_by(key)) && !scope.is_open() {
         let mut whole: Vec<_> = movable(MAX_REWRITES).filter(|segment| policy.is_full(segment)).collect();
         whole.sort_by_key(|segment| (segment.file.spans.hull(), segment.id()));
         let is_due = |run: &&[&SegmentEntry]| {
@@ -87,7 +93,7 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
         tasks.push(purge(seal, cutting("purge", &[seal], Cut::Seal)));
     }
 
-    let taken: std::collections::BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
+    let taken: BTreeSet<_> = tasks.iter().flat_map(|task| task.locks.clone()).collect();
     for segment in raw().filter(|segment| !taken.contains(&segment.id())) {
         if context.needs_purge(segment) {
             tasks.push(purge(segment, task("purge", &[segment])));

@@ -5,6 +5,7 @@
 
 mod attach;
 mod compact;
+mod divide;
 mod erase;
 mod fold;
 mod regroup;
@@ -18,8 +19,8 @@ pub(crate) use fold::is_lockable;
 use crate::members::{Liveness, Member};
 use baton_catalog::{Origin, SegmentEntry, Table, TableOp};
 use baton_types::{
-    Clustering, Content, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId, SegmentMeta,
-    SummaryId, Version,
+    Clustering, Content, Division, FileId, FileLimits, Format, Interval, Intervals, Layout, Millis, NodeId,
+    SegmentMeta, SummaryId, TenantRange, Version,
     keyed::{Base, History},
     scan::Filter,
     time::{DAY, MINUTE},
@@ -63,14 +64,15 @@ pub struct UpkeepPolicy {
     pub format: Format,
     /// The row filters of the table's users. Which of a user's rows share a file must not follow from the hidden values.
     pub row_filters: Vec<Filter>,
+    /// How many servers are not being drained, which bounds the number of a table's shards.
+    pub servers: usize,
 }
 
 impl Default for UpkeepPolicy {
     fn default() -> Self {
-        let file = FileLimits { rows: 8_000_000, bytes: 512 << 20 };
         Self {
             compaction: true,
-            file,
+            file: FileLimits::DEFAULT,
             job_bytes: u64::MAX,
             fan_in: 10,
             summary_rows: 200_000,
@@ -78,6 +80,7 @@ impl Default for UpkeepPolicy {
             expired_slack: DAY,
             format: Format::NEWEST,
             row_filters: Vec::new(),
+            servers: 0,
         }
     }
 }
@@ -87,7 +90,8 @@ impl UpkeepPolicy {
     pub(crate) fn fitted_to(&self, servers: &[Member]) -> Self {
         let known = servers.iter().filter(|it| it.job_bytes > 0 && it.liveness != Liveness::Lost && !it.draining);
         let memory = known.map(|server| server.job_bytes).min().unwrap_or(u64::MAX);
-        Self { file: self.file.within(memory), job_bytes: memory, ..self.clone() }
+        let servers = servers.iter().filter(|it| !it.draining).count();
+        Self { file: self.file.within(memory), job_bytes: memory, servers, ..self.clone() }
     }
 
     /// This policy with the limits for files made from `segments`. A file is to hold about [`FILE_SPAN`] of dense rows, so
@@ -136,6 +140,8 @@ pub struct UpkeepTask {
     read_at: Version,
     limits: FileLimits,
     work: Work,
+    /// The shards that a compaction cuts its rows into, unless they stay together.
+    division: Option<Division>,
     /// The samples that it attaches to the summary that it makes, or else to the segment that it locks.
     samples: Vec<SummaryId>,
     /// The attachments that those samples replace.
@@ -173,6 +179,8 @@ struct UpkeepContext<'a> {
     version: Version,
     now: Millis,
     policy: &'a UpkeepPolicy,
+    /// How the table's files are to be cut by tenant, if at all.
+    division: Option<&'a Division>,
 }
 
 impl UpkeepContext<'_> {
@@ -211,6 +219,7 @@ impl UpkeepContext<'_> {
             read_at: self.version,
             limits: self.policy.file,
             work,
+            division: None,
             samples: Vec::new(),
             replaced_samples: Vec::new(),
         }
@@ -227,14 +236,17 @@ pub fn due(
     busy: &BTreeSet<FileId>,
     policy: &UpkeepPolicy,
 ) -> Vec<UpkeepTask> {
-    let context = UpkeepContext { table, version, now, policy };
+    let division = table.division(policy.format, policy.servers, 0, policy.file.rows);
+    let context = UpkeepContext { table, version, now, policy, division: division.as_ref() };
     if let Some(history) = table.history() {
         return fold::due(&context, history, busy);
     }
     // Rows that were loaded as a sample are kept apart from others, so that one rate holds for all rows of a file.
-    let mut groups = BTreeMap::<(MergeScope, u32), Vec<&SegmentEntry>>::new();
-    // The scopes in which a job is running, and those in which one is merging seals.
+    let mut groups = BTreeMap::<(MergeScope, Option<TenantRange>, u32), Vec<&SegmentEntry>>::new();
+    // The scopes and shards in which a job is running, and those in which one is merging seals.
     let (mut working, mut merging_seals) = (BTreeSet::new(), BTreeSet::new());
+    // The scopes in which rows are on their way into the shards.
+    let mut dividing = BTreeSet::new();
     let mut segments = table.timeline.descendants(None, window);
     segments.retain(|segment| !segment.is_attachment());
     let idle: Vec<&SegmentEntry> =
@@ -246,26 +258,31 @@ pub fn due(
     tasks.extend(regroupings);
     for segment in segments.into_iter().filter(|segment| !segment.is_rolled_up()) {
         let scope = segment.parent.map_or_else(|| MergeScope::of(segment.file.spans.hull(), now), MergeScope::Under);
+        let shard = context.shard_of(segment);
         if taken.contains(&segment.id()) {
-            working.insert(scope);
+            working.insert((scope, shard));
             if is_seal(segment) {
-                merging_seals.insert(scope);
+                merging_seals.insert((scope, shard));
             }
+            dividing.extend((!segment.is_summary() && context.is_undivided(segment)).then_some(scope));
         } else {
-            groups.entry((scope, table.sampled_one_in(segment))).or_default().push(segment);
+            groups.entry((scope, shard, table.sampled_one_in(segment))).or_default().push(segment);
         }
     }
-    for ((scope, _), segments) in groups {
+    for ((scope, shard, _), segments) in groups {
         let policy = &policy.grown_for(table, &segments);
         let context = UpkeepContext { policy, ..context };
         let mut own = compact::due(&context, scope, &segments);
+        own.extend(divide::dissolutions(&context, &segments));
+        // Wider shards come first.
+        dividing.extend(own.iter().any(|task| task.division.is_some()).then_some(scope));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
         let (merged, rest): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| taken.contains(&segment.id()));
         // Summaries wait until the merges are done, and then cover their outputs together: more rows shrink further.
         let settling = if scope.is_open() {
-            merging_seals.contains(&scope) || merged.into_iter().any(is_seal)
+            merging_seals.contains(&(scope, shard)) || merged.into_iter().any(is_seal)
         } else {
-            working.contains(&scope) || !own.is_empty()
+            working.contains(&(scope, shard)) || dividing.contains(&scope) || !own.is_empty()
         };
         own.extend(summarise::due(&context, scope, &rest, settling));
         let taken: BTreeSet<_> = own.iter().flat_map(|task| task.locks.iter().copied()).collect();
@@ -409,6 +426,7 @@ impl UpkeepTask {
             samples,
             filters: Default::default(),
             precision: Default::default(),
+            division: self.division.clone(),
         })
     }
 

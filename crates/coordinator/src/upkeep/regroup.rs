@@ -3,7 +3,7 @@
 //! Those cuts divide a tenant's rows at other tenants' values. Sorting each file anew would leave them so divided, so the
 //! files that were cut apart are rewritten together, even if they are below different summaries.
 
-use super::{UpkeepContext, UpkeepTask, Work, compact::MAX_SHARDS, runs};
+use super::{UpkeepContext, UpkeepTask, Work, compact::MAX_SHARDS, divide, runs};
 use baton_catalog::SegmentEntry;
 use baton_types::{FileId, Interval, Intervals, time::DAY};
 use baton_wire::Cut;
@@ -34,7 +34,9 @@ pub(super) fn due(
         for run in runs(group, |it| policy.fill(it), most_rows).filter(|run| run.len() > 1) {
             let fits_a_file = run.iter().map(|it| policy.fill(it)).sum::<u64>() <= policy.file.rows;
             let cut = if fits_a_file || hull(run).length() > DAY { Cut::Time } else { Cut::Key };
-            let task = UpkeepContext { policy, ..*context }.task("sort", run, Work::Compact { cut });
+            let context = &UpkeepContext { policy, ..*context };
+            let task = divide::rewrite(context, "sort", run);
+            let task = task.unwrap_or_else(|| context.task("sort", run, Work::Compact { cut }));
             match task.locks.iter().any(|id| busy.contains(id)) {
                 true => waiting.extend(task.locks),
                 false => tasks.push(UpkeepTask { is_paced: true, ..task }),

@@ -2,7 +2,7 @@
 
 use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, has_tombstones, runs, sample, tier};
 use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
-use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId};
+use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId, TenantRange};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -24,7 +24,7 @@ const MAX_FILES_OF_CELLS: u64 = 4;
 pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<UpkeepTask> {
     let UpkeepContext { table, version, policy, .. } = *context;
     // A leaf stays within a month where its inputs do, so that expiry removes it soon after its rows.
-    let mut groups = BTreeMap::<(Interval, Millis), Vec<&SegmentEntry>>::new();
+    let mut groups = BTreeMap::<(Interval, Millis, Option<TenantRange>), Vec<&SegmentEntry>>::new();
     let left_raw = table.days_left_raw();
     let awaited = awaited_days(table, &left_raw);
     let mut tasks = Vec::new();
@@ -39,13 +39,16 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
             let parts = Intervals::from(hull).widen(&Level::Day.grain()).subtract(&awaited);
             tasks.push(context.task("split leaf", &[segment], Work::Split { parts }));
         } else {
-            groups.entry((days, Level::Month.grain().floor(start))).or_default().push(segment);
+            groups
+                .entry((days, Level::Month.grain().floor(start), context.shard_of(segment)))
+                .or_default()
+                .push(segment);
         }
     }
 
     let rolled_up = if groups.is_empty() { Intervals::default() } else { table.rolled_up_days(Interval::ALL) };
     let rolled_up = rolled_up.subtract(&awaited);
-    for ((days, _), group) in groups {
+    for ((days, ..), group) in groups {
         let task = |kind, segments: &[&SegmentEntry], days| context.task(kind, segments, Work::RollUp { days });
         let (samples, group): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
             group.into_iter().partition(|it| it.rolled_up_sample().is_some());

@@ -19,7 +19,7 @@ const FILES_PER_JOB: u64 = 16;
 /// Where merges never pause, this many files' worth of rows are summarised regardless.
 const MAX_FILES_WAITING: u64 = 4;
 /// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
-const MAX_WAIT: Millis = 3 * MINUTE;
+pub(super) const MAX_WAIT: Millis = 3 * MINUTE;
 /// While a stream goes on, merged seals wait until the oldest of their rows ended this long ago, or two chunks ago.
 /// Partitions seal in turn, so about a minute of all their rows is then summarised together, which shrinks it more.
 const MERGED_SEALS_WAIT: Millis = 90 * SECOND;

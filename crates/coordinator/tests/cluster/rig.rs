@@ -180,6 +180,7 @@ async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval
         spans: span.into(),
         content,
         ranges: None,
+        tenants: None,
     }
 }
 

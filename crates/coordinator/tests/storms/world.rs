@@ -59,6 +59,7 @@ pub fn file(number: u64) -> SegmentMeta {
         spans: Interval::new(from, from + 10 * MINUTE).into(),
         content,
         ranges: None,
+        tenants: None,
     }
 }
 

@@ -14,6 +14,8 @@ use std::sync::{
 /// Segments up to this size are uploaded concurrently, since most of their upload time is spent waiting for commits.
 /// Decades of sparse data make hundreds of them, one for each month.
 const SMALL_FILE_BYTES: u64 = 1 << 20;
+/// The same for the segments of rows that were cut by shard, which are always many.
+const SMALL_SHARD_BYTES: u64 = 32 << 20;
 
 /// Uploads some segments concurrently, and waits for all of them.
 type Upload = Box<dyn Fn(Vec<Segment>) -> anyhow::Result<()> + Send + Sync>;
@@ -112,12 +114,27 @@ impl<'a> Gatherer<'a> {
         if full { self.write() } else { Ok(()) }
     }
 
+    /// The rows are cut by shard only if they are enough for that in each of their months. Otherwise the servers cut them later.
+    fn split(&self) -> anyhow::Result<Split> {
+        let mut split = self.context.split.clone();
+        if let Some(division) = &split.division {
+            let Interval { from, to } = self.rows.time_hull()?;
+            let months = 1 + split.edges.iter().filter(|edge| (from + 1..to).contains(edge)).count() as u64;
+            if (self.rows.len() as u64) < months * FileLimits::DEFAULT.rows_worth_cutting(division.shards().into()) {
+                split.division = None;
+            }
+        }
+        Ok(split)
+    }
+
     pub fn write(&mut self) -> anyhow::Result<()> {
         self.shaper.flush(&mut self.rows);
-        let mut files = self.rows.write(&self.context.split)?;
+        let split = self.split()?;
+        let mut files = self.rows.write(&split)?;
         self.rows.clear();
         self.measured = 0;
-        let is_small = |file: &mut Segment| file.decoded_bytes() <= SMALL_FILE_BYTES.min(self.context.file_bytes);
+        let small_bytes = if split.division.is_some() { SMALL_SHARD_BYTES } else { SMALL_FILE_BYTES };
+        let is_small = |file: &mut Segment| file.decoded_bytes() <= small_bytes.min(self.context.file_bytes);
         (self.context.upload)(files.extract_if(.., is_small).collect())?;
         files.reverse();
         while let Some(file) = files.pop() {

@@ -8,8 +8,8 @@ use crate::{
     rot::{Blocks, Chunks},
 };
 use baton_types::{
-    Content, DRAW, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, SegmentMeta, Summary, SummarySection,
-    TIME, TableSpec, Value, sample::ValueRanges, time::SECOND,
+    Content, DRAW, Division, FileId, FileLayout, Interval, Intervals, KeyRange, OFFSET, SegmentMeta, Summary,
+    SummarySection, TIME, TableSpec, TenantRange, Value, sample::ValueRanges, time::SECOND,
 };
 
 /// A key range with a longer string is left out, since it would bloat the catalog.
@@ -36,7 +36,40 @@ impl Segment {
             }
         };
         let spans = spans.coarsen(SegmentMeta::MAX_SPANS);
-        Ok(SegmentMeta { file: self.file_ref(id), decoded_bytes: self.decoded_bytes(), spans, content, ranges: None })
+        Ok(SegmentMeta {
+            file: self.file_ref(id),
+            decoded_bytes: self.decoded_bytes(),
+            spans,
+            content,
+            ranges: None,
+            tenants: None,
+        })
+    }
+
+    /// The shard that has the tenants of all its raw rows, if one does. Rows without a tenant fit any.
+    pub fn tenant_range(&self, division: &Division) -> Result<Option<TenantRange>> {
+        let (Holds::Rows(_), true) = (&self.0.holds, division.is_sound()) else { return Ok(None) };
+        let Some(column) = self.sections()[0].column(&division.key.column.name)? else {
+            return Ok(Some(division.range(0)));
+        };
+        let mut found = None;
+        let mut fits = |key: i64| {
+            let shard = division.key.bucket_of(&column.value(key)).map(|bucket| division.index_of(bucket));
+            shard.is_some_and(|shard| *found.get_or_insert(shard) == shard)
+        };
+        let all_fit = if column.kind().is_coded() {
+            (column.min().max(1)..=column.max()).all(fits)
+        } else {
+            let mut keys = [0; BLOCK];
+            (0..column.blocks()).map(|i| column.block(i)).all(|block| {
+                if block.has_nulls() {
+                    return (0..block.rows()).filter_map(|row| block.get(row)).all(&mut fits);
+                }
+                block.unpack(&mut keys);
+                keys[..block.rows()].chunk_by(|a, b| a == b).all(|equal| fits(equal[0]))
+            })
+        };
+        Ok(all_fit.then(|| division.range(found.unwrap_or(0))))
     }
 
     /// Like [`Self::describe`], but also records the range of each numeric column. This is for raw rows that are new to

@@ -50,7 +50,7 @@ impl Rows {
             None => {
                 let tenant = self.sort_by.first().filter(|_| self.by_tenant && self.len() > split.most_rows);
                 let tenants = tenant.map(|name| self.load(self.position(name)?)).transpose()?;
-                split.plan(&times, tenants.as_ref().map(|it| &it.keys))
+                self.plan_by_shard(split, &times, tenants.as_ref().map(|it| &it.keys))?
             }
         };
         let mut sorter = Sorter::new(self.len());

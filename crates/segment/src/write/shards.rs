@@ -1,8 +1,9 @@
-//! Writes rows as one segment for each live shard, in one pass over each column.
+//! Writes rows apart by their tenants' shards, in one pass over each column.
 
-use super::{SegmentBuilder, sort::Sorter};
+use super::{SegmentBuilder, Split, sort::Sorter};
 use crate::{Error, MAX_SECTION_ROWS, Result, Rows, Segment, format::Holds, rows::Keys};
-use baton_types::{Layout, live::Sharding};
+use baton_types::{Division, Interval, Layout, Millis, live::Sharding};
+use std::ops::Range;
 
 impl Rows {
     /// Writes the rows of each shard, if it has any, as one segment, sorted by the table's `sort_by` and then by time. There
@@ -13,7 +14,7 @@ impl Rows {
         } else if self.is_empty() {
             return Ok(vec![None; sharding.shards.into()]);
         }
-        let (shards, mut sizes) = (self.shards(sharding)?, vec![0; sharding.shards.into()]);
+        let (shards, mut sizes) = (self.shards(sharding.division().as_ref())?, vec![0; sharding.shards.into()]);
         shards.iter().for_each(|shard| sizes[*shard as usize] += 1);
         let cut = |start: &mut usize, size: &usize| Some(std::mem::replace(start, *start + size)..*start);
         let cuts: Vec<_> = sizes.iter().filter(|size| **size > 0).scan(0, cut).collect();
@@ -31,11 +32,20 @@ impl Rows {
         sizes.iter().map(|size| if *size > 0 { segments.next().transpose() } else { Ok(None) }).collect()
     }
 
-    /// The number of each row's shard.
-    fn shards(&self, sharding: &Sharding) -> Result<Vec<u32>> {
-        let Some(key) = &sharding.key else { return Ok(vec![0; self.len()]) };
-        let (column, shard_of) =
-            (self.load(self.position(&key.name)?)?, |it: &[u8]| sharding.shard_of_bytes(it).0.into());
+    /// From the first row's time to just after the last's.
+    pub fn time_hull(&self) -> Result<Interval> {
+        let times = if self.is_empty() { Vec::new() } else { self.load_times()? };
+        Ok(Interval::new(times.iter().min().map_or(0, |first| *first), times.iter().max().map_or(0, |last| last + 1)))
+    }
+
+    /// The number of each row's shard. Rows without a tenant are in the first.
+    fn shards(&self, division: Option<&Division>) -> Result<Vec<u32>> {
+        let Some(division) = division else { return Ok(vec![0; self.len()]) };
+        if !division.is_sound() {
+            return Err(Error::Input("rows cannot be divided in that way".into()));
+        }
+        let column = self.load(self.position(&division.key.column.name)?)?;
+        let shard_of = |value: &[u8]| division.index_of(division.key.bucket_of_bytes(value)).into();
         Ok(match &column.keys {
             Keys::Codes(codes) => {
                 let of_words = (1..=column.distinct() as u32).map(|code| shard_of(column.word(code)));
@@ -49,4 +59,36 @@ impl Rows {
             }
         })
     }
+
+    /// As [`Split::plan`], for one shard after the other.
+    pub(super) fn plan_by_shard(
+        &self,
+        split: &Split,
+        times: &[Millis],
+        tenants: Option<&Keys>,
+    ) -> Result<(Vec<u32>, Vec<Range<usize>>)> {
+        let Some(division) = &split.division else { return Ok(split.plan(times, tenants)) };
+        let shards = self.shards(Some(division))?;
+        let mut by_shard = vec![Vec::new(); division.shards().into()];
+        shards.iter().zip(0..).for_each(|(shard, row)| by_shard[*shard as usize].push(row));
+        let (mut buckets, mut cuts, mut first_bucket) = (shards, Vec::<Range<usize>>::new(), 0);
+        for rows in by_shard.into_iter().filter(|rows| !rows.is_empty()) {
+            let tenants = tenants.filter(|_| rows.len() > split.most_rows).map(|keys| match keys {
+                Keys::Codes(codes) => Keys::Codes(pick(codes, &rows)),
+                Keys::Numbers { keys, valid } => {
+                    Keys::Numbers { keys: pick(keys, &rows), valid: valid.as_ref().map(|it| pick(it, &rows)) }
+                }
+            });
+            let (own_buckets, own_cuts) = split.plan(&pick(times, &rows), tenants.as_ref());
+            rows.iter().zip(&own_buckets).for_each(|(row, bucket)| buckets[*row as usize] = first_bucket + bucket);
+            first_bucket += own_buckets.iter().max().map_or(0, |last| last + 1);
+            let start = cuts.last().map_or(0, |last| last.end);
+            cuts.extend(own_cuts.into_iter().map(|cut| start + cut.start..start + cut.end));
+        }
+        Ok((buckets, cuts))
+    }
+}
+
+fn pick<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+    rows.iter().map(|row| values[*row as usize]).collect()
 }

@@ -2,7 +2,7 @@
 
 use crate::{MAX_SECTION_ROWS, rows::Keys};
 use baton_types::{
-    Clustering, Grain, Interval, Millis,
+    Clustering, Division, Grain, Interval, Millis,
     time::{DAY, HOUR, MINUTE, Period, SECOND},
 };
 use std::{collections::BTreeMap, ops::Range};
@@ -29,6 +29,8 @@ pub struct Split {
     /// If this is set, the rows are clustered, and the sort key orders only the rows of each block. Clustering knows nothing
     /// of time, so the rows are then not divided by it.
     pub clustering: Option<Clustering>,
+    /// If this is set, no file has rows of two of these shards, and all else holds within each. Clustered rows ignore it.
+    pub division: Option<Division>,
 }
 
 impl Default for Split {
@@ -39,6 +41,7 @@ impl Default for Split {
             strays_apart: false,
             time_buckets: true,
             clustering: None,
+            division: None,
         }
     }
 }

@@ -31,8 +31,13 @@ fn files_hold_the_rows_and_describe_them() {
         let mut edges: Vec<_> = (0..random.random_range(0..4)).map(|_| time(rows.choose(random).unwrap())).collect();
         edges.sort();
         let most_rows = random.random_range(rows.len().div_ceil(5)..=2 * rows.len());
-        let split =
-            Split { most_rows, edges, strays_apart: random.random(), time_buckets: random.random(), clustering: None };
+        let split = Split {
+            most_rows,
+            edges,
+            strays_apart: random.random(),
+            time_buckets: random.random(),
+            ..Split::default()
+        };
         let mut all = Vec::new();
         for written in model::gather(&spec, &rows).write(&split).unwrap() {
             let part = written.describe(FileId::default()).unwrap();
@@ -260,5 +265,36 @@ fn dictionaries_are_sorted_and_merged_however_alike_their_values_are() {
         let merged = write(merged);
         merged.verify().unwrap();
         assert!(model::read(&spec, &merged) == rows);
+    });
+}
+
+#[test]
+fn rows_are_cut_by_shard_and_each_file_tells_its_own() {
+    for_seeds(40, |random| {
+        let (name, position) = *[("l", 3), ("s", 1)].choose(random).unwrap();
+        let spec = baton_types::TableSpec { sorts_by_tenant: true, ..model::spec(&[name]) };
+        let key = baton_types::ShardKey { column: spec.column(name).unwrap().clone(), seed: random.random() };
+        let division = baton_types::Division { key, bits: random.random_range(1..5) };
+        let mut rows = at_times((0..3_000).map(|it| it * SECOND));
+        for row in &mut rows {
+            row[position] = match random.random_range(0..200) {
+                0 => Value::Null,
+                tenant if name == "l" => Value::Long(tenant),
+                tenant => Value::String(tenant.to_string()),
+            };
+        }
+        let gathered = model::gather(&spec, &rows);
+        assert_eq!(gathered.write(&Split::default()).unwrap()[0].tenant_range(&division).unwrap(), None);
+        let split =
+            Split { most_rows: 200, edges: vec![900 * SECOND], division: Some(division.clone()), ..Split::default() };
+        let mut read = Vec::new();
+        for file in gathered.write(&split).unwrap() {
+            let (shard, own) = (file.tenant_range(&division).unwrap().unwrap(), model::read(&spec, &file));
+            let mut buckets = own.iter().filter_map(|row| division.key.bucket_of(&row[position]));
+            assert!(own.len() <= 200 && buckets.all(|bucket| division.index_of(bucket) == shard.index));
+            read.extend(own);
+        }
+        read.sort_by_key(time);
+        assert_eq!(read, rows);
     });
 }

@@ -216,6 +216,7 @@ impl Rig {
     async fn run_job_within(&self, job: Job, memory_bytes: u64) -> Result<Vec<SegmentMeta>, CallError> {
         let limits = FileLimits { rows: u64::MAX, bytes: u64::MAX };
         self.call(RunJob {
+            division: None,
             precision: Default::default(),
             limits,
             memory_bytes,

@@ -139,7 +139,7 @@ impl World {
                 };
                 let spans = Interval::new(START - days * DAY, START - (days - 1) * DAY).into();
                 let content = Content::Rows { rows, key: None, layout: Default::default() };
-                SegmentMeta { file, decoded_bytes: file.bytes, spans, content, ranges: None }
+                SegmentMeta { file, decoded_bytes: file.bytes, spans, content, ranges: None, tenants: None }
             })
             .collect();
         let mut draft = Draft::new(&Catalog::default(), 0, 0);
