@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [logs](logs.md) | Kafka, and the built-in log |
 | [decoders](decoders.md) | JSON, Avro and Protobuf: our parser against four crates (a595bc3 has them), each format's speed, and hostile schemas |
 | [diverged-logs](diverged-logs.md) | Noticing that Kafka no longer has what was read, and finding where; dead brokers |
+| [restarts-and-kafka](restarts-and-kafka.md) | What a restart reads again, and reading from a replica |
 | [freshness](freshness.md) | Telling a stalled table from a quiet one: who vouches for an answer, and what that costs |
 | [kafka-quotas](kafka-quotas.md) | Reading, and verifying the log, under a quota |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
@@ -45,6 +46,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [levelling-off](levelling-off.md) | What grows over time, and the target after 18 months |
 | [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
+| [names-and-listings](names-and-listings.md) | Keeping within the limits of S3 and etcd: files' names, listing millions of files, and etcd's quota |
 | [paged-reads](paged-reads.md) | More data than memory: reading and checking only the pages that a scan needs, from a disk or a store. Mapped files against a pool (64f3666b has that) |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and scans check what they have read |
 | [row-filters](row-filters.md) | What a user with a row filter wrote runs on copies of that user's own rows |

@@ -15,4 +15,5 @@ number of records has changed by compaction or retention, see
 **Test.** The script.
 
 **Cost.** Each such break makes an ingester read the retained history of its partitions again, at 16 MiB/s in all, with one more
-Kafka client. For a terabyte that takes 18 hours, and a restart begins it again.
+Kafka client. For a terabyte that takes 18 hours, and a restart begins it again. Since 0.5.0 that is done only
+[where no committed offset vouches for the records](../restarts-and-kafka.md).

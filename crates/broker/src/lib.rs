@@ -661,7 +661,7 @@ impl Broker {
         let UploadSize { is_small, expanded_bytes } =
             size_of_upload(&upload, self.max_upload_bytes()).map_err(refused)?;
         let memory = self.upload_checks.reserve(EXPANDED_COPIES * expanded_bytes).await;
-        let id = self.env.new_file(catalog.version);
+        let id = self.env.new_file(catalog.version, catalog.format);
         let check = move || {
             let _until_checked = memory;
             let key = key.map(|key| upload_key(key, &upload));

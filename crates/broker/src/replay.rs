@@ -151,7 +151,8 @@ impl Broker {
         let Tally { accepted, filtered, too_old, deleted, rejected, reason } = batch.tally;
         let mut rest = None;
         if !rejected.is_empty() {
-            let (file, bytes) = RejectFile::encode(&rejected, self.env.new_file(self.head().await?.version));
+            let head = self.head().await?;
+            let (file, bytes) = RejectFile::encode(&rejected, self.env.new_file(head.version, head.format));
             let stored = deep.put_object(file.file.id, bytes).await;
             stored.map_err(|error| CallError::Failed(format!("deep storage: {error}")))?;
             rest = Some(file);

@@ -17,7 +17,7 @@ fn segment(stamp: Version, number: i64) -> SegmentMeta {
     let from = SystemEnv.now() - (number + 1) * 10 * MINUTE;
     let [min, max] = ["adv-000017", "adv-099871"].map(|name| Value::String(name.into()));
     let key = Some(Box::new(KeyRange { column: "advertiser".into(), min, max }));
-    let id = FileId { stamp, nonce: SystemEnv.random() };
+    let id = FileId { stamp, nonce: SystemEnv.random(), is_spread: true };
     SegmentMeta {
         file: FileRef { id, bytes: 130_000_000, checksum: SystemEnv.random(), packed: None },
         decoded_bytes: 150_000_000,

@@ -341,6 +341,11 @@ impl Replica {
         Ok(oldest_kept)
     }
 
+    /// See [`Sequence::usage`].
+    pub async fn usage(&self) -> Option<baton_storage::Usage> {
+        self.sequence.usage().await
+    }
+
     /// The versions that have a snapshot, oldest first.
     pub async fn snapshots(&self) -> Result<Vec<Version>, CatalogError> {
         with_timeout(self.snapshots.versions()).await

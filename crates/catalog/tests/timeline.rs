@@ -86,7 +86,7 @@ impl World {
     }
 
     fn write(&mut self, rows: Vec<Row>, sections: Option<Box<[SummarySection]>>) -> SegmentMeta {
-        let id = FileId { stamp: self.catalog.version, nonce: self.random.random() };
+        let id = FileId { stamp: self.catalog.version, nonce: self.random.random(), is_spread: false };
         let spans = rows.iter().map(|row| Interval::new(row.time, row.time + 1)).collect::<Intervals>().coarsen(2);
         let content = sections.map_or(
             Content::Rows { rows: rows.len() as u64, key: None, layout: Default::default() },

@@ -92,6 +92,7 @@ impl Leadership {
         term.spawn(retention::snapshot(term.clone(), unsnapshotted));
         term.spawn(retention::trim(term.clone()));
         term.spawn(commit_copies::keep_copying(term.clone()));
+        term.spawn(crate::etcd_quota::watch(term.clone()));
         term.spawn(garbage::sweep(collector.clone()));
         term.spawn(garbage::free_packs(collector));
         term.spawn(long_queries::end_lapsed(term.clone()));

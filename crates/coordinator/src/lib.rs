@@ -31,6 +31,7 @@ mod context;
 mod copies;
 mod cpu_budget;
 mod election;
+mod etcd_quota;
 mod extra_copies;
 mod garbage;
 mod garbage_file;

@@ -45,7 +45,8 @@ async fn merge(term: &Term, table: &Table, inputs: Vec<&RecordFile>) -> Result<(
     if inputs.len() < 2 {
         return Ok(());
     }
-    let (output, bytes) = RejectFile::encode(&records.concat(), term.env.new_file(term.catalog().version));
+    let catalog = term.catalog();
+    let (output, bytes) = RejectFile::encode(&records.concat(), term.env.new_file(catalog.version, catalog.format));
     term.deep.create(&output.file.id.path(), bytes).await.map_err(failed)?;
     let count = inputs.len() as u64;
     term.commit(table.id, vec![TableOp::MergeRecordFiles { inputs, output }]).await?;

@@ -45,7 +45,7 @@ const NOTABLE_DELETION_LAG: Millis = DAY;
 /// How long deep storage may take to tell whether it has just been restored.
 const RESTORE_LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of encoding and storing one snapshot, which may describe millions of segments, and of one trim.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The tombstones of erasures name what was erased, and stay in old commits and snapshots until two newer snapshots are stored.
 /// So even an idle cluster stores one this often.
 const MAX_SNAPSHOT_INTERVAL: Duration = Duration::from_secs(3_600);

@@ -147,6 +147,7 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
             .cluster_problems()
             .into_iter()
             .chain(term.sweep_problem.lock().clone())
+            .chain(term.etcd_problem.lock().clone())
             .chain(crate::witnesses::problem(term))
             .chain(crate::quorum::problem(term))
             .collect(),

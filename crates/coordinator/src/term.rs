@@ -27,6 +27,8 @@ pub(crate) struct Term {
     pub problems: Mutex<BTreeMap<(TableId, &'static str), String>>,
     /// Why the last listing of deep storage failed, if it did.
     pub sweep_problem: Mutex<Option<String>>,
+    /// Set while etcd is near its quota.
+    pub etcd_problem: Mutex<Option<String>>,
     /// Each table's clock as it has run on from the catalog's, and when it was last read.
     pub clocks: Mutex<BTreeMap<TableId, (PacedClock, Instant)>>,
 }
@@ -43,8 +45,8 @@ impl Term {
     /// `committer` starts from the version of this coordinator's claim.
     pub fn new(context: Arc<Context>, committer: Committer) -> Self {
         let epoch = committer.catalog().epoch;
-        let (over, problems, sweep_problem, clocks) = Default::default();
-        Self { context, epoch, over, committer, problems, sweep_problem, clocks }
+        let (over, problems, sweep_problem, etcd_problem, clocks) = Default::default();
+        Self { context, epoch, over, committer, problems, sweep_problem, etcd_problem, clocks }
     }
 
     /// Ends the term, and cancels all its tasks.

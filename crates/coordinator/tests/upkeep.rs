@@ -73,7 +73,7 @@ impl World {
     fn file(&mut self, spans: Intervals, content: Content) -> SegmentMeta {
         self.files += 1;
         let file = FileRef {
-            id: FileId { stamp: self.catalog.version, nonce: self.files },
+            id: FileId { stamp: self.catalog.version, nonce: self.files, is_spread: false },
             bytes: 1,
             checksum: 0,
             packed: None,

@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_holder::{DeepStore, tail::BundleIndex};
 use baton_storage::Store;
-use baton_types::{Env, EnvExt, FileId, Millis, Partition, TableId, Version};
+use baton_types::{Env, EnvExt, FileId, Format, Millis, Partition, TableId, Version};
 use parking_lot::RwLock;
 use std::{
     collections::BTreeMap,
@@ -31,6 +31,8 @@ pub struct Context {
     pub bundles: RwLock<BTreeMap<TableId, Arc<BundleIndex>>>,
     /// The catalog version of the newest assignments.
     version: AtomicU64,
+    /// The cluster's format, as far as this node knew it then.
+    pub format: RwLock<Format>,
     /// Bounds the seals, merges and rebuilt files that are encoded at once.
     encoders: Arc<Semaphore>,
     started: Instant,
@@ -45,6 +47,7 @@ impl Context {
             partitions: RwLock::default(),
             bundles: RwLock::default(),
             version: AtomicU64::default(),
+            format: RwLock::new(Format::PREVIOUS),
             started: Instant::now(),
             env,
             config,
@@ -66,7 +69,7 @@ impl Context {
 
     /// A new id, stamped with the newest catalog version that this node knows.
     pub fn new_file(&self) -> FileId {
-        self.env.new_file(self.version())
+        self.env.new_file(self.version(), *self.format.read())
     }
 
     /// Frees memory if it is short, and returns whether more events may be read. Rows that have been handed off are kept

@@ -20,6 +20,8 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(10);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// How often the catalog is told of that, so that the offset is not taken for one that may have expired.
 const RECORD_INTERVAL: Millis = 6 * HOUR;
+/// How often an offset is asked for before the records are compared instead. A Kafka that has just started has yet to load it.
+const LOOKS_FOR_OFFSET: usize = 6;
 
 /// Commits the table's offset `end` to this process's group. `None` if that fails, or the partition has no use for it.
 pub async fn commit(log: &dyn Log, state: &PartitionState, end: Offset) -> Option<GroupOffset> {
@@ -63,6 +65,18 @@ impl Stopper<'_> {
             pause = (pause * 3 / 2).min(REFRESH_INTERVAL);
             sleep(pause).await;
         }
+    }
+
+    /// The log's offset before which Kafka has not gone back, since it still has what was `committed` after those records.
+    pub async fn vouched_before(&self, tail: &Tail, committed: Option<GroupOffset>) -> Offset {
+        let (Some(committed), (stream, partition)) = (committed, self.stream(tail)) else { return Offset(0) };
+        for _ in 0..LOOKS_FOR_OFFSET {
+            match self.source.log.committed_offset(&stream, partition, committed).await {
+                Ok(left) => return left.unwrap_or_default().min(committed.offset),
+                Err(_) => sleep(REFRESH_INTERVAL).await,
+            }
+        }
+        Offset(0)
     }
 
     /// The records for which neither the tail's committed offset nor their digests vouch.

@@ -205,6 +205,7 @@ impl Ingester {
     fn assign(self: &Arc<Self>, Assignments { version, tables }: &Assignments) {
         let context = &self.context;
         context.set_version(*version);
+        *context.format.write() = self.coordinator.format();
         let mut former = context.partitions.read().clone();
         let mut partitions = BTreeMap::new();
         for table in tables {

@@ -7,7 +7,7 @@ use crate::{
     save::Saver,
     source::{FETCH_TIMEOUT, LogSource},
 };
-use baton_catalog::{FormerLog, Stop, TableOp, Tail};
+use baton_catalog::{FormerLog, GroupOffset, Landmarks, Stop, TableOp, Tail};
 use baton_log::{
     LogError, Place, Stream,
     divergence::{self, Change, Evidence},
@@ -30,6 +30,8 @@ const RECHECK_PAUSE: Duration = Duration::from_secs(600);
 
 /// After comparing a partition's landmarks in the background, a node rests this many times as long, to spare Kafka.
 const LANDMARK_REST: u32 = 3;
+/// So many of the landmarks that a committed offset vouches for are compared all the same. Each costs a reply from Kafka.
+const SAMPLED_LANDMARKS: usize = 6;
 
 /// Stops one partition for its leader in one epoch, and keeps what the stop says true.
 pub struct Stopper<'a> {
@@ -58,7 +60,9 @@ impl Stopper<'_> {
         if !has_diverged(tail, &loss) {
             return loss;
         }
-        let Some(change) = self.changed_landmark(tail, loss.resume, None).await else { return loss };
+        let Some(change) = self.changed_landmark(tail, tail.landmarks.before(loss.resume), None).await else {
+            return loss;
+        };
         divergence::changed_far_back(Place { bookmarks: loss.bookmarks, ..self.saved(tail) }, &change)
     }
 
@@ -101,7 +105,8 @@ impl Stopper<'_> {
         if evidence == Evidence::None || tail.bookmarks.as_slice().is_empty() || was_far_back {
             return false;
         }
-        let has_changed = self.changed_far_back(tail).await.is_some();
+        // This partition has gone back, whatever Kafka's committed offsets say.
+        let has_changed = self.changed_far_back(tail, None).await.is_some();
         if has_changed {
             sleep(RECHECK_PAUSE).await;
         }
@@ -119,13 +124,18 @@ impl Stopper<'_> {
     }
 
     /// Compares the landmarks, and the digests that are too far back for the reader, after each break in reading, and stops
-    /// the partition if one has changed, or if Kafka has gone back. Reading goes on meanwhile, since this can take hours.
+    /// the partition if one has changed, or if Kafka has gone back. Reading goes on meanwhile, since this can take hours
+    /// where no committed offset vouches for the records.
     pub async fn watch_history(&self) {
         let current = || self.state.held.borrow().tail.clone();
         let compare = async {
+            // An offset that this leader commits says nothing of what happened before it began.
+            let mut inherited = Some(current().group_offset);
             loop {
                 self.state.log_unwatched.notified().await;
-                if let Some(changed) = self.changed_far_back(&current()).await {
+                let tail = current();
+                if let Some(changed) = self.changed_far_back(&tail, inherited.take().unwrap_or(tail.group_offset)).await
+                {
                     break changed;
                 }
             }
@@ -152,18 +162,21 @@ impl Stopper<'_> {
         }
     }
 
-    /// A change in the log that its reader cannot see. The landmarks are compared first, since that is quick.
-    async fn changed_far_back(&self, tail: &Tail) -> Option<Change> {
-        let turns = Some(&self.source.landmark_checks);
-        if let Some(change) = self.changed_landmark(tail, tail.log_offset(tail.saved), turns).await {
+    /// A change in the log that its reader cannot see. The landmarks are compared first, since that is quick. Of the records
+    /// that the `committed` offset vouches for, only a few are read. See journal/restarts-and-kafka.md.
+    async fn changed_far_back(&self, tail: &Tail, committed: Option<GroupOffset>) -> Option<Change> {
+        let landmarks = tail.landmarks.before(tail.log_offset(tail.saved));
+        let vouched = self.vouched_before(tail, committed).await;
+        let landmarks = landmarks.thinned_before(vouched, SAMPLED_LANDMARKS, self.epoch.0 as usize);
+        if let Some(change) = self.changed_landmark(tail, landmarks, Some(&self.source.landmark_checks)).await {
             return Some(change);
         }
-        Some(Change { offsets: self.changed_digests(tail).await?, log_start: Offset(0) })
+        Some(Change { offsets: self.changed_digests(tail, vouched).await?, log_start: Offset(0) })
     }
 
-    /// The first change that the landmarks before the log's offset `end` show. Each attempt takes one of the `turns`.
-    async fn changed_landmark(&self, tail: &Tail, end: Offset, turns: Option<&Semaphore>) -> Option<Change> {
-        let ((stream, partition), landmarks) = (self.stream(tail), tail.landmarks.before(end));
+    /// The first change that these `landmarks` show. Each attempt takes one of the `turns`.
+    async fn changed_landmark(&self, tail: &Tail, landmarks: Landmarks, turns: Option<&Semaphore>) -> Option<Change> {
+        let (stream, partition) = self.stream(tail);
         let places: Vec<_> = landmarks.as_slice().iter().map(|landmark| landmark.offset).collect();
         if places.is_empty() {
             return None;
@@ -187,11 +200,11 @@ impl Stopper<'_> {
         Some(Change { offsets, log_start: found.log_start })
     }
 
-    /// The newest run of offsets far back in the log whose records are not those that were read.
-    async fn changed_digests(&self, tail: &Tail) -> Option<Offsets> {
+    /// The newest run of offsets far back in the log whose records are not those that were read. Those before `vouched` are.
+    async fn changed_digests(&self, tail: &Tail, vouched: Offset) -> Option<Offsets> {
         let ((stream, partition), place) = (self.stream(tail), self.saved(tail));
         let mut changed: Option<Offsets> = None;
-        for (offsets, read) in place.bookmarks.far_back(place.start) {
+        for (offsets, read) in place.bookmarks.far_back(place.start).take_while(|(it, _)| it.end > vouched) {
             let found = loop {
                 match self.source.log.recheck(&stream, partition, place.log, offsets.clone(), read).await {
                     Ok(found) => break found,

@@ -28,7 +28,7 @@ impl Table {
 
     fn write(&mut self, rows: &Rows) -> Vec<FileRef> {
         let mut add = |segment: baton_segment::Segment| {
-            let file = segment.file_ref(FileId { stamp: Version(1), nonce: self.open.len() as u64 });
+            let file = segment.file_ref(FileId { stamp: Version(1), nonce: self.open.len() as u64, is_spread: false });
             self.open.insert(file, segment);
             file
         };

@@ -186,10 +186,15 @@ impl Server {
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
     }
 
+    /// Draws the id of a file that is made of what the catalog had at `read_at`.
+    pub fn new_file(&self, read_at: Version) -> baton_types::FileId {
+        self.env.new_file(read_at, self.leader.format())
+    }
+
     /// Verifies the segments whole, gives them new ids, writes them to deep storage, and describes them for the catalog.
     pub(crate) async fn store(&self, read_at: Version, segments: Vec<Segment>) -> Result<Vec<SegmentMeta>, CallError> {
         let store = |segment: Segment| async move {
-            let (id, described) = (self.env.new_file(read_at), segment.clone());
+            let (id, described) = (self.new_file(read_at), segment.clone());
             let verified = self.env.background(move || described.verify().and_then(|()| described.describe(id)));
             let file = verified.await.map_err(failed)?;
             self.deep.put(id, &segment).await.map_err(failed).map(|_| file)

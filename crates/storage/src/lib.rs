@@ -17,7 +17,7 @@ pub use identity::{
 pub use location::Location;
 pub use restored::{note_restore, was_just_restored};
 pub use sequence::{
-    Appended, Read, Sequence,
+    Appended, Read, Sequence, Usage,
     etcd::{EtcdSequence, etcd_runtime},
     files::{FileSequence, Gap},
     memory::MemorySequence,

@@ -3,7 +3,7 @@
 //! Role code measures durations with `tokio::time`, starts tasks only through [`Env::spawn`], writes `biased;` in every
 //! `select!`, and never lets the order of a hash map decide anything.
 
-use crate::{FileId, Millis, Version};
+use crate::{FileId, Format, Millis, Version};
 use futures::{FutureExt, future::BoxFuture};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -55,9 +55,9 @@ pub trait EnvExt: Env {
         offload(self, true, work)
     }
 
-    /// Draws the id of a new file.
-    fn new_file(&self, stamp: Version) -> FileId {
-        FileId { stamp, nonce: self.random() }
+    /// Draws the id of a new file, in a cluster that has at least this `format`.
+    fn new_file(&self, stamp: Version, format: Format) -> FileId {
+        FileId { stamp, nonce: self.random(), is_spread: format >= Format::V0_5 }
     }
 }
 

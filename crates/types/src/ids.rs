@@ -1,5 +1,6 @@
 //! Identifiers and counters, each with a type of its own so that they cannot be confused.
 
+use crate::format::Since0_5;
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, str::FromStr};
 
@@ -84,6 +85,10 @@ pub struct FileId {
     /// makes it safe to delete those that were never committed (rule 7).
     pub stamp: Version,
     pub nonce: u64,
+    /// Whether the name begins with the nonce, which spreads new files over a bucket's ranges of keys. S3 limits the requests
+    /// to each range. Before format 11, names began with the stamp.
+    #[serde(with = "Since0_5")]
+    pub is_spread: bool,
 }
 
 impl FileId {
@@ -97,7 +102,10 @@ impl FileId {
 
 impl fmt::Display for FileId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:012}-{:016x}.seg", self.stamp.0, self.nonce)
+        match self.is_spread {
+            true => write!(f, "{:016x}_{:012}.seg", self.nonce, self.stamp.0),
+            false => write!(f, "{:012}-{:016x}.seg", self.stamp.0, self.nonce),
+        }
     }
 }
 
@@ -106,8 +114,10 @@ impl FromStr for FileId {
 
     /// Parses a file's name or its path.
     fn from_str(path: &str) -> Result<Self, ()> {
-        let name = path.rsplit('/').next().and_then(|name| name.strip_suffix(".seg"));
-        let (stamp, nonce) = name.and_then(|name| name.split_once('-')).ok_or(())?;
-        Ok(Self { stamp: Version(stamp.parse().map_err(drop)?), nonce: u64::from_str_radix(nonce, 16).map_err(drop)? })
+        let name = path.rsplit('/').next().and_then(|name| name.strip_suffix(".seg")).ok_or(())?;
+        let spread = name.split_once('_').map(|(nonce, stamp)| (stamp, nonce));
+        let (stamp, nonce) = spread.or(name.split_once('-')).ok_or(())?;
+        let (stamp, nonce) = (stamp.parse().map_err(drop)?, u64::from_str_radix(nonce, 16).map_err(drop)?);
+        Ok(Self { stamp: Version(stamp), nonce, is_spread: spread.is_some() })
     }
 }

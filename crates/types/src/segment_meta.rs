@@ -30,7 +30,7 @@ pub struct PackSlot {
 impl FileRef {
     /// The id of the pack that the file was written into, if it was.
     pub fn pack(&self) -> Option<FileId> {
-        self.packed.map(|slot| FileId { stamp: self.id.stamp, nonce: slot.pack })
+        self.packed.map(|slot| FileId { nonce: slot.pack, ..self.id })
     }
 
     /// The object in deep storage that the file was written to.

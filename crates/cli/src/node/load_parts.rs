@@ -130,7 +130,7 @@ impl LoadingServer {
     }
 
     async fn store(&self, bytes: Bytes, read_at: Version) -> Result<SegmentMeta, CallError> {
-        let (id, segment) = (SystemEnv.new_file(read_at), Segment::from_bytes(bytes).map_err(failed)?);
+        let (id, segment) = (self.server.new_file(read_at), Segment::from_bytes(bytes).map_err(failed)?);
         self.server.deep().put(id, &segment).await.map_err(|error| failed(format!("deep storage: {error}")))?;
         SystemEnv.background(move || segment.verify().and_then(|()| segment.describe_new(id))).await.map_err(failed)
     }

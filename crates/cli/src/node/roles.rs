@@ -65,7 +65,9 @@ pub async fn start(
         Role::Broker => super::pressure::watch(memory - plan.sql_worker_bytes()),
         Role::Coordinator => {}
     }
-    let kafka = settings.security.kafka()?;
+    // Kafka may then serve a node from a replica in its own zone. The operator's properties come later, and so prevail.
+    let rack = args.zone.clone().map(|zone| ("client.rack".to_owned(), zone));
+    let kafka = Vec::from_iter(rack.into_iter().chain(settings.security.kafka()?));
     let logs = Logs::new(transport.clone(), args.log.clone());
     let log = || Arc::new(logs.with_kafka(kafka).with_kafka_memory(plan.kafka_bytes() as u64));
     let spill = Spill { folder: args.dir.clone(), bytes: settings.spill_disk.0 as u64 };

@@ -19,7 +19,11 @@ const AGE_LAG: Millis = HOUR;
 
 /// What a fold locks in the place of a segment, for each of its buckets. No file has the stamp 0.
 fn lock_of(bucket: u16, spared_by: Option<LoadId>) -> FileId {
-    FileId { stamp: Version(0), nonce: spared_by.map_or(0, |load| (load.0 | 1) << u16::BITS) | u64::from(bucket) }
+    FileId {
+        stamp: Version(0),
+        nonce: spared_by.map_or(0, |load| (load.0 | 1) << u16::BITS) | u64::from(bucket),
+        is_spread: false,
+    }
 }
 
 /// Whether a task can lock this in the table.

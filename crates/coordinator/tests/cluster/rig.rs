@@ -171,7 +171,7 @@ impl Handler for Server {
 
 /// A file's size is its number of rows.
 async fn write(env: &Process, deep: &MemoryStore, stamp: Version, span: Interval, rows: u64) -> SegmentMeta {
-    let id = env.new_file(stamp);
+    let id = env.new_file(stamp, baton_types::Format::PREVIOUS);
     deep.create(&id.path(), Bytes::new()).await.unwrap();
     let content = Content::Rows { rows, key: None, layout: Default::default() };
     SegmentMeta {

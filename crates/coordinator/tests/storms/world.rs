@@ -51,7 +51,7 @@ fn mix(number: u64) -> u64 {
 pub fn file(number: u64) -> SegmentMeta {
     let bytes = (60_000_000 + (mix(!number - 1) >> 20) % 180_000_000) / if number.is_multiple_of(8) { 100 } else { 1 };
     let from = (number / SEGMENTS_A_CHUNK as u64) as i64 * 10 * MINUTE;
-    let id = FileId { stamp: Version(number / 4), nonce: mix(number) };
+    let id = FileId { stamp: Version(number / 4), nonce: mix(number), is_spread: false };
     let content = Content::Rows { rows: bytes / 4, key: None, layout: Default::default() };
     SegmentMeta {
         decoded_bytes: bytes,

@@ -85,6 +85,10 @@ pub struct Connector {
 }
 
 impl Connector {
+    pub fn may_read_replicas(&self) -> bool {
+        self.properties.iter().any(|(name, _)| name == "client.rack")
+    }
+
     /// Makes a client. `settings` override the operator's properties, and later settings override earlier ones.
     pub fn connect(&self, settings: &[(&str, &str)]) -> Result<Client, String> {
         let mut config = ClientConfig::new();

@@ -57,8 +57,9 @@ const SHARED_SETTINGS: &[(&str, &str)] = &[
 /// Under a quota, Kafka withholds a reply for as long as it would exceed that, and all that a probe fetches ahead is wasted.
 const FRUGAL_SETTINGS: &[(&str, &str)] =
     &[("max.partition.fetch.bytes", "262144"), ("fetch.min.bytes", "65536"), ("queued.max.messages.kbytes", "1024")];
-/// A shared client for probes reads only records that are there already, so Kafka need not wait for more.
-const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.min.bytes", "1")];
+/// A shared client for probes reads only records that are there already, so Kafka need not wait for more. It asks
+/// the leader, whose offsets the records are compared with.
+const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.min.bytes", "1"), ("client.rack", "")];
 
 /// This process's clients of one Kafka cluster.
 pub struct Cluster {

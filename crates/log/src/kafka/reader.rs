@@ -59,6 +59,9 @@ const MAX_SHARED_FETCH_BYTES: usize = 192 << 10;
 const QUIET_FETCH_BYTES: usize = 16 << 10;
 /// It is long enough that a short lull does not cost a new client.
 const OWN_CLIENT_LINGER: Duration = Duration::from_secs(5);
+/// A consumer that may be reading a replica is replaced once it has got nothing for this long, while the leader has more. A
+/// replica that is cut off from its leader still answers, and librdkafka would stay with it for five minutes.
+const STALE_REPLICA_AFTER: Duration = Duration::from_secs(8);
 
 /// No topic is deleted, created and filled beyond a reader's offset within this long.
 const FASTEST_RECREATION: Duration = Duration::from_millis(250);
@@ -117,6 +120,7 @@ pub fn start(
         large_batches: Expectation::default(),
         last_bytes: 0,
         last_arrival: Instant::now(),
+        bytes_when_stuck: 0,
         loss: None,
     };
     tokio::spawn(task.run(demanded, hand_on));
@@ -153,6 +157,8 @@ struct ReaderTask {
     last_bytes: usize,
     /// When records were last collected.
     last_arrival: Instant,
+    /// What the consumer's client had received when it was last found stuck.
+    bytes_when_stuck: u64,
     /// A loss is final for this reader, even if the log later grows past `next` again.
     loss: Option<LogError>,
 }
@@ -430,6 +436,11 @@ impl ReaderTask {
         if is_stuck || matches!(interruption, Some(Interruption::Failure(_))) {
             self.want_own_client();
         }
+        let bytes = session.consumer.fetched_bytes();
+        let is_replica_stale = is_stuck
+            && std::mem::replace(&mut self.bytes_when_stuck, bytes) == bytes
+            && session.last_progress.elapsed() > STALE_REPLICA_AFTER
+            && self.at.topic.cluster.connector.may_read_replicas();
         // From here on an error must not be returned unless `fetched` is empty, or its records would be lost.
         let session = match interruption {
             Some(Interruption::Failure(failure)) if is_empty => {
@@ -447,6 +458,10 @@ impl ReaderTask {
                 verified
             }
             None if has_reconnected => self.blocking(move |at| at.verify(session.consumer, log)).await,
+            None if is_replica_stale => {
+                self.blocking(move |_| drop(session)).await;
+                return Ok(fetched);
+            }
             None if is_check_due => self.blocking(move |at| at.check_idle(session, log)).await,
             None if is_empty => Ok(session),
             None => Ok(Session { last_heard: Instant::now(), last_progress: Instant::now(), ..session }),

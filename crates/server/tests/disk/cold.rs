@@ -72,7 +72,8 @@ async fn far_rig() -> (Rig, Arc<Far>, FileRef) {
     let mut rows = Rows::new(&TableSpec::from_json(table).unwrap());
     let columns = [("__time", longs(|_| 0)), ("id", longs(id_of)), ("v", longs(wide_value))];
     rows.push_batch(&RecordBatch::try_from_iter(columns).unwrap()).unwrap();
-    let (id, segment) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
+    let (id, segment) =
+        (SystemEnv.new_file(Version(1), baton_types::Format::NEWEST), rows.write(&Split::default()).unwrap().remove(0));
     let (far, mut rig) = (Arc::<Far>::default(), Rig::new());
     far.create(&id.path(), segment.bytes().clone()).await.unwrap();
 

@@ -34,7 +34,7 @@ type Damage<'a> = &'a dyn Fn(&fs::File, &PathBuf);
 struct Direct(Option<Arc<dyn Handler>>);
 
 /// This file is garbage, and all others are in use.
-const GARBAGE: FileId = FileId { stamp: Version(1), nonce: 404 };
+const GARBAGE: FileId = FileId { stamp: Version(1), nonce: 404, is_spread: true };
 
 /// A coordinator that only notes the server's incarnation, and says which files are in use.
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl Rig {
     }
 
     async fn publish(&self, salt: i64) -> FileRef {
-        let (id, segment) = (SystemEnv.new_file(Version(1)), segment(salt));
+        let (id, segment) = (SystemEnv.new_file(Version(1), baton_types::Format::NEWEST), segment(salt));
         self.deep.create(&id.path(), segment.bytes().clone()).await.unwrap();
         segment.file_ref(id)
     }
@@ -395,7 +395,7 @@ async fn a_start_reads_no_file() {
     let mut rig = Rig::new();
     let file = rig.held(1).await;
     for nonce in 0..15_000 {
-        fs::write(rig.dir.path().join(FileId { stamp: Version(0), nonce }.path()), "").unwrap();
+        fs::write(rig.dir.path().join(FileId { stamp: Version(0), nonce, is_spread: true }.path()), "").unwrap();
     }
     rig.restart(NEVER);
     assert_eq!(rig.call(Inventory { epoch: Epoch(1), empties_cache: false }).await.unwrap().len(), 15_001);
@@ -443,7 +443,8 @@ async fn a_merge_that_outgrows_its_memory_writes_every_row_in_small_files() {
         let event = format!(r#"{{"__time": 0, "v": {}, "text": "{text}"}}"#, value(row, 7));
         baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(0)).unwrap();
     }
-    let (id, long) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
+    let (id, long) =
+        (SystemEnv.new_file(Version(1), baton_types::Format::NEWEST), rows.write(&Split::default()).unwrap().remove(0));
     rig.deep.create(&id.path(), long.bytes().clone()).await.unwrap();
     let inputs = [rig.held(1).await, long.file_ref(id), rig.publish(2).await].map(|file| piece(&file));
     for cut in [Cut::Time, Cut::Months, Cut::Key] {
@@ -463,7 +464,8 @@ async fn publish_large(rig: &Rig) -> (FileRef, Segment) {
         let event = format!(r#"{{"__time": {row}, "v": {}, "text": "{:02}"}}"#, value(row, 0), row / 4_000);
         baton_decode::push_json(&mut rows, &spec, event.as_bytes(), Offset(0)).unwrap();
     }
-    let (id, segment) = (SystemEnv.new_file(Version(1)), rows.write(&Split::default()).unwrap().remove(0));
+    let (id, segment) =
+        (SystemEnv.new_file(Version(1), baton_types::Format::NEWEST), rows.write(&Split::default()).unwrap().remove(0));
     rig.deep.create(&id.path(), segment.bytes().clone()).await.unwrap();
     (segment.file_ref(id), segment)
 }

@@ -367,6 +367,10 @@ impl Sequence for ConfirmingSequence {
         self.inner.read(from).await
     }
 
+    async fn usage(&self) -> Option<crate::Usage> {
+        self.inner.usage().await
+    }
+
     async fn trim(&self, through: Version) -> Result<(), StoreError> {
         self.require_ownership()?;
         self.inner.trim(through).await

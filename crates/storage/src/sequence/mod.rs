@@ -32,6 +32,13 @@ pub enum Read {
     Trimmed,
 }
 
+/// How full a sequence's store is, in bytes. At its `quota`, it takes no more commits.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Usage {
+    pub used: u64,
+    pub quota: u64,
+}
+
 /// An append-only list of commits, in which each position is written once. Positions start at 1. An `Err` from
 /// [`Self::append`] means that the outcome is unknown.
 #[async_trait]
@@ -41,6 +48,11 @@ pub trait Sequence: Send + Sync + 'static {
 
     /// Returns only durable commits. Brokers call this for every query, so it must be cheap when there are none.
     async fn read(&self, from: Version) -> Result<Read, StoreError>;
+
+    /// `None` if the store has no quota of its own, or does not say.
+    async fn usage(&self) -> Option<Usage> {
+        None
+    }
 
     /// Lets go of the commits up to and including `through`. The caller has stored a snapshot that covers them.
     async fn trim(&self, through: Version) -> Result<(), StoreError>;

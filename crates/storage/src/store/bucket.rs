@@ -2,7 +2,7 @@
 //!
 //! A file is one put, which all three take up to about 5 GiB; Baton's are far smaller.
 
-use super::CLOCK_FILE;
+use super::{CLOCK_FILE, listing};
 use crate::{OWNERS, Store, StoreError};
 use async_trait::async_trait;
 use baton_types::{FileId, Millis};
@@ -149,6 +149,18 @@ impl BucketStore {
         StoreError::Failed(format!("cannot {verb} {path} in {}: {error}", self.name))
     }
 
+    /// One page of the files directly in `folder`.
+    async fn page(&self, folder: &str, from: listing::Position) -> Result<listing::Page, StoreError> {
+        let key = |path: &str| String::from(Path::from_iter(self.prefix.parts().chain(Path::from(path).parts())));
+        // Without the delimiter, a store that keeps its objects in directories may walk the whole bucket.
+        let (offset, page_token) = (from.after.as_deref().map(key), from.token);
+        let options = PaginatedListOptions { offset, page_token, delimiter: Some("/".into()), ..Default::default() };
+        let page = self.bucket.list_paginated(Some(&(key(folder) + "/")), options).await;
+        let page = page.map_err(|error| self.failed("list", folder, error))?;
+        let names = page.result.objects.iter().filter_map(|object| object.location.filename());
+        Ok(listing::Page { paths: names.map(|name| format!("{folder}/{name}")).collect(), next: page.page_token })
+    }
+
     fn read_failed(&self, path: &str, error: Error) -> StoreError {
         const TOO_MANY_REQUESTS: u16 = 429;
         const UNAVAILABLE: u16 = 503;
@@ -206,6 +218,9 @@ impl Store for BucketStore {
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>, StoreError> {
+        if folder == FileId::FOLDER {
+            return listing::after(None, |from| self.page(folder, from)).await;
+        }
         let listing = self.objects.list_with_delimiter(Some(&folder.into())).await;
         let objects = listing.map_err(|error| self.failed("list", folder, error))?.objects;
         let mut paths: Vec<String> = objects.into_iter().map(|object| object.location.into()).collect();
@@ -214,26 +229,7 @@ impl Store for BucketStore {
     }
 
     async fn list_after(&self, folder: &str, after: &str) -> Result<Vec<String>, StoreError> {
-        let key = |path: &str| String::from(Path::from_iter(self.prefix.parts().chain(Path::from(path).parts())));
-        // Without the delimiter, a store that keeps its objects in directories may walk the whole bucket.
-        let mut options =
-            PaginatedListOptions { offset: Some(key(after)), delimiter: Some("/".into()), ..Default::default() };
-        let folder_key = key(folder) + "/";
-        let mut paths = Vec::new();
-        loop {
-            let page = self.bucket.list_paginated(Some(&folder_key), options.clone()).await;
-            let page = page.map_err(|error| self.failed("list", folder, error))?;
-            let names = page.result.objects.iter().filter_map(|object| object.location.filename());
-            paths.extend(names.map(|name| format!("{folder}/{name}")));
-            options.page_token = page.page_token;
-            if options.page_token.is_none() {
-                break;
-            }
-        }
-        // Some stores ignore where a listing is to start.
-        paths.retain(|path| path.as_str() > after);
-        paths.sort_unstable();
-        Ok(paths)
+        listing::after(Some(after.into()), |from| self.page(folder, from)).await
     }
 
     async fn delete(&self, path: &str) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@ mod deletion_pace;
 pub mod dir;
 pub mod foreign;
 pub mod lent;
+mod listing;
 mod mapped;
 pub mod memory;
 pub mod probe;

@@ -19,7 +19,7 @@ pub struct History(Vec<(Catalog, Commit)>);
 
 fn ops() -> Result<Vec<Op>> {
     let (table, node, partition, epoch, log) = (TableId(1), NodeId(1), Partition(0), Epoch(1), LogIdentity(1));
-    let id = |nonce| FileId { stamp: Version(1), nonce };
+    let id = |nonce| FileId { stamp: Version(1), nonce, is_spread: false };
     let (rows, summaries) = (sample::checkpoint(9), sample::summarise(&TABLE, &sample::checkpoint(9))?);
     let raw = |nonce| rows.describe(id(nonce));
     let checkpoint = |nonce: u64| {

@@ -312,7 +312,8 @@ impl Cluster {
             rows.push_section(&input.segment, 0, visible_rows(&input).ok()?).ok()?;
             inputs.push(file.id);
         }
-        let (id, output) = (outside.new_file(catalog.version), rows.write(&Split::default()).ok()?.pop()?);
+        let (id, output) =
+            (outside.new_file(catalog.version, catalog.format), rows.write(&Split::default()).ok()?.pop()?);
         deep.create(&id.path(), output.bytes().clone()).await.ok()?;
         sleep(self.world.dice.duration(10, 5_000)).await;
         self.alter(TableOp::Compact {

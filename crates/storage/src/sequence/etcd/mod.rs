@@ -12,9 +12,10 @@
 
 mod members;
 mod proto;
+mod usage;
 
 use super::checksum;
-use crate::{Appended, CatalogAddress, Read, Sequence, StoreError};
+use crate::{Appended, CatalogAddress, Read, Sequence, StoreError, Usage};
 use async_trait::async_trait;
 use baton_types::Version;
 use bytes::Bytes;
@@ -37,6 +38,7 @@ const PULSES_PER_COMPACTION: u64 = 2_000;
 /// A [`Sequence`] under one prefix of an etcd.
 pub struct EtcdSequence {
     members: Members,
+    meter: usage::Meter,
     prefix: String,
 }
 
@@ -65,7 +67,9 @@ impl EtcdSequence {
         prefix: &str,
         tls: Option<ClientConfig>,
     ) -> Result<Self, StoreError> {
-        let sequence = Self { members: Members::new(endpoints, tls)?, prefix: prefix.trim_end_matches('/').into() };
+        let meter = usage::Meter::new(endpoints, tls.clone());
+        let sequence =
+            Self { members: Members::new(endpoints, tls)?, meter, prefix: prefix.trim_end_matches('/').into() };
         sequence.head().await?;
         Ok(sequence)
     }
@@ -277,6 +281,10 @@ impl Sequence for EtcdSequence {
             commits.push(commit);
         }
         Ok(Read::Commits { commits, head: end == after_head })
+    }
+
+    async fn usage(&self) -> Option<Usage> {
+        self.meter.read().await
     }
 
     async fn trim(&self, through: Version) -> Result<(), StoreError> {
