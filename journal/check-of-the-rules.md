@@ -13,7 +13,7 @@ The oracles were PostgreSQL 15, DuckDB and 0.4.1. The generators were not kept. 
 | So it does if another replacement brought the row, or the file came from `COPY TO` or a plain query | 0.4.1 or earlier | `connect_correction_hides_unwatched_rows` | Open |
 | Paging by `v > last ORDER BY v` skips rows of a `JSON_VALUE` such as `1a`, `9` and `2b` | The rule | `sql_pages_by_json_value_skip_rows` | Now refused |
 | An unchanged table file drops the summary that the finish kept, with no question. An old view then gets `rows_gone` for good | The rule, for `JSON_VALUE` | `upgrade_table_file_drops_kept_summary` | Open. The changelog warns of it |
-| Over PostgreSQL's protocol, an epoch's text ends in `.0`, and the `SUM` of a series of integers is divided with a fraction. `DATE_PART($1, t)` fails in asyncpg, and an epoch no longer multiplies an interval | The rule | `clients_postgres_forms_newly_differ` | Open |
+| Over PostgreSQL's protocol, an epoch's text ends in `.0`, and the `SUM` of a series of integers is divided with a fraction. `DATE_PART($1, t)` fails in asyncpg, and an epoch no longer multiplies an interval | The rule | `clients_postgres_forms_newly_differ` | Fixed |
 | `1.250` beside `980` loads as 1.25 from a file of one column, or beside `"19,99"` in a column that is not read | 0.4.1 or earlier | `input_points_are_decimal_without_commas_between_cells` | Open |
 
 The fixes were tried again on a build of their branch, with nine forms of grants, seven sets of ids and the export's script.

@@ -42,6 +42,7 @@ pub use estimate::{Accuracy, CONFIDENCE, Estimate, SampleRead};
 pub use functions::{
     calendar::{parse_grain, parse_interval, parse_time, parse_zone},
     kernel::{install_functions, scan_function_names},
+    time::is_field as is_time_field,
 };
 pub use resolve::{pg_catalog, views::system_tables_in};
 pub use run::{process, refusal::ESTIMATE_ADVICE};
@@ -235,13 +236,15 @@ impl Rows {
         Self { schema, batches, accuracy: Accuracy::Exact }
     }
 
-    /// The same rows, with the numbers of the chosen columns as their text.
-    pub fn with_numbers_as_text(self, is_chosen: impl Fn(usize) -> bool) -> Result<Self, ArrowError> {
-        let as_text = |(place, field): (usize, &FieldRef)| match field.data_type().is_numeric() && is_chosen(place) {
-            true => Arc::new(ColumnType::String.field(field.name())),
-            false => field.clone(),
+    /// The same rows, with each column of numbers cast to the type, if any, that `kind` gives for its place.
+    pub fn with_numbers_as(self, kind: impl Fn(usize) -> Option<ColumnType>) -> Result<Self, ArrowError> {
+        let retype = |(place, field): (usize, &FieldRef)| match kind(place) {
+            Some(kind) if field.data_type().is_numeric() && *field.data_type() != kind.arrow() => {
+                Arc::new(kind.field(field.name()))
+            }
+            _ => field.clone(),
         };
-        let schema = Arc::new(Schema::new(self.schema.fields().iter().enumerate().map(as_text).collect::<Vec<_>>()));
+        let schema = Arc::new(Schema::new(self.schema.fields().iter().enumerate().map(retype).collect::<Vec<_>>()));
         let convert = |batch: &RecordBatch| {
             let columns = batch.columns().iter().zip(schema.fields()).map(|(it, to)| cast(it, to.data_type()));
             RecordBatch::try_new(schema.clone(), columns.collect::<Result<_, _>>()?)

@@ -13,7 +13,7 @@ use arrow_schema::{FieldRef, SchemaRef};
 use baton_pg_catalog::Type;
 use baton_sql::{BesideJson, Parameter, Rows, pg_catalog::type_of};
 use baton_types::{
-    Value,
+    ColumnType, Value,
     in_flight::{Reservation, SMALL_BYTES},
 };
 use parking_lot::Mutex;
@@ -226,15 +226,18 @@ impl Portal {
 
     /// A string parameter makes text of the numbers beside it in a `CASE` or its like, unless its value spells a number.
     /// A client that asked before it gave the value has been promised text, so it gets those numbers as text.
+    /// Likewise it has been promised a double for `DATE_PART($1, t)`, though most fields are longs.
     pub fn as_promised(&self, rows: Rows) -> Rows {
-        let spells_number = |it: &Argument| matches!(it, Argument::One(Parameter::Value(Value::String(it))) if it.trim().parse::<f64>().is_ok());
-        match &self.statement.promised {
-            Some(told) if !has_columns(&rows, told) && self.arguments.iter().any(spells_number) => {
-                let is_text = |place| told.fields().get(place).is_some_and(|it: &FieldRef| type_of(it) == Type::TEXT);
-                rows.clone().with_numbers_as_text(is_text).unwrap_or(rows)
-            }
-            _ => rows,
-        }
+        let Some(told) = self.statement.promised.as_ref().filter(|told| !has_columns(&rows, told)) else { return rows };
+        let has_string = |test: fn(&str) -> bool| {
+            self.arguments.iter().any(|it| matches!(it, Argument::One(Parameter::Value(Value::String(it))) if test(it)))
+        };
+        let kind = |place| match told.fields().get(place).map(|it: &FieldRef| type_of(it))? {
+            Type::TEXT => has_string(|it| it.trim().parse::<f64>().is_ok()).then_some(ColumnType::String),
+            Type::FLOAT8 => has_string(baton_sql::is_time_field).then_some(ColumnType::Double),
+            _ => None,
+        };
+        rows.clone().with_numbers_as(kind).unwrap_or(rows)
     }
 
     pub fn fill(&mut self, Output { mut rows, rest, rights }: Output) -> Result<(), ApiError> {

@@ -75,12 +75,13 @@ pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calend
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
 }
 
-/// Whether a rewritten tree divides, or casts to an integer. Nothing else tells a `numeric` from a long.
+/// Whether a rewritten tree divides, casts to an integer, or extracts a field, which may be seconds. Nothing else tells a `numeric` from a long.
 pub fn may_round(tree: &impl ast::Visit) -> bool {
     let find = |term: &Expr| match term {
         Expr::BinaryOp { op: BinaryOperator::Divide, .. } | Expr::Cast { data_type: DataType::BigInt(_), .. } => {
             ControlFlow::Break(())
         }
+        _ if text(term).is_some_and(|it| it.starts_with(numerics::FIELD)) => ControlFlow::Break(()),
         _ => ControlFlow::Continue(()),
     };
     walk::visit_expressions(tree, find).is_break()
@@ -295,8 +296,12 @@ impl Rewriter<'_> {
     /// `EXTRACT` and `DATE_PART`.
     fn extract(&mut self, time: Expr, field: Expr) -> Result<Expr> {
         let label = match text(&field) {
+            _ if !self.calendar.is_postgres => None,
             // The query is being described.
-            _ if !self.calendar.is_postgres || matches!(field, Expr::Value(_)) && !is_string(&field) => None,
+            None if matches!(field, Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(_), .. })) => {
+                Some(string([numerics::FIELD, numerics::UNKNOWN_FIELD].concat()))
+            }
+            None if matches!(field, Expr::Value(_)) => None,
             Some(name) => Some(string(format!("{}{}", numerics::FIELD, name.to_ascii_lowercase()))),
             None => {
                 return Err(invalid("the field of DATE_PART must be written out; TIME_EXTRACT takes a computed one"));

@@ -5,21 +5,28 @@
 //! them exact. See journal/postgres-numbers.md.
 
 use super::{
-    Calendar, Type, dates, is_spelled_out, labelled,
+    Calendar, Type, dates, intervals, is_retyped, is_spelled_out, labelled,
+    nested::calls::{TO_ARRAY, UNNESTED},
     pass::{self, Scope},
     spelled,
     strings::call,
     subtypes::{self, PICKING},
 };
-use crate::functions::{self, NAMED, WHOLE, numeric::NONZERO};
+use crate::functions::{
+    self, NAMED, WHOLE,
+    numeric::{NONZERO, WHOLE_MILLIS},
+    series::OF_LONGS,
+};
 use baton_types::time::SECOND;
 use datafusion::{
+    arrow::datatypes::IntervalMonthDayNano,
     common::{DFSchema, ScalarValue},
     error::Result,
     logical_expr::{
         BinaryExpr, Cast, Expr, Operator, TryCast, cast, lit,
         planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawScalarExpr},
     },
+    sql::sqlparser::ast::BinaryOperator,
 };
 use std::{mem, ops::BitOr};
 
@@ -33,6 +40,8 @@ pub const SECONDS: &str = "seconds";
 pub const WHOLE_QUOTIENT: &str = "a whole quotient";
 /// How the label of an `EXTRACT` begins. The name of its field follows.
 pub const FIELD: &str = "the field ";
+/// The name of a field that is a parameter whose value is not known yet.
+pub const UNKNOWN_FIELD: &str = "that is unknown";
 /// The types in the labels of casts to an integer, which round a `numeric`.
 pub const INT4: &str = "INT4";
 pub const INT8: &str = "INT8";
@@ -121,7 +130,8 @@ impl Scope<'_> {
                 kind if kind.has(Kind::DECIMAL) => kind,
                 kind => kind | Kind::NUMERIC,
             },
-            (_, [value, ..]) if name == "abs" || PICKING.contains(&name) => of(value),
+            (_, [value, ..]) if ["abs", TO_ARRAY, UNNESTED].contains(&name) || PICKING.contains(&name) => of(value),
+            (OF_LONGS, _) => arguments.iter().map(of).fold(Kind::NARROW, BitOr::bitor),
             _ if NARROW_FUNCTIONS.contains(&name) => Kind::NARROW,
             _ => by_type(),
         };
@@ -144,6 +154,13 @@ impl Scope<'_> {
             Expr::BinaryExpr(it) if it.op == Operator::Multiply => (of(&it.left) | of(&it.right)).scaled(),
             Expr::BinaryExpr(it) if it.op.is_numerical_operators() => of(&it.left) | of(&it.right),
             _ if let Some(kind) = subtypes::choices(expr).into_iter().map(of).reduce(BitOr::bitor) => kind,
+            // An array is what its elements are.
+            Expr::Unnest(it) => of(&it.expr),
+            Expr::ScalarFunction(call)
+                if is_retyped(call) && matches!(&call.args[0], Expr::ScalarFunction(it) if it.name() == OF_LONGS) =>
+            {
+                of(&call.args[0])
+            }
             Expr::ScalarFunction(call) => of_call(call.name(), &call.args),
             Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args),
             Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args),
@@ -163,7 +180,18 @@ pub fn quotient(dividend: Expr, divisor: Expr) -> Expr {
 pub struct Postgres(pub Calendar);
 
 impl ExprPlanner for Postgres {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+    fn plan_binary_op(&self, mut raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let RawBinaryExpr { left, op, right } = &mut raw;
+        match op {
+            BinaryOperator::Multiply => {
+                count_millis(left, right, schema);
+                count_millis(right, left, schema);
+            }
+            BinaryOperator::StringConcat | BinaryOperator::Custom(_) => {
+                [left, right].into_iter().for_each(|it| spell_seconds(it, schema));
+            }
+            _ => {}
+        }
         let planned = self.0.plan_binary_op(raw, schema)?;
         let PlannerResult::Planned(Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })) = planned else {
             return Ok(planned);
@@ -193,6 +221,12 @@ impl ExprPlanner for Postgres {
             {
                 **value = functions::library_call("round", vec![mem::take(value)]);
             }
+            (NAMED, [Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field }), _])
+                if Type::of(field.data_type()) == Type::Text =>
+            {
+                spell_seconds(value, schema);
+            }
+            ("concat" | "concat_ws", parts) => parts.iter_mut().for_each(|it| spell_seconds(it, schema)),
             (name, [value]) if WHOLE.contains(&name) && kind_of_double(value).is_some_and(Kind::stands_for_long) => {
                 return Ok(PlannerResult::Planned(labelled(
                     cast(raw.func.call(raw.args), Type::Long.arrow()),
@@ -202,6 +236,28 @@ impl ExprPlanner for Postgres {
             _ => {}
         }
         self.0.plan_scalar(raw, schema)
+    }
+}
+
+fn is_seconds(value: &Expr, schema: &DFSchema) -> bool {
+    Type::of_expr(value, schema) == Type::Double && Scope::of_schema(schema).postgres_kind(value).has_whole_millis()
+}
+
+/// Makes text of seconds, without the `.0` that a whole double has here. They are never so large or small as to have an exponent.
+fn spell_seconds(value: &mut Expr, schema: &DFSchema) {
+    if is_seconds(value, schema) {
+        let without = |text, end: &str| functions::library_call("rtrim", vec![text, lit(end)]);
+        *value = without(without(cast(mem::take(value), Type::Text.arrow()), "0"), ".");
+    }
+}
+
+/// Makes a product of seconds and an interval one of their milliseconds and a thousandth of the interval, which takes only a long.
+fn count_millis(count: &mut Expr, interval: &mut Expr, schema: &DFSchema) {
+    if let Some(IntervalMonthDayNano { months: 0, days: 0, nanoseconds }) = intervals::spelled(interval)
+        && is_seconds(count, schema)
+    {
+        *interval = intervals::literal(IntervalMonthDayNano::new(0, 0, nanoseconds / SECOND));
+        *count = call(WHOLE_MILLIS, mem::take(count));
     }
 }
 
@@ -224,6 +280,8 @@ fn field(name: &str, own: Expr, schema: &DFSchema) -> Expr {
         // This is a part of the difference of two times.
         ("second" | "seconds", Expr::BinaryExpr(it)) => seconds(*it.left),
         ("millisecond", Expr::ScalarFunction(extract)) => labelled(millis_of_minute(&extract.args[0]), NUMERIC),
+        // It may turn out to be `epoch`.
+        (UNKNOWN_FIELD, own) => seconds(own),
         ("dow", own) => labelled(own % lit(7_i64), NUMERIC),
         (_, own) => labelled(own, NUMERIC),
     }
