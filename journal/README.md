@@ -70,6 +70,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [joins](joins.md) | Aggregating below a join, keys as filters, and small joins without a worker process |
 | [large-joins](large-joins.md) | Joins and windows by partition on the servers: sending no plans, spilling, and what a lost node costs |
 | [lookups](lookups.md) | Looking a join's keys up inside the scan, against grouping by them, and distinct counts in bitmaps |
+| [tools-cliffs](tools-cliffs.md) | The charts that tools write: subqueries that run first, "Others", changing dimensions, long conditions, late pages, and exact sums in summaries |
 | [small-operators](small-operators.md) | Compiled steps in place of DataFusion's operators above a panel's scans |
 | [funnels](funnels.md) | `FUNNEL`, and the first row of each key, as aggregates in the scan |
 | [everyday-sql](everyday-sql.md) | Local times, series, and whose functions to use |

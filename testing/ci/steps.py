@@ -64,6 +64,7 @@ STEPS = [
     Step("audit-estimates", 4, BUILT, f"{AUDIT} --short --estimates"),
     Step("queries", 2, BUILT, f"{QUERIES} --families relational"),
     Step("queries-joins", 2, BUILT, f"{QUERIES} --families joins --queries 600"),
+    Step("queries-charts", 2, BUILT, f"{QUERIES} --families charts --queries 300"),
     Step("queries-dates", 2, BUILT, f"{QUERIES} --families dates"),
     Step("queries-names", 2, BUILT, f"{QUERIES} --families names --queries 600"),
     Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),

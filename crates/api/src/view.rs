@@ -114,7 +114,7 @@ impl Snapshot for RestrictedSnapshot {
     }
 
     fn rough_rows(&self, table: &str) -> Option<u64> {
-        self.pinned.rough_rows(table).filter(|_| self.caller.reads_whole(table))
+        self.caller.reads_whole(table).then(|| self.pinned.rough_rows(table))?
     }
 
     fn keeps_in(&self, table: &str, summary: &Summary, time: Interval) -> bool {

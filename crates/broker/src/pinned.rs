@@ -40,6 +40,17 @@ fn default_row_budget(servers: usize) -> u64 {
     (MIN_ROW_BUDGET + ROWS_PER_SERVER * servers.saturating_sub(1) as u64).min(FULL_ROW_BUDGET)
 }
 
+/// About how many of the table's rows its latest replacement hides. A dimension that is reloaded every minute keeps many former
+/// copies, and would otherwise look larger than its facts. Each join asks, so a table of many files is not searched.
+fn replaced_rows(table: &Table) -> u64 {
+    const MOST_FILES: usize = 1_024;
+    let latest = table.tombstones.iter().rfind(|it| it.filter.is_true() && it.forgetting.is_none());
+    let Some(latest) = latest.filter(|_| table.timeline.len() <= MOST_FILES) else { return 0 };
+    let earlier =
+        table.timeline.iter().filter(|it| !it.is_derived() && !it.is_rolled_up() && it.as_of < latest.version);
+    earlier.filter(|it| it.file.spans.subtract(&latest.interval.into()).is_empty()).map(|it| it.rows()).sum()
+}
+
 /// The *pilots* that a query has run, with their results. A pilot is a count that helps to choose an estimate's sample.
 /// They are kept when the query is run again for a partial answer, so that it reads the same sample.
 pub(crate) type Pilots = Arc<Mutex<Vec<(TableScan, Vec<i64>)>>>;
@@ -347,7 +358,10 @@ impl Snapshot for Pinned {
     fn rough_rows(&self, table: &str) -> Option<u64> {
         let table = self.catalog.table(table)?;
         let unsealed: u64 = table.tails.iter().map(|it| it.saved.0.saturating_sub(it.cut.0)).sum();
-        Some((table.timeline.rows() + unsealed).saturating_add(table.timeline.rolled_up_rows()))
+        Some(
+            (table.timeline.rows().saturating_sub(replaced_rows(table)) + unsealed)
+                .saturating_add(table.timeline.rolled_up_rows()),
+        )
     }
 
     fn keeps_in(&self, table: &str, summary: &Summary, time: baton_types::Interval) -> bool {

@@ -9,7 +9,9 @@
 //! An engine without worker processes, such as the one inside a worker process, does that last part on its own threads.
 
 mod conditions;
+mod late_page;
 mod operators;
+mod subqueries_first;
 
 use crate::{
     Accuracy, Description, Limits, Options, Parameter, Rows, Statement,
@@ -24,10 +26,7 @@ use crate::{
         explain,
         rehearsed::{Purpose, Rehearsed},
     },
-    resolve::{
-        catalog::{PlanSource, SourceKind},
-        pg_catalog,
-    },
+    resolve::{catalog::SourceKind, pg_catalog},
     run::{
         direct::KeyIndexes,
         execute::{self, Input},
@@ -444,16 +443,17 @@ impl Engine {
         Ok((fetched, held))
     }
 
-    /// Reads one source of a plan: a scan, a system table or a view of `INFORMATION_SCHEMA`.
+    /// Reads one source of a plan: a scan, a subquery that has run, a system table or a view of `INFORMATION_SCHEMA`.
     pub(crate) async fn read(
         &self,
-        source: &PlanSource,
+        (bound, place): (&BoundPlan, usize),
         scan: Option<&TableScan>,
         snapshot: &Arc<dyn Snapshot>,
         gate: &Gate,
     ) -> Result<RecordBatch, QueryError> {
-        match (&source.origin, scan) {
+        match (&bound.plan.sources[place].origin, scan) {
             (_, Some(scan)) => gate.read(scan, &**snapshot).await,
+            (SourceKind::Subquery(place), _) => Ok(bound.subquery_rows[*place].clone()),
             (SourceKind::System(name), _) => snapshot.system_table(name).await,
             (SourceKind::Information(view), _) => {
                 // Building a view is too slow for the caller's thread: it can have a row for every column of every

@@ -1,6 +1,6 @@
 //! Computes a query's rows from the results of its scans, in the cheapest place that is safe.
 
-use super::{CALLER_STEPS, Engine, Fetched, OPERATOR_STEPS, prefetched};
+use super::{CALLER_STEPS, Engine, Fetched, OPERATOR_STEPS, late_page::LatePage, prefetched};
 use crate::{
     Rows, Statement, error,
     plan::{QueryPlan, cache::BoundPlan},
@@ -10,12 +10,20 @@ use crate::{
         partitioned::gate::{Gate, Known},
     },
 };
-use baton_types::{QueryError, Snapshot, in_flight::Reservation, work_budget};
+use baton_types::{QueryError, Snapshot, TableScan, in_flight::Reservation, work_budget};
 use datafusion::arrow::array::RecordBatch;
+use futures::FutureExt;
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
 };
+
+/// What running one of a statement's plans has given.
+pub(super) enum Computed {
+    Plan(Rows),
+    /// The plan needed a worker process or another plan, and either of those answers the whole statement.
+    Statement(Rows),
+}
 
 impl Engine {
     /// Computes the plan's rows, here or on the servers.
@@ -35,7 +43,7 @@ impl Engine {
             .await
     }
 
-    /// Reads the plan's sources and computes its rows.
+    /// [`Self::compute`] for the statement's own plan.
     async fn execute_here(
         &self,
         statement: &Statement<'_>,
@@ -43,40 +51,82 @@ impl Engine {
         snapshot: &Arc<dyn Snapshot>,
         gate: &Gate,
     ) -> Result<Rows, QueryError> {
+        let (Computed::Plan(rows) | Computed::Statement(rows)) = self.compute(statement, bound, snapshot, gate).await?;
+        Ok(rows)
+    }
+
+    /// Reads the plan's sources and computes its rows.
+    pub(super) async fn compute(
+        &self,
+        statement: &Statement<'_>,
+        bound: &BoundPlan,
+        snapshot: &Arc<dyn Snapshot>,
+        gate: &Gate,
+    ) -> Result<Computed, QueryError> {
         let BoundPlan { plan, scans, .. } = bound;
+        if bound.parts.is_some()
+            && let Some(computed) = self.run_subqueries_first(statement, bound, snapshot, gate).await?
+        {
+            return Ok(computed);
+        }
+        if let [Some(scan)] = &scans[..]
+            && let Some(wanted) = LatePage::wanted_by(plan, scan)
+            && let Some(rows) = self.late_page(plan, scan, wanted, snapshot).boxed().await?
+        {
+            return Ok(Computed::Plan(Rows::exact(plan.schema.clone(), vec![rows])));
+        }
         let (mut fetched, _held) = if plan.is_projection {
             // Shares would be of no use, since the result is as large as the scan's.
-            let rows = self.read(&plan.sources[0], scans[0].as_ref(), snapshot, gate).await?;
+            let rows = self.read((bound, 0), scans[0].as_ref(), snapshot, gate).await?;
             let held = Reservation::new(execute::bytes(&rows))?;
             (vec![Fetched::Whole(rows)], held)
         } else if !bound.rewritten.is_empty() {
             let reading = crate::optimizer::joins::Reading::new(self, bound, snapshot, gate);
             if let Some(rows) = self.join_rows_if_faster(&reading, statement, snapshot).await? {
-                return Ok(rows);
+                return Ok(Computed::Statement(rows));
             }
             let read = |(place, scan)| (reading.input(place), Option::as_ref(scan));
             Box::pin(self.fetch(scans.iter().enumerate().map(read).collect())).await?
         } else {
-            let sources = plan.sources.iter().zip(scans.iter().map(Option::as_ref));
-            self.fetch(sources.map(|(source, scan)| (self.read(source, scan, snapshot, gate), scan)).collect()).await?
+            let scans = scans.iter().map(Option::as_ref).enumerate();
+            self.fetch(scans.map(|(place, scan)| (self.read((bound, place), scan, snapshot, gate), scan)).collect())
+                .await?
         };
         share_results(bound, &mut fetched);
-        match self.run_directly(plan, &fetched).await? {
-            Some(rows) => Ok(Rows::exact(plan.schema.clone(), vec![rows])),
+        match self.run_directly(plan, &fetched, 0).await? {
+            Some(rows) => Ok(Computed::Plan(Rows::exact(plan.schema.clone(), vec![rows]))),
             None => Box::pin(self.run_on_datafusion(statement, bound, fetched, snapshot, gate)).await,
         }
     }
 
+    /// `None` if the scan must be read whole. That also decides about errors, since it need not get to a row that fails.
+    async fn late_page(
+        &self,
+        plan: &Arc<QueryPlan>,
+        scan: &TableScan,
+        wanted: (u64, bool),
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<Option<RecordBatch>, QueryError> {
+        let LatePage { scan, skipped } = match LatePage::find(scan, wanted, &**snapshot).await {
+            Err(QueryError::Invalid(_) | QueryError::RowsGone(_) | QueryError::TooLarge(_)) => return Ok(None),
+            found => found?,
+        };
+        let rows = snapshot.scan(&scan).await?;
+        let _held = Reservation::new(execute::bytes(&rows))?;
+        self.run_directly(plan, &[Fetched::Whole(rows)], skipped).await
+    }
+
     /// Runs the plan's [direct](crate::run::direct) form: on the caller's thread, and from where its budget ends on one of the engine's.
     /// Gives `None` if DataFusion's operators must do it. They also decide about errors, since under a `LIMIT` they may not
-    /// get to the row that fails.
+    /// get to the row that fails. See [`Run::new`] for `skipped`.
     async fn run_directly(
         &self,
         plan: &Arc<QueryPlan>,
         fetched: &[Fetched],
+        skipped: usize,
     ) -> Result<Option<RecordBatch>, QueryError> {
         let sources = fetched.iter().map(|it| it.whole().cloned()).collect::<Option<_>>();
-        let Some(mut run) = sources.map(Run::new) else { return Ok(None) };
+        let Some(mut run) = sources.map(|it| Run::new(it, skipped)) else { return Ok(None) };
         let memory = self.memory as u64;
         let mut go_on = move |plan: &QueryPlan, indexes: &KeyIndexes, steps: u64| {
             work_budget::within(steps.min(memory), || run.finish(plan.direct.as_ref()?, &plan.schema, indexes).ok())
@@ -99,8 +149,10 @@ impl Engine {
         fetched: Vec<Fetched>,
         snapshot: &Arc<dyn Snapshot>,
         gate: &Gate,
-    ) -> Result<Rows, QueryError> {
-        let Some(processes) = &self.processes else { return self.operators(bound, &fetched, None, snapshot).await };
+    ) -> Result<Computed, QueryError> {
+        let Some(processes) = &self.processes else {
+            return self.operators(bound, &fetched, None, snapshot).await.map(Computed::Plan);
+        };
         let is_whole = fetched.iter().all(|input| input.whole().is_some());
         let cost = plan.cost.within(fetched.iter().filter_map(Fetched::whole), OPERATOR_STEPS).filter(|_| is_whole);
         // A step of work allocates at most one byte, so the number of steps also bounds the working memory.
@@ -109,11 +161,11 @@ impl Engine {
         {
             match self.operators(bound, &fetched, Some(join_rows), snapshot).await {
                 Err(QueryError::TooLarge(_)) => {}
-                result => return result,
+                result => return result.map(Computed::Plan),
             }
         }
         let prefetched = prefetched((0..scans.len()).map(|place| bound.scan(place)), fetched);
-        Box::pin(processes.run(statement, &prefetched, snapshot, gate)).await
+        Box::pin(processes.run(statement, &prefetched, snapshot, gate)).await.map(Computed::Statement)
     }
 }
 

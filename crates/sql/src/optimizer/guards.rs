@@ -36,7 +36,7 @@ use std::{cell::RefCell, mem, sync::Arc};
 /// The size limit of one operand's guards that have subqueries. Each holds those before it, so their size can double.
 const MAX_SUBQUERY_GUARD_TERMS: usize = 5_000;
 
-pub(super) fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
+pub fn may_fail(term: &Expr, schema: &DFSchema) -> bool {
     is_fallible_cast(term, schema)
         || matches!(term, Expr::ScalarFunction(call) if !kernel::never_fails(call.name()) && call.name() != super::inexact::PIN)
 }

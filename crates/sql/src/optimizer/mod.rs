@@ -20,6 +20,7 @@ pub mod pitfalls;
 pub mod round_once;
 pub mod series_joins;
 pub mod subqueries;
+pub mod subqueries_first;
 pub mod ties;
 
 pub use order::shows_order;

@@ -52,6 +52,11 @@ pub fn check_text(text: &str) -> Result<()> {
     check(text.len() <= MAX_TEXT_BYTES, "is longer than 4 MiB")
 }
 
+/// This comes before [chains](super::chains) are condensed.
+pub fn check_token_count(tokens: &[TokenWithSpan]) -> Result<()> {
+    check(tokens.len() <= MAX_TOKENS, "has too many terms")
+}
+
 pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
     let (mut words, mut relations) = (0, 0);
     for token in tokens {
@@ -63,7 +68,7 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<()> {
             _ => words += 1,
         }
     }
-    check(tokens.len() <= MAX_TOKENS && words <= MAX_WORDS, "has too many terms")?;
+    check(words <= MAX_WORDS, "has too many terms")?;
     check(relations <= MAX_RELATIONS, "has too many joins and subqueries")
 }
 

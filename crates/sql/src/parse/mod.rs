@@ -2,6 +2,7 @@
 //! number.
 
 pub mod bounds;
+mod chains;
 pub mod grammar;
 pub mod shape;
 pub mod slips;
@@ -133,6 +134,8 @@ fn tokens(text: &str) -> Result<Vec<TokenWithSpan>> {
             ))));
         }
     }
+    bounds::check_token_count(&tokens)?;
+    let mut tokens = chains::condense(tokens);
     bounds::check_tokens(&tokens)?;
     crate::typing::nested::syntax::list_members(&mut tokens);
     Ok(grammar::bracket_grouping_keys(tokens))

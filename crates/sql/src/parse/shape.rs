@@ -57,6 +57,7 @@ pub struct Shape {
 }
 
 /// The values that were cut from the end of an `IN` list.
+#[derive(Clone)]
 pub struct CutOff {
     /// The slot of the last value that the list has kept.
     pub after: usize,

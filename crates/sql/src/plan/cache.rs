@@ -8,11 +8,12 @@ use crate::{
         Mode,
         shape::{self, Argument, CutOff, Further, Lift, Shape},
     },
-    plan::{Attempt, Planner, QueryPlan},
+    plan::{Attempt, Planner, QueryPlan, parts::BoundParts},
+    pushdown::template::Template,
     resolve::catalog::SourceKind,
 };
 use baton_types::{Format, Snapshot, TableScan, TableSpec, Value, ViewSpec, work_budget};
-use datafusion::error::Result;
+use datafusion::{arrow::array::RecordBatch, error::Result};
 use quick_cache::{Weighter, sync::Cache};
 use std::sync::Arc;
 
@@ -26,22 +27,36 @@ pub struct BoundPlan {
     pub scans: Vec<Option<TableScan>>,
     /// How each source is read, once that is known. It is empty if the plan has neither key filters nor look-ups.
     pub rewritten: Vec<Rewritten>,
+    /// See [`QueryPlan::parts`].
+    pub parts: Option<Box<BoundParts>>,
+    /// The rows of each [`SourceKind::Subquery`], by its place.
+    pub subquery_rows: Vec<RecordBatch>,
     /// The steps of the work budget that making this value took. That is about the bytes that it holds outside the
     /// cache.
     pub steps: u64,
 }
 
 impl BoundPlan {
-    fn new(plan: Arc<QueryPlan>, slots: &[Value], cut_off: &[CutOff]) -> Result<Self> {
+    pub(super) fn new(plan: Arc<QueryPlan>, slots: &[Value], cut_off: &[CutOff]) -> Result<Self> {
         let before = work_budget::left();
+        let parts = plan.parts.clone().map(|it| BoundParts::new(it, slots, cut_off).map(Box::new)).transpose()?;
+        let bound = Self::with(plan, parts, |template| template.bind(slots, cut_off))?;
+        Ok(Self { steps: before - work_budget::left(), ..bound })
+    }
+
+    pub(super) fn with(
+        plan: Arc<QueryPlan>,
+        parts: Option<Box<BoundParts>>,
+        bind: impl Fn(&Template) -> Result<TableScan>,
+    ) -> Result<Self> {
         let scans = plan.sources.iter().map(|source| match &source.origin {
-            SourceKind::Scan(template) => template.bind(slots, cut_off).map(Some),
+            SourceKind::Scan(template) => bind(template).map(Some),
             _ => Ok(None),
         });
         let scans = scans.collect::<Result<_>>()?;
         let places = if plan.key_filters.is_empty() && plan.lookups.is_empty() { 0 } else { plan.sources.len() };
         let rewritten = (0..places).map(|_| Rewritten::default()).collect();
-        Ok(Self { plan, scans, rewritten, steps: before - work_budget::left() })
+        Ok(Self { plan, scans, rewritten, parts, subquery_rows: Vec::new(), steps: 0 })
     }
 
     /// The scan of the source at `place`, as it is read. `None` if the operators do not get that scan's result.
@@ -57,6 +72,9 @@ impl BoundPlan {
     /// estimated.
     pub fn scans_to_run(&self) -> Vec<TableScan> {
         let is_sure = self.plan.mode != Mode::Explain && self.plan.estimable.is_none();
+        if let Some(parts) = self.parts.as_ref().filter(|_| is_sure) {
+            return parts.subqueries.iter().flat_map(Self::scans_to_run).collect();
+        }
         let is_known = |place: &usize| {
             is_sure && self.plan.key_filters.iter().all(|it| it.to != *place) && !self.plan.lookups.may_change(*place)
         };

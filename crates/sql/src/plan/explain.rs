@@ -3,7 +3,7 @@
 use crate::{
     Rows,
     estimate::Decision,
-    optimizer::joins::KeyFilter,
+    optimizer::joins::{KeyFilter, Unmatched},
     plan::cache::BoundPlan,
     resolve::catalog::{PlanSource, SourceKind},
 };
@@ -32,14 +32,10 @@ pub fn as_rows(mut lines: Vec<String>, result: Option<&Rows>) -> Result<Rows> {
     Ok(Rows::exact(schema(), vec![RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))])?]))
 }
 
-pub fn lines(
-    bound @ BoundPlan { plan, scans, .. }: &BoundPlan,
-    decision: &Decision,
-    snapshot: &dyn Snapshot,
-) -> Result<Vec<String>> {
+pub fn lines(bound: &BoundPlan, decision: &Decision, snapshot: &dyn Snapshot) -> Result<Vec<String>> {
     let details = |scan: &TableScan| [scan_lines(scan), snapshot.explain(scan)].concat();
     let mut lines = Vec::from_iter(match decision {
-        Decision::Exact => plan.estimable.is_some().then(|| "Exact: there is no need for an estimate".into()),
+        Decision::Exact => bound.plan.estimable.is_some().then(|| "Exact: there is no need for an estimate".into()),
         Decision::NotEstimated(obstacle) => Some(format!("Exact: {obstacle}")),
         Decision::Estimated(reading) => Some(format!("Estimate: within about {} rows", reading.row_budget)),
     });
@@ -50,29 +46,57 @@ pub fn lines(
             lines.extend(details(scan).iter().map(|line| format!("    {line}")));
         }
     } else {
-        let describe = |source: &Arc<PlanSource>| {
-            let place = plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?;
-            let mut lines = scan_lines(scans[place].as_ref()?);
-            if matches!(&source.origin, SourceKind::Scan(it) if it.is_below_joins) {
-                lines.push("rewrite: aggregated below the join".into());
-            }
-            let as_read = bound.rewritten.get(place).and_then(|it| it.scan.get());
-            let is_unfiltered =
-                as_read.zip(scans[place].as_ref()).is_some_and(|(a, b)| a.0.scan.filter == b.scan.filter);
-            for KeyFilter { from, column, key, .. } in
-                plan.key_filters.iter().filter(|it| it.to == place && !is_unfiltered)
-            {
-                let table = &scans[*from].as_ref()?.table;
-                lines.push(format!(
-                    "rewrite: only rows whose {key} is among the keys in c{column} of the scan of {table}"
-                ));
-            }
-            lines.extend(lookup_lines(bound, place));
-            Some([lines, bound.scan(place).map(|scan| snapshot.explain(scan)).unwrap_or_default()].concat())
-        };
-        operator(&plan.logical, 0, &describe, &mut lines)?;
+        lines.extend(plan_lines(bound, snapshot)?);
     }
     Ok(lines)
+}
+
+/// The subqueries that run first, if the plan has any, and its operators.
+fn plan_lines(bound: &BoundPlan, snapshot: &dyn Snapshot) -> Result<Vec<String>> {
+    let Some(parts) = &bound.parts else { return operator_lines(bound, snapshot) };
+    let mut lines = Vec::new();
+    for (place, subquery) in parts.subqueries.iter().enumerate() {
+        lines.push(format!("Runs first: #subquery {place}"));
+        lines.extend(plan_lines(subquery, snapshot)?.iter().map(|line| format!("  {line}")));
+    }
+    lines.extend(match parts.rest.get() {
+        Some(rest) => operator_lines(rest, snapshot)?,
+        None => operator_lines(&parts.rest_as_planned()?, snapshot)?,
+    });
+    Ok(lines)
+}
+
+fn operator_lines(bound @ BoundPlan { plan, scans, .. }: &BoundPlan, snapshot: &dyn Snapshot) -> Result<Vec<String>> {
+    let describe = |source: &Arc<PlanSource>| {
+        let place = plan.sources.iter().position(|it| Arc::ptr_eq(it, source))?;
+        let (scan, SourceKind::Scan(template)) = (scans[place].as_ref()?, &source.origin) else { return None };
+        let mut lines = scan_lines(scan);
+        if plan.first_subquery_slot.is_some_and(|slot| template.needs_later_slots(slot)) {
+            lines.push("rewrite: a condition gets its value from a subquery that runs first".into());
+        }
+        if template.is_below_joins {
+            lines.push("rewrite: aggregated below the join".into());
+        }
+        let as_read = bound.rewritten.get(place).and_then(|it| it.scan.get()).map(|it| &it.0.scan);
+        for KeyFilter { from, column, key, unmatched, .. } in plan.key_filters.iter().filter(|it| it.to == place) {
+            let giver = scans[*from]
+                .as_ref()
+                .map_or("a subquery that runs first".into(), |it| format!("the scan of {}", it.table));
+            let keys = format!("among the keys in c{column} of {giver}");
+            lines.extend(match unmatched {
+                Unmatched::Dropped => as_read
+                    .is_none_or(|it| it.filter != scan.scan.filter)
+                    .then(|| format!("rewrite: only rows whose {key} is {keys}")),
+                Unmatched::Blanked => as_read
+                    .is_none_or(|it| it.output != scan.scan.output)
+                    .then(|| format!("rewrite: one group for each {key} that is {keys}, and one for all others")),
+            });
+        }
+        lines.extend(lookup_lines(bound, place));
+        Some([lines, bound.scan(place).map(|scan| snapshot.explain(scan)).unwrap_or_default()].concat())
+    };
+    let mut lines = Vec::new();
+    operator(&plan.logical, 0, &describe, &mut lines).map(|()| lines)
 }
 
 /// Which look-ups the scan at `place` may make or, once it has been read, what it made of them.

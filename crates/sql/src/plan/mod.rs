@@ -6,6 +6,7 @@
 pub mod cache;
 pub mod cost;
 pub mod explain;
+pub mod parts;
 pub mod rehearsed;
 
 use crate::{
@@ -24,7 +25,7 @@ use crate::{
         shape::{Argument, Shape},
         syntax,
     },
-    plan::cost::Cost,
+    plan::{cost::Cost, parts::Parts},
     pushdown::{self, FormatGuard, Regrouping, Translator},
     resolve::{
         catalog::{NameResolver, PlanSource},
@@ -91,6 +92,11 @@ pub struct QueryPlan {
     pub sources: Vec<Arc<PlanSource>>,
     pub key_filters: Vec<KeyFilter>,
     pub lookups: Lookups,
+    /// Set if some subqueries should [run first](crate::optimizer::subqueries_first). The other fields describe the whole plan, which the servers
+    /// run, and which has the last word on errors.
+    pub parts: Option<Arc<Parts>>,
+    /// If it is the rest of some [`Parts`]: the slots from this one on have their subqueries' values.
+    pub first_subquery_slot: Option<usize>,
     /// Set if the result can be computed without DataFusion's operators.
     pub direct: Option<DirectPlan>,
     /// See [`is_projection`].
@@ -135,6 +141,8 @@ struct Resolved {
     /// See [`NameResolver::named`].
     named: BTreeSet<String>,
     sizes: Sizes,
+    /// How many values its plan is bound to.
+    slots: usize,
 }
 
 /// What the text of a query and those of its views are resolved with.
@@ -233,7 +241,7 @@ impl Planner {
         }
         let _open_times = pushdown::OpenTimesGuard::new();
         let plan = self.finish(resolved, shape, Attempt::Shortcuts)?;
-        Ok((!has_placeholders(&plan.logical)? && !may_copy_open_times(&plan)).then_some(plan))
+        Ok(can_be_bound(&plan)?.then_some(plan))
     }
 
     /// Finds the types of a query's parameters and result. The query is resolved twice: first to infer the parameter
@@ -448,7 +456,7 @@ impl Planner {
         let views = scope.views.used();
         bounds::check(views.is_empty() || tables.len() <= bounds::MAX_TABLES, "has too many joins and subqueries")?;
         let (is_plain, sizes) = (is_plain && views.is_empty() && !lists_columns, Sizes::of(&tables, snapshot));
-        Ok(Resolved { mode, is_plain, logical, sizes, tables, views, named })
+        Ok(Resolved { mode, is_plain, logical, sizes, tables, views, named, slots: scope.slots.len() })
     }
 
     /// Resolves the names of a query or of a view.
@@ -599,7 +607,7 @@ impl Planner {
     /// Takes a resolved query through analysis, optimization and pushdown.
     fn finish(
         &self,
-        Resolved { mode, is_plain, logical, tables, views, sizes, .. }: Resolved,
+        Resolved { mode, is_plain, logical, tables, views, sizes, slots, .. }: Resolved,
         query: &Shape,
         attempt: Attempt,
     ) -> Result<QueryPlan> {
@@ -615,7 +623,7 @@ impl Planner {
             (logical, None)
         };
         let (may_take_shortcuts, per_outer_row) = (attempt == Attempt::Shortcuts, attempt == Attempt::PerOuterRow);
-        let (mut is_correlated, mut has_fence, mut rounds_once) = (false, false, false);
+        let (mut is_correlated, mut has_fence, mut rounds_once, mut parts) = (false, false, false, None);
         let (logical, takes_shortcuts) = match is_plain.then(|| self.push_whole(logical.clone())).flatten() {
             Some(logical) => (logical, false),
             None => {
@@ -642,11 +650,14 @@ impl Planner {
                     (true, false) => Regrouping::OverOneTable,
                     (true, true) => Regrouping::All(&sizes),
                 };
-                let logical =
-                    if may_take_shortcuts && query.join_rewrites { series_joins::apply(logical)? } else { logical };
-                let (logical, regroups) =
-                    pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
-                let logical = exact::operators(crate::optimizer::guard_casts(needed::blank_below_unnests(logical)?)?)?;
+                let logical = if may_take_shortcuts && query.join_rewrites {
+                    let logical = series_joins::apply(logical)?;
+                    parts = Parts::of(&logical, &schema, slots, &sizes)?;
+                    logical
+                } else {
+                    logical
+                };
+                let (logical, regroups) = with_scans(logical, regrouping)?;
                 (logical, regroups || may_need_guards || has_fence)
             }
         };
@@ -654,22 +665,30 @@ impl Planner {
             true => Some(Attempt::Guarded),
             false => ((is_correlated || has_fence) && !per_outer_row).then_some(Attempt::PerOuterRow),
         };
+        let purpose = if may_take_shortcuts { joins::Use::Speed } else { joins::Use::SpeedAndGuards };
+        let plan = QueryPlan::new(logical, schema, query.join_rewrites.then_some(purpose), sizes)?;
+        Ok(QueryPlan { mode, parts, rounds_once, next_attempt, estimable, tables, views, ..plan })
+    }
+}
+
+impl QueryPlan {
+    /// The plan that runs `logical`, whose tables have become scans. Without `join_rewrites` it has no key filters.
+    fn new(logical: LogicalPlan, schema: SchemaRef, join_rewrites: Option<joins::Use>, sizes: Sizes) -> Result<Self> {
         let sources = sources(&logical)?;
-        let key_filters = match (query.join_rewrites, may_take_shortcuts) {
-            (false, _) => Vec::new(),
-            (true, true) => joins::choose_key_filters(&logical, &sources, &sizes, joins::Use::Speed)?,
-            (true, false) => joins::choose_key_filters(&logical, &sources, &sizes, joins::Use::SpeedAndGuards)?,
-        };
+        let key_filters = join_rewrites.map(|it| joins::choose_key_filters(&logical, &sources, &sizes, it));
+        let key_filters = key_filters.transpose()?.unwrap_or_default();
         let row_bytes = bounds::row_bytes(&logical)?;
         let is_projection = is_projection(&logical);
         // The plan without rewrites is there to check the others, so it shares no operators with them either.
-        let direct = (query.join_rewrites || is_projection).then(|| DirectPlan::of(&logical, &sources)).flatten();
-        Ok(QueryPlan {
-            mode,
+        let direct = (join_rewrites.is_some() || is_projection).then(|| DirectPlan::of(&logical, &sources)).flatten();
+        Ok(Self {
+            mode: Mode::Run,
             schema,
             direct,
             is_projection,
-            rounds_once,
+            parts: None,
+            first_subquery_slot: None,
+            rounds_once: false,
             can_be_shared: gate::can_be_shared(&logical),
             row_bytes,
             cost: Cost::of(&logical, &sources)?,
@@ -678,12 +697,18 @@ impl Planner {
             sizes,
             logical,
             sources,
-            next_attempt,
-            estimable,
-            tables,
-            views,
+            next_attempt: None,
+            estimable: None,
+            tables: Vec::new(),
+            views: Vec::new(),
         })
     }
+}
+
+/// Takes an optimized plan through pushdown. The flag says whether an aggregation was regrouped.
+fn with_scans(logical: LogicalPlan, regrouping: Regrouping) -> Result<(LogicalPlan, bool)> {
+    let (logical, regroups) = pushdown::push_down(first_rows::isolate(subqueries::group(logical)?)?, regrouping)?;
+    Ok((exact::operators(crate::optimizer::guard_casts(needed::blank_below_unnests(logical)?)?)?, regroups))
 }
 
 /// Parses a text and has it resolved. Druid writes `PI` without brackets, but a column of that name comes first.
@@ -743,6 +768,13 @@ fn with_types(plan: LogicalPlan, wanted: &Schema) -> Result<LogicalPlan> {
     let columns =
         columns.map(|(place, (column, to))| cast(Expr::Column(column), to).alias(format!("#{place}"))).collect();
     Projection::try_new(columns, Arc::new(plan)).map(LogicalPlan::Projection)
+}
+
+/// Whether binding reaches all the placeholders of the plan and of its parts.
+fn can_be_bound(plan: &QueryPlan) -> Result<bool> {
+    let mut parts = plan.parts.iter().flat_map(|it| it.subqueries.iter().chain([&it.rest]));
+    let is_reached = !has_placeholders(&plan.logical)? && !may_copy_open_times(plan);
+    parts.try_fold(is_reached, |all, part| Ok(all && can_be_bound(part)?))
 }
 
 /// Whether a scan has an open comparison of times, and the plan may have copies of that scan's parts, which binding would not reach.

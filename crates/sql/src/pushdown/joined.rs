@@ -43,7 +43,7 @@ fn count_terms(expr: &Expr) -> usize {
     count
 }
 
-fn joined_name(step: usize, name: impl std::fmt::Display) -> String {
+pub(super) fn joined_name(step: usize, name: impl std::fmt::Display) -> String {
     format!("{JOINED}{step}: {name})")
 }
 

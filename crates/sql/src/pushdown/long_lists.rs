@@ -12,14 +12,15 @@ impl Condition {
     /// Fails unless each list that was cut is still a list, in which its last two values are treated alike.
     pub fn extend_lists(&mut self, cut: &CutOff) -> Result<()> {
         let taken_apart = || invalid("a list has been taken apart");
+        let slot = &(cut.after..=cut.after);
         match self {
             Self::Fixed(_) => {}
             Self::All(parts) | Self::Any(parts) => parts.iter_mut().try_for_each(|part| part.extend_lists(cut))?,
             Self::Not(inner) => inner.extend_lists(cut)?,
-            Self::Is(hole, _) | Self::Compare(_, _, hole) if hole.reads(cut.after) => return Err(taken_apart()),
+            Self::Is(hole, _) | Self::Compare(_, _, hole) if hole.reads(slot) => return Err(taken_apart()),
             Self::Is(..) | Self::Compare(..) => {}
             Self::In { list, .. } => {
-                for last in list.iter().filter(|hole| hole.reads(cut.after)).cloned().collect::<Vec<_>>() {
+                for last in list.iter().filter(|hole| hole.reads(slot)).cloned().collect::<Vec<_>>() {
                     if !list.contains(&last.replacing(cut.after, &|| Hole::Slot(cut.after - 1))) {
                         return Err(taken_apart());
                     }
@@ -33,15 +34,6 @@ impl Condition {
 }
 
 impl Hole {
-    fn reads(&self, slot: usize) -> bool {
-        match self {
-            Self::Literal(_) => false,
-            Self::Slot(own) => *own == slot,
-            Self::Call(_, arguments) => arguments.iter().any(|it| it.reads(slot)),
-            Self::Cast(inner, ..) => inner.reads(slot),
-        }
-    }
-
     fn replacing(&self, slot: usize, with: &dyn Fn() -> Self) -> Self {
         match self {
             Self::Slot(own) if *own == slot => with(),

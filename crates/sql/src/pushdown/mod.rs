@@ -5,6 +5,7 @@
 
 mod aggregate;
 pub mod buckets;
+mod classes;
 mod distinct;
 mod first_row;
 mod joined;
@@ -75,6 +76,18 @@ pub fn push_down(plan: LogicalPlan, regrouping: Regrouping) -> Result<(LogicalPl
         Ok(pushed.map_or(Transformed::no(node), Transformed::yes))
     })?;
     Ok((plan.data, regrouped))
+}
+
+/// Whether the plan becomes one scan.
+pub fn is_one_scan(plan: &LogicalPlan) -> bool {
+    OperatorChain::of(plan).is_some()
+}
+
+/// Whether a filter of `rows` by `condition` becomes a condition on a table's rows in a scan.
+pub fn is_checked_by_scan(condition: &Expr, rows: &LogicalPlan) -> bool {
+    let _only_holes = OpenTimesGuard::forbidding();
+    let chain = OperatorChain::of(rows).filter(|it| it.is_rows() && it.earlier.is_empty());
+    chain.and_then(|it| it.condition(&it.inline(condition, rows.schema())?)).is_some()
 }
 
 /// A chain of operators over one table, flattened into the clauses of a scan. It is built from the table upwards.

@@ -32,6 +32,11 @@ impl OpenTimesGuard {
     pub fn new() -> Self {
         Self(IS_ALLOWED.replace(true))
     }
+
+    /// While this one lives, it may not.
+    pub(super) fn forbidding() -> Self {
+        Self(IS_ALLOWED.replace(false))
+    }
 }
 
 impl Drop for OpenTimesGuard {

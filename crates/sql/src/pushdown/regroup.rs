@@ -67,7 +67,8 @@ pub fn in_two_steps(aggregate: &Aggregate, regrouping: Regrouping, scan_number: 
     if aggregate.aggr_expr.iter().any(adds_durations) {
         return Ok(None);
     }
-    let (Some(keys), Some(calls)) = (inline(&originals), inline(&aggregate.aggr_expr)) else { return Ok(None) };
+    let (Some(mut keys), Some(calls)) = (inline(&originals), inline(&aggregate.aggr_expr)) else { return Ok(None) };
+    chain.test_dimensions_first(&mut keys, &calls)?;
     let Some(steps) = calls.into_iter().map(|call| step(call, &chain)).collect::<Option<Vec<_>>>() else {
         return Ok(None);
     };

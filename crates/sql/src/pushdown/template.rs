@@ -18,7 +18,10 @@ use baton_types::{
 use datafusion::error::Result;
 use std::{
     borrow::Cow,
-    ops::Bound::{self, Excluded, Included, Unbounded},
+    ops::{
+        Bound::{self, Excluded, Included, Unbounded},
+        RangeBounds,
+    },
     sync::Arc,
 };
 
@@ -136,7 +139,22 @@ impl Template {
 
     /// Fills the holes from `slots`, and returns the scan to run.
     pub fn bind(&self, slots: &[Value], cut_off: &[CutOff]) -> Result<TableScan> {
-        let mut condition = Cow::Borrowed(&self.condition);
+        self.bind_with(Cow::Borrowed(&self.condition), slots, cut_off)
+    }
+
+    /// Whether a hole needs the slot `first`, or one after it.
+    pub fn needs_later_slots(&self, first: usize) -> bool {
+        self.condition.reads(&(first..))
+    }
+
+    /// As [`Self::bind`], but leaves out the conditions that need more than these `slots`.
+    pub fn bind_without_later_slots(&self, slots: &[Value], cut_off: &[CutOff]) -> Result<TableScan> {
+        let parts = if let Condition::All(parts) = &self.condition { &parts[..] } else { &[] };
+        let known = parts.iter().filter(|it| !it.reads(&(slots.len()..))).cloned().collect();
+        self.bind_with(Cow::Owned(Condition::All(known)), slots, cut_off)
+    }
+
+    fn bind_with(&self, mut condition: Cow<Condition>, slots: &[Value], cut_off: &[CutOff]) -> Result<TableScan> {
         cut_off.iter().try_for_each(|cut| condition.to_mut().extend_lists(cut))?;
         let (intervals, filter) = split(condition.bind(slots)?);
         let known = self.since_1970.as_ref().filter(|_| intervals.hull().from >= 0).unwrap_or(&self.scan);
@@ -156,6 +174,16 @@ impl Template {
 }
 
 impl Hole {
+    /// Whether it needs any of these slots.
+    pub(super) fn reads(&self, slots: &impl RangeBounds<usize>) -> bool {
+        match self {
+            Self::Literal(_) => false,
+            Self::Slot(own) => slots.contains(own),
+            Self::Call(_, arguments) => arguments.iter().any(|it| it.reads(slots)),
+            Self::Cast(inner, ..) => inner.reads(slots),
+        }
+    }
+
     pub fn fill(&self, slots: &[Value]) -> Result<Value> {
         let unknown = || crate::error::invalid("a parameter has no value");
         match self {
@@ -189,6 +217,16 @@ impl Condition {
         }
     }
 
+    fn reads(&self, slots: &impl RangeBounds<usize>) -> bool {
+        match self {
+            Self::Fixed(_) => false,
+            Self::All(parts) | Self::Any(parts) => parts.iter().any(|part| part.reads(slots)),
+            Self::Not(inner) => inner.reads(slots),
+            Self::Compare(_, _, hole) | Self::Is(hole, _) => hole.reads(slots),
+            Self::In { list, .. } => list.iter().any(|hole| hole.reads(slots)),
+        }
+    }
+
     fn compares_time(&self) -> bool {
         match self {
             Self::All(parts) => parts.iter().any(Self::compares_time),
@@ -213,6 +251,9 @@ impl Condition {
                 match (negated, list.len() < count) {
                     (false, _) => one_of(value.clone(), list),
                     (true, true) => constant(false),
+                    (true, false) if let Expr::Literal(known, _) = value => {
+                        all([constant(*known != Value::Null), not(one_of(value.clone(), list))])
+                    }
                     (true, false) => all([not_null(value), not(one_of(value.clone(), list))]),
                 }
             }
@@ -263,12 +304,14 @@ pub fn any(parts: impl IntoIterator<Item = Filter>) -> Filter {
         match (part, flat.last_mut()) {
             (part, _) if part.is_true() => return part,
             (Filter::Any(inner), _) => flat.extend(inner),
-            (Filter::In(value, more), Some(Filter::In(same, list))) if value == *same => {
-                list.extend(more);
-                list.sort();
-                list.dedup();
-            }
+            (Filter::In(value, more), Some(Filter::In(same, list))) if value == *same => list.extend(more),
             (other, _) => flat.push(other),
+        }
+    }
+    for part in &mut flat {
+        if let Filter::In(_, list) = part {
+            list.sort();
+            list.dedup();
         }
     }
     if flat.len() == 1 { flat.remove(0) } else { Filter::Any(flat) }
@@ -304,7 +347,12 @@ pub fn one_of(value: Expr, mut list: Vec<Value>) -> Filter {
     list.extend(list.iter().find_map(zeros).into_iter().flatten());
     list.sort_unstable();
     list.dedup();
-    if list.is_empty() { constant(false) } else { Filter::In(value, list) }
+    match value {
+        // Tools write `'All' = 'All' OR ...` and `1 = 0`, of which a cached plan knows only the left side.
+        Expr::Literal(known, _) => constant(known != Value::Null && list.binary_search(&known).is_ok()),
+        _ if list.is_empty() => constant(false),
+        _ => Filter::In(value, list),
+    }
 }
 
 pub fn compare(value: &Expr, comparison: Comparison, bound: Value) -> Filter {

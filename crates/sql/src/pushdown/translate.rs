@@ -82,6 +82,10 @@ impl Translator<'_> {
             Expr::Like(it) if it.escape_char.is_none_or(|escape| escape == '\\') => {
                 self.like(&it.expr, text(&it.pattern)?, it.case_insensitive, wanted != it.negated)?
             }
+            Expr::Case(case) if let Some((test, result)) = null_unless(case) => match result == wanted {
+                true => self.condition(test, true)?,
+                false => Condition::Fixed(template::constant(false)),
+            },
             Expr::ScalarFunction(call) if call.name() == "contains_string" => {
                 let part = text(&call.args[1])?.replace('\\', "\\\\").replace('%', "\\%").replace('_', "\\_");
                 self.like(&call.args[0], format!("%{part}%"), false, wanted)?
@@ -202,6 +206,7 @@ impl Translator<'_> {
             // The negative of a long is a subtraction by now.
             Expr::Negative(double) => arithmetic(double, scan::Operator::Multiply, &lit(-1.0)),
             Expr::BinaryExpr(it) => arithmetic(&it.left, CHECKED.iter().find(|op| op.0 == it.op)?.2, &it.right),
+            Expr::Case(case) if null_unless(case).is_some() => self.truth(expr),
             Expr::Case(case) => self.case(case),
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..], effect(call)) {
                 (canonical::NAME, [double], _) => self.plain(double),
@@ -268,6 +273,18 @@ impl Translator<'_> {
         let alike = branches.iter().all(|(_, then)| then.kind() == otherwise.kind());
         alike.then(|| scan::Expr::Case(branches, Box::new(otherwise)))
     }
+}
+
+/// Matches `CASE x IS NOT NULL WHEN true THEN result END`, which is what DataFusion makes of a pattern that all strings match.
+/// A server of 0.4.1 must arrive at the same plan as its broker, and leaves this above the scan.
+fn null_unless(case: &Case) -> Option<(&Expr, bool)> {
+    let (Some(test @ Expr::IsNotNull(_)), [(when, then)], None) =
+        (case.expr.as_deref(), &case.when_then_expr[..], &case.else_expr)
+    else {
+        return None;
+    };
+    let (Value::Boolean(true), Value::Boolean(result)) = (literal(when)?, literal(then)?) else { return None };
+    super::has_functions_of_0_5().then_some((test, result))
 }
 
 /// Translates an expression whose value is known once the plan is bound: a literal, a placeholder, or a call or cast of

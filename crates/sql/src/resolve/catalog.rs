@@ -41,6 +41,8 @@ pub enum SourceKind {
     Table(Arc<TableSpec>),
     /// A scan of a user's table, whose filter may still have placeholders.
     Scan(Box<Template>),
+    /// The subquery at this place among those that [run first](crate::optimizer::subqueries_first).
+    Subquery(usize),
     /// A table of the `sys` schema.
     System(&'static str),
     /// A view of `INFORMATION_SCHEMA`.

@@ -1,12 +1,12 @@
 //! Hands the keys that one side of a join has to the scan of the other side, as a filter.
 //!
 //! The join itself stays. So the keys need only include those that reach it, and they are taken straight from a scan's
-//! result, with no operator run first. Leaving a filter out changes no answer.
+//! result, or from a subquery that has [run first](crate::optimizer::subqueries_first). Leaving a filter out changes no answer.
 
-use super::{Sizes, lookups::LookupJoin, template_of};
+use super::{Sizes, blanks, lookups::LookupJoin, template_of};
 use crate::{
     pushdown::template::{self, Template},
-    resolve::catalog::PlanSource,
+    resolve::catalog::{PlanSource, SourceKind},
     typing::values,
 };
 use baton_types::{
@@ -18,7 +18,7 @@ use datafusion::{
     arrow::array::{Array, RecordBatch},
     common::{NullEquality, ScalarValue, tree_node::TreeNodeRecursion},
     error::Result,
-    logical_expr::{Expr, Join, JoinType, LogicalPlan},
+    logical_expr::{Aggregate, Expr, Join, JoinType, LogicalPlan},
 };
 use std::sync::Arc;
 
@@ -41,6 +41,15 @@ pub struct KeyFilter {
     /// The place of `key` in its own scan's result.
     key_column: usize,
     max_keys: usize,
+    pub unmatched: Unmatched,
+}
+
+/// What a scan does with the rows whose key is not listed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unmatched {
+    Dropped,
+    /// It gives their key as null. See [`blanks`].
+    Blanked,
 }
 
 impl KeyFilter {
@@ -82,7 +91,14 @@ impl KeyFilter {
     }
 
     fn add(&self, keys: Vec<Value>, scan: &mut TableScan) {
-        let filter = &mut scan.for_stored_values().filter;
+        let scan::Scan { filter, output, .. } = scan.for_stored_values();
+        if self.unmatched == Unmatched::Blanked {
+            let (Output::Groups { keys: values, .. } | Output::Rows(values)) = output;
+            let (listed, null) =
+                (template::one_of(self.key.clone(), keys), scan::Expr::Literal(Value::Null, self.key.kind()));
+            values[self.key_column] = scan::Expr::Case(vec![(listed, self.key.clone())], Box::new(null));
+            return;
+        }
         // A condition guards those after it.
         let is_guard = filter.can_fail() && !self.key.can_fail();
         let (others, listed) =
@@ -102,7 +118,8 @@ pub enum Use {
 /// A filter that would change no answer.
 struct Candidate<'a> {
     filter: KeyFilter,
-    from: &'a Template,
+    /// `None` for a subquery that has run first.
+    from: Option<&'a Template>,
     to: &'a Template,
     is_from_right: bool,
     /// Whether the join only tests for partners.
@@ -121,8 +138,10 @@ pub fn choose_key_filters(
 ) -> Result<Vec<KeyFilter>> {
     let mut candidates = Vec::new();
     plan.apply_with_subqueries(|node| {
-        if let LogicalPlan::Join(join) = node {
-            add_candidates(join, sources, &mut candidates);
+        match node {
+            LogicalPlan::Join(join) => add_candidates(join, sources, &mut candidates),
+            LogicalPlan::Aggregate(it) => add_blanking_candidates(it, &it.input, sources, &mut candidates),
+            _ => {}
         }
         Ok(TreeNodeRecursion::Continue)
     })?;
@@ -132,19 +151,21 @@ pub fn choose_key_filters(
     };
     candidates.retain(|it| copies(it.to) < 2 || purpose == Use::SpeedAndGuards && it.to.can_fail());
     let weight = |it: &Template| sizes.weight_of_table(it.table(), it.has_window());
-    let is_narrowed =
-        |it: &Candidate, chosen: &[KeyFilter]| it.from.has_condition() || chosen.iter().any(|c| c.to == it.filter.from);
+    let is_narrowed = |it: &Candidate, chosen: &[KeyFilter]| {
+        let narrows = |c: &KeyFilter| c.to == it.filter.from && c.unmatched == Unmatched::Dropped;
+        it.from.is_some_and(Template::has_condition) || chosen.iter().any(narrows)
+    };
     let guards =
         |it: &Candidate, _: &[KeyFilter]| purpose == Use::SpeedAndGuards && !it.is_from_right && it.to.can_fail();
     let narrows_large_side = |it: &Candidate, chosen: &[KeyFilter]| {
+        let Some(from) = it.from.filter(|from| !from.has_limit()) else { return true };
         // Between two aggregates of one size, such as this week's and last week's, the keys would only keep changing the scan.
-        let is_small_by_role = it.is_test && it.is_from_right || matches!(it.from.first().output, Output::Rows(_));
-        let (from, to) = (weight(it.from), weight(it.to));
-        it.from.has_limit() || is_narrowed(it, chosen) && (from < to || from == to && is_small_by_role)
+        let is_small_by_role = it.is_test && it.is_from_right || matches!(from.first().output, Output::Rows(_));
+        let (from, to) = (weight(from), weight(it.to));
+        is_narrowed(it, chosen) && (from < to || from == to && is_small_by_role)
     };
     let narrows_large_dimension = |it: &Candidate, chosen: &[KeyFilter]| {
-        let (from, to) = (weight(it.from), weight(it.to));
-        is_narrowed(it, chosen) && to < from && sizes.is_large(it.to.table())
+        is_narrowed(it, chosen) && Some(weight(it.to)) < it.from.map(weight) && sizes.is_large(it.to.table())
     };
     let mut chosen = Vec::new();
     let reasons: [Reason; 3] = [&guards, &narrows_large_side, &narrows_large_dimension];
@@ -182,25 +203,69 @@ fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut V
     let filters_left = matches!(join.join_type, Inner | Right | LeftSemi | RightSemi);
     let filters_right = matches!(join.join_type, Inner | Left | LeftSemi | RightSemi | LeftAnti | LeftMark);
     let is_test = !matches!(join.join_type, Inner | Left | Right);
-    let template = |source: &Arc<PlanSource>| template_of(source, sources);
     for (left, right) in &join.on {
         let (left, right) = ((&*join.left, left), (&*join.right, right));
         for (is_allowed, giver, taker, is_right) in
             [(filters_left, right, left, true), (filters_right, left, right, false)]
         {
-            let Some((source, column)) = origins(giver.0, giver.1, Role::Gives).pop().filter(|_| is_allowed) else {
-                continue;
-            };
-            found.extend(origins(taker.0, taker.1, Role::Takes).iter().filter_map(|(taker, place)| {
-                let ((from_place, from), (to_place, to)) = (template(&source)?, template(taker)?);
-                let key = to.filterable_output(*place).filter(|key| !reads_time(key))?.clone();
-                let filter =
-                    KeyFilter { from: from_place, to: to_place, column, key, key_column: *place, max_keys: MAX_KEYS };
-                // Pushdown turns a semi join round, so that its subquery is on the left.
-                Some(Candidate { filter, from, to, is_from_right: is_right != (join.join_type == RightSemi), is_test })
-            }));
+            // Pushdown turns a semi join round, so that its subquery is on the left.
+            let is_from_right = is_right != (join.join_type == RightSemi);
+            let candidates = if is_allowed { between(giver, taker, sources) } else { Vec::new() };
+            found.extend(candidates.into_iter().map(|it| Candidate { is_from_right, is_test, ..it }));
         }
     }
+}
+
+/// Adds those of the joins in `plan` that keep the rows without a partner among a few picked keys. `plan` is below `aggregate`.
+fn add_blanking_candidates<'a>(
+    aggregate: &Aggregate,
+    plan: &LogicalPlan,
+    sources: &'a [Arc<PlanSource>],
+    found: &mut Vec<Candidate<'a>>,
+) {
+    use LogicalPlan::{Filter, Join, Projection, SubqueryAlias};
+    if matches!(plan, Filter(_) | Join(_) | Projection(_) | SubqueryAlias(_)) {
+        plan.inputs().into_iter().for_each(|input| add_blanking_candidates(aggregate, input, sources, found));
+    }
+    let Join(join) = plan else { return };
+    for (pair, (left, right)) in join.on.iter().enumerate() {
+        let (left, right) = ((&*join.left, left), (&*join.right, right));
+        let candidates = match join.join_type {
+            _ if join.null_equality != NullEquality::NullEqualsNothing => return,
+            JoinType::Left | JoinType::LeftMark => between(right, left, sources),
+            JoinType::Right => between(left, right, sources),
+            _ => return,
+        };
+        for mut it in candidates {
+            // Groups that are not aggregated again must stay apart.
+            let may_merge = it.to.is_below_joins || matches!(it.to.first().output, Output::Rows(_));
+            let key = blanks::Key { source: &sources[it.filter.to], column: it.filter.key_column, join, pair };
+            if it.from.is_none_or(Template::has_limit) && may_merge && key.may_be_blanked_below(aggregate) {
+                it.filter.unmatched = Unmatched::Blanked;
+                found.push(it);
+            }
+        }
+    }
+}
+
+/// The ways to hand the keys of one side of a join to the other. Each side is a plan and its key.
+fn between<'a>(
+    giver: (&LogicalPlan, &Expr),
+    taker: (&LogicalPlan, &Expr),
+    sources: &'a [Arc<PlanSource>],
+) -> Vec<Candidate<'a>> {
+    let Some((source, column)) = origins(giver.0, giver.1, Role::Gives).pop() else { return Vec::new() };
+    let candidate = |(taker, key_column): (Arc<PlanSource>, usize)| {
+        let (from, from_template) = match source.origin {
+            SourceKind::Subquery(_) => (sources.iter().position(|it| Arc::ptr_eq(it, &source))?, None),
+            _ => template_of(&source, sources).map(|(place, it)| (place, Some(it)))?,
+        };
+        let (to, template) = template_of(&taker, sources)?;
+        let key = template.filterable_output(key_column).filter(|key| !reads_time(key))?.clone();
+        let filter = KeyFilter { from, to, column, key, key_column, max_keys: MAX_KEYS, unmatched: Unmatched::Dropped };
+        Some(Candidate { filter, from: from_template, to: template, is_from_right: true, is_test: false })
+    };
+    origins(taker.0, taker.1, Role::Takes).into_iter().filter_map(candidate).collect()
 }
 
 /// A scan's time must stay one interval, or its cached result could not be brought up to date.

@@ -4,13 +4,14 @@
 //! rows without a partner, and [`Lookups`] make fewer groups of it. [`Reading`] applies the last two. No scan names the other
 //! table, so summaries, caches and row filters know nothing of joins.
 
+mod blanks;
 mod key_filters;
 mod lookups;
 mod one_tenant;
 mod reading;
 mod sizes;
 
-pub use key_filters::{KeyFilter, Use, choose_key_filters};
+pub use key_filters::{KeyFilter, Unmatched, Use, choose_key_filters};
 pub use lookups::Lookups;
 pub use reading::{Reading, Rewritten};
 pub use sizes::{KnownSizes, Sizes};

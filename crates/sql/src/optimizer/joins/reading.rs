@@ -2,7 +2,7 @@
 //! how the large ones are filtered and grouped.
 
 use super::{
-    KeyFilter,
+    KeyFilter, Unmatched,
     key_filters::waits_for,
     lookups::{LookupJoin, Origin},
     one_tenant::is_of_one_tenant,
@@ -17,7 +17,7 @@ use baton_types::{
 use datafusion::arrow::array::RecordBatch;
 use futures::{
     FutureExt,
-    future::{BoxFuture, try_join_all},
+    future::{BoxFuture, join_all, try_join_all},
 };
 use std::sync::{Arc, OnceLock};
 use tokio::sync::OnceCell;
@@ -28,6 +28,10 @@ const MANY_KEYS: u64 = 1 << 13;
 const MANY_MULTIPLIED_KEYS: u64 = 1 << 6;
 /// If the facts have at most so many keys, grouping by those is quick whatever the dimension is like.
 const FEW_KEYS: i64 = KeyClasses::MAX_LISTED as i64;
+/// More groups than this take over a millisecond to join in each refresh, and soon a worker process.
+const MANY_GROUPS: u64 = 1 << 14;
+/// Joining a group takes about as long as finding the classes of so many of a dimension's rows.
+const CLASSIFIED_PER_JOINED: u64 = 4;
 /// One tenant's facts are read as planned if they have at most so many groups, and their dimensions so many keys.
 const TENANTS_GROUPS: usize = 1 << 15;
 const TENANTS_KEYS: u64 = 1 << 12;
@@ -105,10 +109,13 @@ impl<'a> Reading<'a> {
     }
 
     /// The rows that the plan's operators get for the source at `place`.
-    pub async fn input(&self, place: usize) -> Result<RecordBatch, QueryError> {
-        let Some(made) = self.lookup_in(place).await? else { return self.result(place).await };
-        _ = self.bound.rewritten[place].classes.set(made.classes.clone());
-        Ok(made.representatives.clone())
+    pub fn input(&self, place: usize) -> BoxFuture<'_, Result<RecordBatch, QueryError>> {
+        let read = async move {
+            let Some(made) = self.lookup_in(place).await? else { return self.result(place).await };
+            _ = self.bound.rewritten[place].classes.set(made.classes.clone());
+            Ok(made.representatives.clone())
+        };
+        read.boxed()
     }
 
     /// All the rows of the source's scan.
@@ -123,7 +130,7 @@ impl<'a> Reading<'a> {
                 let rewritten = self.rewrite(place, scan.clone()).await?;
                 *scan = &self.bound.rewritten[place].scan.get_or_init(|| rewritten).0;
             }
-            self.engine.read(&self.bound.plan.sources[place], scan, self.snapshot, self.gate).await
+            self.engine.read((self.bound, place), scan, self.snapshot, self.gate).await
         };
         self.results[place].get_or_init(read).map(Result::clone).boxed()
     }
@@ -139,7 +146,9 @@ impl<'a> Reading<'a> {
                     return Ok(None);
                 }
             }
-            match self.snapshot.scan_if_few_groups(scan).await {
+            // The join needs the dimensions next, so their reads share the facts' round trip. An error waits in its cell.
+            let dimensions = join_all(self.filters_of(place).map(|it| self.result(it.from)));
+            match futures::join!(self.snapshot.scan_if_few_groups(scan), dimensions).0 {
                 // A sum may overflow in a group that has no partner.
                 Err(QueryError::TooLarge(_) | QueryError::Invalid(_)) => Ok(None),
                 rows => Ok(rows?.filter(|rows| rows.num_rows() <= TENANTS_GROUPS)),
@@ -201,7 +210,7 @@ impl<'a> Reading<'a> {
         filters: Vec<&KeyFilter>,
         held: &mut Reservation,
     ) -> Result<(), QueryError> {
-        let results = futures::future::join_all(filters.iter().map(|it| self.result(it.from))).await;
+        let results = join_all(filters.iter().map(|it| self.result(it.from))).await;
         for (filter, rows) in filters.iter().zip(results) {
             match rows {
                 Ok(rows) => filter.apply(&rows, scan, held)?,
@@ -251,10 +260,12 @@ impl<'a> Reading<'a> {
             |scan: &TableScan| matches!(&scan.scan.output, Output::Groups { keys, .. } if keys.len() == 1);
         let many =
             if self.bound.scans[facts].as_ref().is_some_and(is_only_key) { MANY_KEYS } else { MANY_MULTIPLIED_KEYS };
-        let is_worthwhile = |Made { classes: it, .. }: &Made| {
+        let is_worthwhile = |Made { classes: it, join, .. }: &Made| {
             // The key filter is then the whole join, and changes with the dimension anyway.
             let needs_no_table = it.classes == 1 && it.listed.is_some();
-            finishes_counts || needs_no_table || it.keys >= many && it.classes <= it.keys / 2
+            // Its blank rows are not among its keys.
+            let has_blanks = self.filters_of(join.dimension.source).any(|it| it.unmatched == Unmatched::Blanked);
+            finishes_counts || needs_no_table || has_blanks || it.keys >= many && it.classes <= it.keys / 2
         };
         Ok(Choice { lookups: found.into_iter().flatten().filter(is_worthwhile).collect(), finishes_counts })
     }
@@ -283,13 +294,44 @@ impl<'a> Reading<'a> {
         let mut classified = self.snapshot.key_classes(&dimension, demand).await?;
         let may_have_many_groups = join.is_costly || self.bound.plan.lookups.counting_scans.contains(&facts);
         if matches!(classified, Classified::NotNow)
-            && may_have_many_groups
-            && self.pilot(join.facts).await?.keys > FEW_KEYS
+            && (self.has_many_groups(join, &dimension).await?
+                || may_have_many_groups && self.pilot(join.facts).await?.keys > FEW_KEYS)
         {
             classified = self.snapshot.key_classes(&dimension, Demand::Always).await?;
         }
         let Classified::Found((classes, representatives)) = classified else { return Ok(None) };
         Ok(Some(Made { join, classes, representatives }))
+    }
+
+    /// Whether the join's key makes so many groups, perhaps with others such as the hour, that joining them in each refresh costs
+    /// more than reading the dimension and the facts again after each change.
+    async fn has_many_groups(&self, join: &LookupJoin, dimension: &Dimension) -> Result<bool, QueryError> {
+        let facts = self.bound.scans[join.facts.source].as_ref().expect("a look-up is between two scans");
+        let Output::Groups { keys, .. } = &facts.scan.output else { return Ok(false) };
+        if join.has_window {
+            return Ok(false);
+        }
+        let count = |scan, functions| self.gate.probes.count(scan, functions, &**self.snapshot);
+        let partners = match join.is_costly {
+            true => count(&dimension.scan, &[Function::Rows]).await?[0],
+            // The join reads these rows in any case.
+            false => self.snapshot.scan(&dimension.scan).await?.num_rows() as u64,
+        };
+        if partners < if keys.len() == 1 { MANY_GROUPS } else { MANY_MULTIPLIED_KEYS } {
+            return Ok(false);
+        }
+        let functions: Vec<_> =
+            [Function::Rows].into_iter().chain(keys.iter().cloned().map(Function::ApproxDistinct)).collect();
+        let (rows, mut values) = match count(facts, &functions).await {
+            // Without its key filters the scan may fail on a row that has no partner.
+            Err(QueryError::Invalid(_)) => return Ok(false),
+            counts => counts.map(|mut it| (it.remove(0), it))?,
+        };
+        if dimension.lists_keys {
+            values[join.facts.column] = values[join.facts.column].min(partners);
+        }
+        let groups = values.into_iter().map(|it| it.max(1)).fold(1, u64::saturating_mul).min(rows);
+        Ok(groups > MANY_GROUPS.max(partners / CLASSIFIED_PER_JOINED))
     }
 
     async fn pilot(&self, key: Origin) -> Result<Pilot, QueryError> {

@@ -21,7 +21,7 @@ const TOO_LARGE_TO_READ_WHOLE: Magnitude = Magnitude::of(1 << 18);
 const HIDDEN: Magnitude = Magnitude::of(1 << 24);
 
 /// What is known of a query's tables, if it has several.
-#[derive(Default, PartialEq)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Sizes(Vec<(String, Size)>);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -112,7 +112,7 @@ impl Sizes {
             LogicalPlan::TableScan(scan) => match &PlanSource::of(scan)?.origin {
                 SourceKind::Table(table) => Some(self.weight_of_table(&table.name, false)),
                 SourceKind::Scan(_) => Some(Weight { is_chosen: true, ..Weight::default() }),
-                SourceKind::System(_) | SourceKind::Information(_) => None,
+                SourceKind::Subquery(_) | SourceKind::System(_) | SourceKind::Information(_) => None,
             },
             LogicalPlan::Filter(filter) => {
                 let has_window = filter.predicate.column_refs().iter().any(|column| column.name == TIME);

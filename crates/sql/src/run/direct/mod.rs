@@ -78,11 +78,13 @@ pub struct Run {
     sources: Vec<RecordBatch>,
     /// The rows of the steps that have ended.
     done: Vec<RecordBatch>,
+    skipped: usize,
 }
 
 impl Run {
-    pub fn new(sources: Vec<RecordBatch>) -> Self {
-        Self { sources, done: Vec::new() }
+    /// If the plan is a projection, its source may already lack so many of the rows that its `OFFSET` skips.
+    pub fn new(sources: Vec<RecordBatch>, skipped: usize) -> Self {
+        Self { sources, done: Vec::new(), skipped }
     }
 
     /// Takes the steps that are left, and gives the result with the columns of `schema`.
@@ -128,7 +130,7 @@ impl Run {
             Operator::Window(window) => (window.apply(paid_input()?)?, input(0).num_rows()),
             Operator::Sort { keys, fetch } => return order::sort(paid_input()?, keys, *fetch),
             Operator::Limit { skip, fetch } => {
-                let skip = input(0).num_rows().min(*skip);
+                let skip = input(0).num_rows().min(skip - self.skipped);
                 return Ok(input(0).slice(skip, (input(0).num_rows() - skip).min(fetch.unwrap_or(usize::MAX))));
             }
             Operator::Union => {
