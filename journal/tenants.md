@@ -106,7 +106,7 @@ Moving the cuts never ended the leak: a rewrite takes time, can fail, and helps 
 | Compensated sums | They are nearer, but still depend on the order. Not built |
 | A fixed-point accumulator over all exponents | 272 bytes for each group. Not built |
 | **128 bits and an exponent, which grow into a big integer** | Chosen (`scan/src/sketch/exact.rs`). Variances keep exact sums of products, and are centred at the end |
-| Exact sums in summaries | It needs a new stored form, and old summaries would still leak. Not built: such scans read the rows instead, except in rolled-up days |
+| Exact sums in summaries | It needs a new stored form, and old summaries would still leak. At first such scans read the rows instead, except in rolled-up days. [It was built later](tools-cliffs.md#exact-sums-in-summaries) |
 
 Rows without an order are sorted by their values, time first, and a `LIMIT` keeps the least. Twin tables differed in all of 12 queries before, and in none after.
 

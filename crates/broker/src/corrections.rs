@@ -309,6 +309,7 @@ mod tests {
             bytes: 9,
             rows_per_value: 1,
             rounded_to: None,
+            has_exact_sums: false,
         };
         let (read_at, file) = (catalog.version, file(2, Content::Summaries([by_user, by_shop].map(section).into())));
         change(

@@ -55,6 +55,8 @@ struct Candidate {
     /// Whether it is a second copy or a sample, which have rows rather than groups.
     has_rows: bool,
     is_sample: bool,
+    /// Other sections' sums were rounded wherever their files and blocks ended.
+    needs_exact_sums: bool,
     /// How many values of its first key the filter picks, if it picks any.
     picked: Option<usize>,
     /// For a clustered copy: the share of its columns that the filter restricts. See [`clustered_rows_read`].
@@ -173,6 +175,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             for (position, section) in (0..).zip(file.sections()) {
                 let candidate = usable.summaries.iter().find(|it| it.id == section.summary);
                 let candidate = candidate.filter(|_| !(self.has_quantiles && table.is_coarse(file, section)));
+                let candidate = candidate.filter(|it| section.has_exact_sums || !it.needs_exact_sums);
                 let candidate = candidate.filter(|_| !table.lacks_late_summers(file, section));
                 sections.extend(candidate.map(|candidate| (file, position, section, candidate)));
             }
@@ -314,10 +317,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
         let (physical, filter) = (&self.table.physical, &self.scan.filter);
         let samples = physical.known_samples().take_while(|_| self.is_sampled);
         let has_rows = |summary: &Summary| summary.is_copy() || summary.is_sample();
-        // A summary's sums were rounded wherever its files and blocks ended.
-        let is_rounded = |summary: &Summary| self.scan.is_exact && summary.aggregates().iter().any(Aggregate::rounds);
-        let answers = |summary: &Summary| !is_rounded(summary) && (self.answers)(summary);
-        let answering: Vec<_> = physical.summaries.iter().chain(samples).filter(|it| answers(&it.definition)).collect();
+        let answering: Vec<_> =
+            physical.summaries.iter().chain(samples).filter(|it| (self.answers)(&it.definition)).collect();
         if answering.is_empty() {
             return Usable { summaries: Vec::new(), levels: Vec::new() };
         }
@@ -331,6 +332,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
             id: kept.id,
             has_rows: has_rows(&kept.definition),
             is_sample: kept.definition.is_sample(),
+            needs_exact_sums: self.scan.is_exact && kept.definition.aggregates().iter().any(Aggregate::rounds),
             picked: kept.definition.values_picked_by(filter),
             restricted_share: restricted_share(&kept.definition, filter),
             has_alternative: sought.iter().any(|name| Some(*name) != kept.definition.sort_column()),

@@ -101,6 +101,7 @@ impl Fixture {
             bytes: 9,
             rows_per_value: 1,
             rounded_to: None,
+            has_exact_sums: false,
         };
         let declared = self.table().physical.summaries.iter();
         let sections = declared.flat_map(|it| levels.iter().map(|level| section(it.id, *level)));

@@ -258,6 +258,7 @@ impl World {
             bytes: 2,
             rows_per_value: 1,
             rounded_to: None,
+            has_exact_sums: false,
         };
         let sections = list.iter().flat_map(|it| Closing::LEVELS.map(|level| section(it.id, level))).collect();
         let outputs = self.write(rows, Some(sections));

@@ -200,6 +200,7 @@ impl World {
                     bytes: 1,
                     rows_per_value: 1,
                     rounded_to: None,
+                    has_exact_sums: false,
                 })
                 .collect();
             let absorbed = chosen.iter().filter(|segment| segment.is_summary() && self.random.random_bool(0.5));
@@ -242,7 +243,15 @@ impl World {
             let level = Level::FINE_TO_COARSE.choose(&mut self.random).copied().filter(|_| host.is_summary());
             let summary = table.physical.summaries[usize::from(level.is_none())].id;
             // No rows make it the cheapest choice.
-            let section = SummarySection { summary, level, rows: 0, bytes: 1, rows_per_value: 1, rounded_to: None };
+            let section = SummarySection {
+                summary,
+                level,
+                rows: 0,
+                bytes: 1,
+                rows_per_value: 1,
+                rounded_to: None,
+                has_exact_sums: false,
+            };
             let file = Some(self.write(rows, Some([section].into())));
             TableOp::Attach { read_at, host: host.id(), tried: vec![summary], file }
         };

@@ -96,7 +96,15 @@ impl World {
     fn section(&self, source: &SectionSource, spans: &Intervals) -> Option<SummarySection> {
         let (summary, level) = (source.summary.id(), Some(source.level));
         let Some((per_minute, most)) = self.cells else {
-            let section = SummarySection { summary, level, rows: 1, bytes: 1, rows_per_value: 1, rounded_to: None };
+            let section = SummarySection {
+                summary,
+                level,
+                rows: 1,
+                bytes: 1,
+                rows_per_value: 1,
+                rounded_to: None,
+                has_exact_sums: false,
+            };
             return source.summary.filter.is_true().then_some(section);
         };
         let grain = source.level.grain();
@@ -109,6 +117,7 @@ impl World {
             bytes: rows * CELL_BYTES,
             rows_per_value: 1,
             rounded_to: None,
+            has_exact_sums: false,
         })
     }
 
@@ -119,7 +128,15 @@ impl World {
             let buckets = spans.widen(&level.grain()).length() / level.grain().bucket(START).length();
             let rows = (raw_rows / 4).min(most.saturating_mul(buckets as u64));
             let (summary, level) = (source.summary.id(), Some(level));
-            SummarySection { summary, level, rows, bytes: rows * CELL_BYTES, rows_per_value: 1, rounded_to: None }
+            SummarySection {
+                summary,
+                level,
+                rows,
+                bytes: rows * CELL_BYTES,
+                rows_per_value: 1,
+                rounded_to: None,
+                has_exact_sums: false,
+            }
         })
     }
 
@@ -528,7 +545,15 @@ fn the_planner_takes_what_reads_the_fewest_rows() {
             true => (by_other_key.id(), Some(Level::Month), 1_000_000),
             false => (copy.id(), None, host.rows()),
         };
-        let section = SummarySection { summary, level, rows, bytes: 1, rows_per_value: 1_000, rounded_to: None };
+        let section = SummarySection {
+            summary,
+            level,
+            rows,
+            bytes: 1,
+            rows_per_value: 1_000,
+            rounded_to: None,
+            has_exact_sums: false,
+        };
         let (read_at, file) =
             (world.catalog.version, world.file(Intervals::all(), Content::Summaries([section].into())));
         world.commit([Op::Table(TABLE, TableOp::Attach { read_at, host: host.id(), tried: vec![], file: Some(file) })]);

@@ -291,7 +291,8 @@ impl Server {
         let largest_input = largest_bytes(candidates.iter().flat_map(|candidate| &candidate.inputs));
         let cpu = candidates.iter().map(|candidate| cpu_allowance(&candidate.inputs)).max().unwrap_or_default();
         let (definition, spans, precision) = (sources[0].summary.clone(), spans.clone(), run.precision);
-        let build = move |grant| summarise::sections(&definition, precision, candidates, &spans, grant);
+        let sums = summarise::Sums::of(&run.spec);
+        let build = move |grant| summarise::sections(&definition, (precision, sums), candidates, &spans, grant);
         let built = self.build_summary(run, Need::Optional, MemoryGrant::first(run.memory), largest_input, cpu, build);
         Ok(built.await?.unwrap_or_else(|| {
             let (table, summary) = (&run.spec.name, sources[0].summary.id());

@@ -10,8 +10,9 @@ use baton_catalog::Closing;
 use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
-    Intervals, Level, Summary,
+    Intervals, Level, Summary, TableSpec,
     scan::{Aggregate, Function, Precision, Scan},
+    shaping::Decoding,
 };
 
 /// A section whose groups need more memory than this is not built; queries read what is below it.
@@ -108,17 +109,31 @@ struct GroupMemory {
     worthwhile_bytes: u64,
 }
 
+/// How a summary keeps its sums of doubles.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sums {
+    Rounded,
+    /// They then serve scans under a row filter too, unless they are made from rounded ones. Each takes about twice the bytes.
+    Exact,
+}
+
+impl Sums {
+    /// Only a table with tenants pays for exact sums. Its decoding tells whether the catalog can record them yet.
+    pub fn of(table: &TableSpec) -> Self {
+        if table.tenant.is_some() && table.decoding >= Decoding::V0_5 { Self::Exact } else { Self::Rounded }
+    }
+}
+
 /// Builds a section for each worthwhile level. `candidates` run from coarse to fine, and `spans` holds all their rows.
 pub(crate) fn sections(
     definition: &Summary,
-    precision: Precision,
+    (precision, sums): (Precision, Sums),
     candidates: Vec<Candidate>,
     spans: &Intervals,
     grant: MemoryGrant,
 ) -> Result<SummaryWriter, Failure> {
     let (mut file, mut finer) = (SummaryWriter::default(), None::<(Level, Input)>);
     for Candidate { level, mut inputs, rows } in candidates.into_iter().rev() {
-        let scan = summary::scan(definition, level).with_precision(precision);
         let mut most = (rows / Summary::SHRINK) as usize;
         if let Some((finer_level, finer)) = &finer {
             // A coarser level is worth its bytes only if it at least halves the rows.
@@ -134,6 +149,8 @@ pub(crate) fn sections(
             // The estimate's scans and the level's own then copy each column only once.
             inputs = inputs.iter().map(with_private_copy).collect();
         }
+        let is_exact = sums == Sums::Exact && summary::can_be_exact(definition, &inputs);
+        let scan = Scan { is_exact, ..summary::scan(definition, level).with_precision(precision) };
         let room = GroupMemory { grant, worthwhile_bytes: worthwhile_bytes(definition, most) };
         if finer.is_none()
             && let Some(groups) = estimate_groups(&scan, level, &inputs, room)?
@@ -212,6 +229,7 @@ fn group_bytes_bound(definition: &Summary) -> usize {
     let bytes = |it: &Aggregate| match it.function {
         Function::Moments(..) | Function::Earliest(_) | Function::Latest(_) => 4 * AGGREGATE_BYTES,
         Function::Comoments(..) => 9 * AGGREGATE_BYTES,
+        _ if it.rounds() => 4 * AGGREGATE_BYTES,
         _ => AGGREGATE_BYTES,
     };
     GROUP_BYTES + definition.aggregates().iter().map(bytes).sum::<usize>()

@@ -80,8 +80,15 @@ impl SegmentMeta {
     pub fn into_rounded_section_of(self, summary: SummaryId, rounded_to: Option<Level>) -> Self {
         let Content::Rows { rows, layout, .. } = &self.content else { return self };
         let rows_per_value = layout.rows_per_value.first().copied().unwrap_or(*rows as u32);
-        let section =
-            SummarySection { summary, level: None, rows: *rows, bytes: self.file.bytes, rows_per_value, rounded_to };
+        let section = SummarySection {
+            summary,
+            level: None,
+            rows: *rows,
+            bytes: self.file.bytes,
+            rows_per_value,
+            rounded_to,
+            has_exact_sums: false,
+        };
         Self { content: Content::Summaries([section].into()), ..self }
     }
 
@@ -192,9 +199,15 @@ pub struct SummarySection {
     /// Set in a clustered copy whose rows have the start of their bucket in place of their time.
     #[serde(with = "crate::format::Since0_5")]
     pub rounded_to: Option<Level>,
+    /// Whether it keeps what was lost in rounding its sums of doubles, and so serves an [exact](crate::scan::Scan::is_exact) scan.
+    #[serde(with = "crate::format::Since0_5")]
+    pub has_exact_sums: bool,
 }
 
 impl SummarySection {
+    /// How the name of the column begins that has the first such remainder of a sum.
+    pub const REMAINDER: &str = "REST1(";
+
     /// The level of the buckets that it can supply only whole. `None` if its rows have exact times.
     pub fn resolution(&self) -> Option<Level> {
         self.level.or(self.rounded_to)

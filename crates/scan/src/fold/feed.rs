@@ -75,6 +75,8 @@ enum AggregateInput<'a> {
         nulls: &'a Column,
         state: Option<&'a Column>,
         needs_state: bool,
+        /// See [`summary::remainders`].
+        remainders: Vec<&'a Column>,
         forgotten: Forgotten<'a>,
     },
 }
@@ -202,6 +204,10 @@ impl<'a> Feed<'a> {
                 nulls: full_column(section, &nulls)?,
                 needs_state: state.is_some(),
                 forgotten: forgotten.unwrap_or_default(),
+                remainders: match state.as_ref().filter(|it| it.kind == Kind::Double) {
+                    Some(sum) => summary::remainders::of(section, &sum.name)?,
+                    None => Vec::new(),
+                },
                 state: state.map_or(Ok(None), |state| find_column(section, &state.name, state.kind))?,
             },
             (Some(_), None) if read_already && columns.summary().is_none() => AggregateInput::SameAsPrevious,
@@ -333,8 +339,16 @@ impl<'a> AggregateInput<'a> {
         let Grouped { batch, targets, groups, .. } = rows;
         match self {
             Self::Rows => {}
-            Self::Stored { nulls, state: stored, needs_state, forgotten } => {
+            Self::Stored { nulls, state: stored, needs_state, forgotten, remainders } => {
                 feed_stored(state, rows, nulls, (*needs_state).then_some(*stored), forgotten, scratch)?;
+                let InputScratch { values, room, .. } = scratch;
+                for remainder in if state.is_exact() { &remainders[..] } else { &[] } {
+                    let present = batch.present_values(remainder, values);
+                    if !present.is_empty() {
+                        rows.adjust(values);
+                        state.add(groups, rows.only(&present, room).targets, values, None);
+                    }
+                }
             }
             Self::Presence(column) => rows.uncount_nulls(&batch.valid(column), state, room),
             Self::Values(BoundExpr::Column(column)) => {

@@ -103,6 +103,20 @@ impl Exact {
         Self { digits: short.map_or_else(long, Digits::Short), exponent: self.exponent + other.exponent, special }
     }
 
+    /// What [`Self::round`] loses, as `N` doubles whose sum is exactly that. `None` if more would be needed.
+    pub fn remainders<const N: usize>(&self) -> Option<[f64; N]> {
+        let (mut rest, mut remainders) = (self.clone(), [0.0; N]);
+        if self.special != 0.0 {
+            return Some(remainders);
+        }
+        rest.add(&(-self.round()).into());
+        for remainder in &mut remainders {
+            *remainder = rest.round();
+            rest.add(&(-*remainder).into());
+        }
+        (rest.special == 0.0 && matches!(rest.digits, Digits::Short(0))).then_some(remainders)
+    }
+
     /// The nearest double.
     pub fn round(&self) -> f64 {
         if self.special != 0.0 {
@@ -165,6 +179,20 @@ mod tests {
             }
             sum.round()
         })
+    }
+
+    #[test]
+    fn remainders_are_what_rounding_loses() {
+        let remainders = |values: &[f64]| {
+            let mut sum = Exact::default();
+            values.iter().for_each(|it| sum.add(&(*it).into()));
+            sum.remainders::<2>()
+        };
+        assert_eq!(remainders(&[1.5, 2.0]), Some([0.0, 0.0]));
+        assert_eq!(remainders(&[1e300, -1.5, 5e-324]), Some([-1.5, 5e-324]));
+        assert_eq!(remainders(&[f64::INFINITY, 1.0]), Some([0.0, 0.0]));
+        assert_eq!(remainders(&[1e300, 1e100, 1.0, 1e-100]), None);
+        assert_eq!(remainders(&[f64::MAX, f64::MAX]), None);
     }
 
     #[test]

@@ -4,14 +4,18 @@
 //! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)`, `QUANTILES(x)` and `MOMENTS(x)` it keeps. No table's column
 //! has a bracket in its name. Counting nulls rather than values makes that column a constant, and free, when there are none.
 //!
+//! A sum of doubles may have [`remainders`] beside it, with which it is exact.
+//!
 //! A computed key is the column `KEY(n)`. An aggregate of an expression, or one with a filter, is stored as if it were
 //! of a column `VALUE(n)` that is null where the filter does not hold. So is a function of two arguments. A scan is
 //! rewritten to name those columns.
 
 mod forget;
+pub(crate) mod remainders;
 mod rewrite;
 
 pub(crate) use forget::Forgotten;
+pub use remainders::can_be_exact;
 
 use crate::{
     Input, Partial, ScanError,
@@ -285,6 +289,7 @@ fn columns(key_names: &[String], scan: &Scan, partial: &Partial) -> Result<Vec<(
         let kind = if name == TIME { key.kind() } else { stored_kind(key.kind()) };
         columns.push((name.to_owned(), groups.column(aggregates, i, all.iter().copied())?.into_arrow(kind)?));
     }
+    columns.extend(remainders::columns(aggregates, groups, &all).unwrap_or_default());
     for (position, aggregate) in aggregates.iter().enumerate() {
         let state = groups.state(position);
         let column = value_column(position, aggregate);

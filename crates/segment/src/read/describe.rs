@@ -122,6 +122,11 @@ impl SectionEntry {
 }
 
 impl Section {
+    /// See [`SummarySection::has_exact_sums`].
+    pub fn has_exact_sums(&self) -> bool {
+        self.summary().is_some() && self.columns().any(|(name, _)| name.starts_with(SummarySection::REMAINDER))
+    }
+
     /// The `__time` column, checked to be longs within [`Interval::ALL`], without nulls.
     pub fn times(&self) -> Result<&Column> {
         let in_range = |it: &Column| Interval::ALL.contains(it.min()) && Interval::ALL.contains(it.max());
@@ -141,6 +146,7 @@ fn describe_summary(section: &Section) -> Result<SummarySection> {
         bytes,
         rows_per_value: rows_per_value(section, &first_key)?,
         rounded_to: None,
+        has_exact_sums: section.has_exact_sums(),
     })
 }
 

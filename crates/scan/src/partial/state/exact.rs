@@ -16,9 +16,15 @@ fn converted<T: Copy, S: Sketch + From<T>>(rounded: &[T]) -> Sketches<S> {
 }
 
 impl AggregateState {
-    pub(super) fn is_exact(&self) -> bool {
+    pub fn is_exact(&self) -> bool {
         use Accumulator::*;
         matches!(self.accumulator, ExactSum(_) | ExactMoments(..) | ExactComoments(..))
+    }
+
+    /// For an exact sum: the [remainders](crate::sketch::Exact::remainders) of each of these groups, if they all fit.
+    pub fn remainders<const N: usize>(&self, groups: &[u32]) -> Option<Vec<[f64; N]>> {
+        let Accumulator::ExactSum(sums) = &self.accumulator else { return None };
+        groups.iter().map(|&group| sums.get(group).remainders()).collect()
     }
 
     /// This leaves a state that never rounds as it is.
