@@ -452,17 +452,20 @@ impl Broker {
         phases::note_admission();
         let overloaded = |_| QueryError::Overloaded("this broker is running too many queries; try again".into());
         let _admitted = self.running.try_acquire().map_err(overloaded)?;
-        let run = |version, options| self.query_version(version, options, lease, arrived..deadline, &quota_in, &query);
+        let runs = Arc::default();
+        let run = |version, options| {
+            self.query_version((version, &runs), options, lease, arrived..deadline, &quota_in, &query)
+        };
         match lease {
             Some(lease) => run(PinnedVersion { catalog: lease.catalog.clone(), is_current: true }, options).await,
-            None => self.on_pinned_version(&options, deadline, run).await,
+            None => self.on_pinned_version(&options, deadline, &runs, run).await,
         }
     }
 
     /// The part of [`Self::query_with_catalog`] that depends on the version.
     async fn query_version<T, F: Future<Output = Result<T, QueryError>>>(
         self: &Arc<Self>,
-        PinnedVersion { mut catalog, is_current }: PinnedVersion,
+        (PinnedVersion { mut catalog, is_current }, runs): (PinnedVersion, &Arc<pin::Runs>),
         options: QueryOptions,
         lease: Option<&Arc<Lease>>,
         std::ops::Range { start: arrived, end: deadline }: std::ops::Range<Instant>,
@@ -476,7 +479,7 @@ impl Broker {
         let account = quota.map(|quota| quota.account);
         let options = QueryOptions { is_long, account, allow_partial: options.allow_partial && !is_long, ..options };
         let began_at = lease.and_then(|lease| lease.began_at);
-        let now = began_at.unwrap_or_else(|| self.env.now());
+        let now = began_at.unwrap_or_else(|| *runs.now.get_or_init(|| self.env.now()));
         let arrived = lease.map_or(arrived, |lease| lease.arrived);
         let check = Arc::new(freshness::Check::new(arrived, &options, is_current, lease.cloned()));
         let run = async {
@@ -503,6 +506,7 @@ impl Broker {
                     stage_failures: Default::default(),
                     stage_place: Arc::clone(&stage_place),
                     outlived: Default::default(),
+                    runs: runs.clone(),
                     lookup_tables: Default::default(),
                     expects_few_rows: Default::default(),
                 });

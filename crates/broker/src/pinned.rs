@@ -79,6 +79,7 @@ pub(crate) struct Pinned {
     /// The query's place on the servers, which it keeps when it is run again.
     pub stage_place: Arc<tokio::sync::OnceCell<crate::stages::Place>>,
     pub outlived: crate::outlived::Outlived,
+    pub runs: Arc<crate::pin::Runs>,
 }
 
 /// The memory on each node for rows that could be streamed instead. Reading so many costs far more than a stream's lease.
@@ -206,8 +207,14 @@ impl Pinned {
             reader.node_bytes = reader.node_bytes.min(FEW_ROWS_BYTES);
         }
         let uses_cache = self.options.cache && !self.options.is_of_stored_rows;
-        let by_period = match self.periods(&reader, &intervals, observed.is_repeat).filter(|_| uses_cache) {
-            Some(periods) => Some(Box::pin(self.broker.windows.answer_by_period(&reader, periods, self.now)).await),
+        let periods = self.periods(&reader, &intervals, observed.is_repeat).filter(|_| uses_cache);
+        let is_cached = periods.is_some() || uses_cache && intervals.as_slice().len() == 1;
+        let under_way =
+            if is_cached { Some(self.runs.begin_read(reader.table.id, intervals.hull()).await) } else { None };
+        let by_period = match periods {
+            Some(periods) => {
+                Some(Box::pin(self.broker.windows.answer_by_period(&reader, periods, self.now, &self.runs)).await)
+            }
             None => None,
         };
         let by_period = match by_period {
@@ -224,9 +231,10 @@ impl Pinned {
         let recording = Recording::new(&self.broker, logging, self.now, reader.table.id, logged, &intervals);
         let rows = match (by_period, intervals.as_slice()) {
             (Some(rows), _) => rows,
-            (None, [window]) if uses_cache => self.broker.windows.answer(&reader, *window, self.now).await,
+            (None, [window]) if uses_cache => self.broker.windows.answer(&reader, *window, self.now, &self.runs).await,
             _ => reader.answer(&intervals).await,
         };
+        drop(under_way);
         let rows = match rows {
             Ok(rows) if scan.stages.is_empty() => Ok(rows),
             Ok(rows) => run_stages(&reader, rows, &scan.stages).await,

@@ -205,7 +205,8 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                 let tombstones = table
                     .tombstones
                     .iter()
-                    .filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some());
+                    .filter(|it| !is_applied(it) && !is_corrected(it) && it.over(file).is_some())
+                    .filter(|it| !it.spares_all(&self.scan.filter));
                 stale = tombstones.flat_map(|tombstone| tombstone.reach.times.iter()).collect();
             }
             let fresh = local.rest.subtract(&stale);

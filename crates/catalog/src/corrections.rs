@@ -26,7 +26,7 @@ pub struct Corrections {
     pub files: Vec<Bytes>,
     /// For each of `files`, the raw segment that its rows are from, or `None` for the tails.
     sources: Vec<Option<FileId>>,
-    /// The only columns that `files` have: those that `summaries` read.
+    /// The only columns that `files` have: those that `summaries` read, and the [leading one](Table::leading_column).
     columns: Vec<Column>,
     /// Whether `files` have every row that the tombstone hides, but for unprobed events.
     is_complete: bool,
@@ -69,6 +69,7 @@ impl Table {
             return None;
         }
         let mut columns = vec![self.spec.column(TIME)?.clone()];
+        columns.extend(self.leading_column().cloned());
         for (_, summary) in self.grouped_summaries() {
             summary.for_each_input(&mut |input| match input {
                 Expr::Column(column) if !columns.contains(column) => columns.push(column.clone()),
@@ -147,6 +148,11 @@ impl Table {
         let tombstone =
             &self.tombstones[self.tombstones.binary_search_by_key(&version, |tombstone| tombstone.version).ok()?];
         tombstone.corrections.as_ref().filter(|it| it.is_complete && tombstone.reach.is_all_probed(&tombstone.fence))
+    }
+
+    /// Files with all the rows that the deletion at `version` hides, if it has those with this column.
+    pub fn all_erased_rows(&self, version: Version, column: &Column) -> Option<&[Bytes]> {
+        self.complete_corrections(version).filter(|it| it.columns.contains(column)).map(|it| &it.files[..])
     }
 
     /// Whether the tombstone of the deletion at `version` has all the rows that it hides, with the columns that a scan reads.

@@ -68,6 +68,7 @@ mod tail;
 mod ticks;
 mod timeline;
 mod tombstone;
+mod untouched;
 mod user;
 mod witnesses;
 

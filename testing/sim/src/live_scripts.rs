@@ -16,6 +16,7 @@ use baton_broker::QueryOptions;
 use baton_catalog::{Op, Role, TableOp};
 use baton_types::{
     Interval, Millis, Offset, Partition, QueryId, TableSpec, Value,
+    live::TickRange,
     time::{DAY, HOUR, MINUTE},
 };
 use baton_wire::{Piece, Request};
@@ -72,10 +73,14 @@ impl Watched {
 
     /// Waits a moment, refreshes a window and checks its answer. Returns its id and how it was read.
     async fn refresh(&self, shape: Shape) -> (QueryId, Vec<String>) {
+        self.refresh_from(shape, self.from).await
+    }
+
+    async fn refresh_from(&self, shape: Shape, from: Millis) -> (QueryId, Vec<String>) {
         let world = &self.cluster.world;
         sleep(ms(350)).await;
         let options = QueryOptions { timeout: ms(2_000), ..QueryOptions::new(QueryId(world.dice.word())) };
-        let window = Interval::new(self.from, world.now());
+        let window = Interval::new(from, world.now());
         ask(self.cluster.clone(), shape, None, window, options).await;
         let asked = self.cluster.history.lock().queries.pop().expect("a broker runs");
         let (answer, sent) = (asked.outcome.expect("the query is answered"), self.sent.lock());
@@ -133,9 +138,14 @@ fn is_live(sent: &Sent) -> bool {
     matches!(&sent.request, Request::RunScan(scan) if scan.pieces.iter().all(|it| matches!(it, Piece::Live(_))))
 }
 
+fn ticks(sent: &Sent) -> impl Iterator<Item = &TickRange> {
+    let pieces = if let Request::RunScan(scan) = &sent.request { &scan.pieces[..] } else { &[] };
+    pieces.iter().filter_map(|piece| if let Piece::Live(piece) = piece { Some(&piece.ticks) } else { None })
+}
+
 /// A tenant's refresh makes at most one request, for one shard, and any other at most one for each holder. That holds with
 /// late events in all parts of the window, and under a row filter. Only a refresh that begins again on a newer version may do so
-/// twice, and at most one in ten does.
+/// twice, and at most one in ten does. It then asks only for the ticks that this version has added.
 pub fn a_refresh_asks_one_node(seed: u64) {
     let adjust = |drawn| Scenario { has_tenants: seed.is_multiple_of(2), ..busy(drawn) };
     run_script(seed, adjust, |cluster| async move {
@@ -144,6 +154,11 @@ pub fn a_refresh_asks_one_node(seed: u64) {
         for (requests, runs) in of_tenant.iter().zip(&runs) {
             let sent: Vec<_> = requests.iter().map(|sent| (&sent.to, is_live(sent))).collect();
             assert!(requests.len() <= *runs && requests.iter().all(is_live), "seed {seed}: {sent:?} in {runs} runs");
+            if let [first, second] = &requests[..] {
+                let (read_to, then_from) =
+                    (ticks(first).map(|it| it.end).max(), ticks(second).map(|it| it.start).min());
+                assert!(read_to <= then_from, "seed {seed}: ticks from {then_from:?} are read twice");
+            }
         }
         assert!(of_tenant.iter().flatten().count() >= 10, "too few refreshes have had new rows");
         let shard = |piece: &Piece| if let Piece::Live(piece) = piece { Some(piece.shard) } else { None };
@@ -159,6 +174,38 @@ pub fn a_refresh_asks_one_node(seed: u64) {
         }
         let begun_again = runs.iter().chain(&runs_of_all).filter(|runs| **runs > 1).count();
         assert!(begun_again <= 8, "seed {seed}: {begun_again} of 80 refreshes have begun again");
+    });
+}
+
+/// An opening whose guess has missed keeps what it has read, so on the newer version it reads no file and no tail.
+pub fn a_missed_guess_reads_nothing_twice(seed: u64) {
+    let adjust = |drawn| Scenario { polls: Some(true), checkpoint_interval: Some(ms(70)), ..busy(drawn) };
+    run_script(seed, adjust, |cluster| async move {
+        let (watched, mut missed) = (Watched::start(cluster, 2, 0.2).await, 0);
+        for days in 10..110 {
+            let (_, explained) = watched.refresh_from(OF_TENANT, watched.from - days * 2 * DAY).await;
+            if explained.iter().any(|line| line == BEGUN_AGAIN) {
+                assert!(explained.iter().any(|line| line == "raw: 0 files, 0 tails"), "seed {seed}: {explained:?}");
+                missed += 1;
+            }
+        }
+        assert!(missed > 0, "seed {seed}: no guess has missed");
+    });
+}
+
+/// A window whose start is another millisecond in each refresh reads old time once for its margin, and then only live shards.
+pub fn an_unrounded_refresh_asks_one_node(seed: u64) {
+    run_script(seed, busy, |cluster| async move {
+        let (watched, mut from_files) = (Watched::start(cluster.clone(), 5, 0.2).await, Vec::new());
+        for _ in 0..60 {
+            let (_, explained) = watched.refresh_from(OF_TENANT, cluster.world.now() - 50 * MINUTE).await;
+            from_files.extend(Some(explained).filter(|it| !it.iter().any(|line| line == "raw: 0 files, 0 tails")));
+        }
+        // Each of two brokers opens the window and reads its margin, and may read once more for the next anchor.
+        assert!(
+            from_files.len() <= 2 * 3,
+            "seed {seed}: too many of 60 refreshes have read files or tails: {from_files:#?}"
+        );
     });
 }
 

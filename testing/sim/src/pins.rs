@@ -250,6 +250,9 @@ pub fn costs(seed: u64, load: Load) -> Costs {
         *world.slow_node.lock() = slow;
         let asked = cluster.with_role(Role::Broker).filter(|it| slow.is_none_or(|(slow, _)| slow != it.name));
         let asked: Vec<_> = asked.collect();
+        // A server's first read of the file waits for its disk, which is no round trip.
+        let open = |broker| on(broker, |it| time_query(it, QueryId(world.dice.word()), Arc::default()));
+        join_all(asked.iter().flat_map(|it| [*it; 16]).map(open)).await;
         let costs = Arc::new(Mutex::new(Costs::default()));
         let (requests, version) = (cluster.network.pin_requests(), cluster.ledger.catalog().version);
         let moments = |per_s| (0..per_s * LOAD_MS / 1_000).map(|_| ms(world.dice.below(LOAD_MS)));

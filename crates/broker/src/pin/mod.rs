@@ -8,9 +8,11 @@
 mod overlap;
 mod poll;
 mod rounds;
+mod runs;
 
 pub(crate) use overlap::is_giving_way;
 pub(crate) use rounds::{PinRounds, keep_running};
+pub(crate) use runs::Runs;
 
 use crate::{Broker, HEAD_TIMEOUT};
 use baton_catalog::Catalog;

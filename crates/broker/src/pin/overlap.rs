@@ -3,7 +3,7 @@
 //! The leader sends each commit to every broker, so the newest version that a broker has is nearly always the one that a round will
 //! give. Nothing that was read on that *guess* leaves the broker, not even an error, unless the round confirms it.
 
-use super::{PinnedVersion, STALE_ANSWER_AFTER};
+use super::{PinnedVersion, Runs, STALE_ANSWER_AFTER};
 use crate::{Broker, HEAD_TIMEOUT, QueryOptions};
 use baton_catalog::Catalog;
 use baton_types::{QueryError, Version};
@@ -28,9 +28,10 @@ impl Broker {
         &self,
         options: &QueryOptions,
         deadline: Instant,
+        runs: &Runs,
         run: impl Fn(PinnedVersion, QueryOptions) -> F,
     ) -> Result<T, QueryError> {
-        let (began, span) = (Instant::now(), Span::step(options.trace, "pin version"));
+        let (mut began, span) = (Instant::now(), Span::step(options.trace, "pin version"));
         let (mut guess, mut is_checked) = (self.guess(), false);
         let mut run_options = *options;
         loop {
@@ -60,8 +61,12 @@ impl Broker {
                 running.as_mut().await;
                 return running.take_output().flatten().expect("it has run on the guess");
             }
-            if !is_checked && guess.is_some() {
+            if let Some(guess) = guess.as_ref().filter(|_| !is_checked && pinned.is_current) {
                 self.pins.missed_guesses.increment(1);
+                let missed_at = Instant::now();
+                Box::pin(runs.finish_reads(running.as_mut(), guess.catalog.version, &pinned.catalog)).await;
+                // That time was spent on reading, and not on the pin.
+                began += missed_at.elapsed();
             }
             IS_GIVING_WAY.sync_scope((), || running.set(MaybeDone::Gone));
             run_options.is_rerun = guess.is_some();

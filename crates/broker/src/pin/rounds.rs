@@ -13,7 +13,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
-    sync::{Notify, watch},
+    sync::Notify,
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -40,8 +40,8 @@ pub(crate) struct PinRounds {
     state: Mutex<State>,
     /// Notified for a round's first query, and for the one that fills it.
     wanted: Notify,
-    /// The last round that has ended. That ends all before it too.
-    ended: watch::Sender<u64>,
+    /// Notified when a round ends. A `watch` would wake its waiters in a random order, and the simulation would not repeat.
+    has_ended: Notify,
     /// Held while a poll copies a version whole.
     pub(super) copying: tokio::sync::Mutex<()>,
     /// How long it takes until a query's version is certain.
@@ -52,6 +52,8 @@ pub(crate) struct PinRounds {
 #[derive(Default)]
 struct State {
     begun: u64,
+    /// The last round that has ended. That ends all before it too.
+    ended: u64,
     /// How many callers wait for a round that has not begun.
     waiting: usize,
     /// When the rounds began that are under way, up to the round `begun`.
@@ -72,7 +74,7 @@ impl PinRounds {
             started_at: Instant::now(),
             state: Mutex::default(),
             wanted: Notify::new(),
-            ended: watch::Sender::new(0),
+            has_ended: Notify::new(),
             copying: Default::default(),
             seconds: metrics::histogram!("baton_broker_pin_seconds"),
             missed_guesses: metrics::counter!("baton_broker_pin_missed_guesses_total"),
@@ -93,7 +95,13 @@ impl PinRounds {
     }
 
     async fn until_ended(&self, round: u64) {
-        _ = self.ended.subscribe().wait_for(|ended| *ended >= round).await;
+        loop {
+            let has_ended = self.has_ended.notified();
+            if self.state.lock().ended >= round {
+                return;
+            }
+            has_ended.await;
+        }
     }
 
     pub fn under_way_since(&self) -> Option<Instant> {
@@ -138,8 +146,9 @@ impl PinRounds {
         let ended = state.under_way.len().saturating_sub((state.begun - round) as usize);
         let began = state.under_way.drain(..ended).next_back();
         (state.current_at, state.poll_failure) = (began.max(state.current_at), None);
+        state.ended = state.ended.max(round);
         drop(state);
-        self.ended.send_modify(|ended| *ended = round.max(*ended));
+        self.has_ended.notify_waiters();
     }
 }
 

@@ -25,5 +25,6 @@ pub(crate) async fn keep_forgetting(broker: Arc<Broker>) {
         }
         broker.classes.forget();
         broker.erased_rows.forget();
+        broker.windows.erased_tenants.forget();
     }
 }

@@ -14,6 +14,7 @@
 //!
 //! A scan that compares [`periods`] has a window for each. A broker that has just started gets its windows by [`lending`].
 
+mod deletions;
 mod forgetting;
 mod lending;
 mod margins;
@@ -23,11 +24,12 @@ mod reason;
 mod update;
 mod window;
 
-use crate::{Broker, gather::Reader, shapes::ShapeKind, strategy::Strategy};
+use crate::{Broker, gather::Reader, pin::Runs, shapes::ShapeKind, strategy::Strategy};
 use arrow_array::RecordBatch;
 use baton_catalog::Table;
 use baton_types::{
     EnvExt, Interval, Millis, QueryError, TableId,
+    live::TickNumber,
     scan::{Output, Priority, Scan},
     time::{DAY, HOUR, MINUTE},
 };
@@ -143,6 +145,7 @@ impl Weighter<WindowKey, Entry> for ByBytes {
 pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
+    erased_tenants: deletions::ErasedTenants,
     started: Instant,
 }
 
@@ -186,6 +189,16 @@ fn can_split(table: &Table, body: Interval, split: Millis) -> bool {
     body.contains(split) && (is_raw || split.rem_euclid(DAY) == 0)
 }
 
+/// Whether a part for this older time would stay right while the stream changes the newer. It would not if late events keep reaching it,
+/// which the last tick tells.
+fn would_outlive_events(table: &Table, older: Interval) -> bool {
+    let last_tick = table.next_tick().0.checked_sub(1).and_then(|last| table.saved_tick(TickNumber(last)));
+    match last_tick {
+        Some(tick) => !tick.spans.overlaps(older),
+        None => table.live().is_some() || table.tails.iter().any(|tail| !tail.entries.is_empty()),
+    }
+}
+
 /// Plans an update for the window's margin, if it is to have one, and for each of its parts. Also says how the margin is divided.
 fn plan<'a>(
     reader: &Reader<'a>,
@@ -207,10 +220,10 @@ fn plan<'a>(
     // A split costs a read, so it is made only for a window that is likely to outlive a change to its rows.
     if recent.is_err() && window.split.is_none() && matches!(reader.scan.output, Output::Groups { .. }) {
         let is_watched = is_repeat || reader.shape == ShapeKind::Dashboard;
-        let is_streamed =
-            || reader.table.live().is_some() || reader.table.tails.iter().any(|tail| !tail.entries.is_empty());
-        window.split =
-            Some(split(wanted, now)).filter(|it| is_watched && can_split(reader.table, body, *it) && is_streamed());
+        let is_of_use = |split: &Millis| {
+            can_split(reader.table, body, *split) && would_outlive_events(reader.table, Interval::new(anchor, *split))
+        };
+        window.split = Some(split(wanted, now)).filter(|it| is_watched && is_of_use(it));
     }
     let split = window.split.unwrap_or(anchor);
     let (margin, steps) = window.plan_margin(reader, wanted.from).unzip();
@@ -248,7 +261,12 @@ impl WindowCache {
             .build()
             .expect("the options are complete");
         let cache = Cache::with_options(options, ByBytes, FixedState::with_seed(seed), Default::default());
-        Self { cache, largest: (bytes / LARGEST_SHARE) as usize, started: Instant::now() }
+        Self {
+            cache,
+            largest: (bytes / LARGEST_SHARE) as usize,
+            erased_tenants: deletions::ErasedTenants::new(),
+            started: Instant::now(),
+        }
     }
 
     /// Drops the windows that are too old to be used. One that is locked is in use, and its next query empties it.
@@ -257,11 +275,23 @@ impl WindowCache {
     }
 
     /// Answers the reader's scan for `wanted`, reading only what the cache lacks.
-    pub async fn answer(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<RecordBatch, QueryError> {
-        self.answer_as(reader, wanted, now).await
+    pub async fn answer(
+        &self,
+        reader: &Reader<'_>,
+        wanted: Interval,
+        now: Millis,
+        runs: &Runs,
+    ) -> Result<RecordBatch, QueryError> {
+        self.answer_as(reader, wanted, now, runs).await
     }
 
-    async fn answer_as<T: Outcome>(&self, reader: &Reader<'_>, wanted: Interval, now: Millis) -> Result<T, QueryError> {
+    async fn answer_as<T: Outcome>(
+        &self,
+        reader: &Reader<'_>,
+        wanted: Interval,
+        now: Millis,
+        runs: &Runs,
+    ) -> Result<T, QueryError> {
         let (key, former_anchor) = WindowKey::of(reader, wanted, now);
         let former = || self.cache.peek(&WindowKey { anchor: former_anchor?, ..key.clone() });
         let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
@@ -272,7 +302,7 @@ impl WindowCache {
             window = entry.lock() => window,
             () = entry.held_for_later_time(wanted.to) => {
                 let own = Entry::new(&key).lock().await;
-                return Ok(Box::pin(self.update(reader, own, wanted, now)).await?.1);
+                return Ok(Box::pin(self.update(reader, own, wanted, now, runs)).await?.1);
             }
         };
         if let Some(rows) = window.result(wanted, reader).and_then(T::of_result) {
@@ -292,7 +322,7 @@ impl WindowCache {
             window.last_start = Some(wanted.from);
         }
         entry.read_until.store(wanted.to.min(now), Relaxed);
-        let (mut window, rows) = self.update(reader, window, wanted, now).await?;
+        let (mut window, rows) = self.update(reader, window, wanted, now, runs).await?;
         window.last_start = Some(wanted.from);
         self.store(window);
         Ok(rows)
@@ -310,9 +340,9 @@ impl WindowCache {
         mut window: Locked,
         wanted: Interval,
         now: Millis,
+        runs: &Runs,
     ) -> Result<(Locked, T), QueryError> {
         let (is_repeat, is_dashboard) = (window.last_start.is_some(), reader.shape == ShapeKind::Dashboard);
-        let keeping = Keeping { largest: self.largest, is_repeat, is_dashboard };
         let (has_slid, mut reason) = (is_repeat && !window.was_answered, Reason::Cached);
         reader.trace.lock().is_overtaken = window.go_back_to(wanted.to, reader.catalog.version);
         window.creep_to(reader, wanted.to, now).await;
@@ -356,6 +386,7 @@ impl WindowCache {
             let kept = if reader.trace.lock().reused.is_some() { window.worth } else { 0 };
             let read = reader.trace.lock().effort() - before;
             window.worth = if is_miss { kept.max(read) } else { kept + read };
+            let keeping = Keeping { largest: self.largest, is_repeat: is_repeat || runs.has_missed(), is_dashboard };
             let (effort, reserved, version) = (window.effort(&steps), reader.reservation(), reader.catalog.version);
             let advance =
                 move || window.advance((steps, cells), (wanted, version), keeping, &reserved).map(|it| (window, it));

@@ -45,15 +45,17 @@ impl<T> Cached<T> {
             return Err(Reason::Overtaken);
         }
         let (time, subtractable) = (self.interval.into(), Some(&**reader.scan).filter(|scan| scan.is_subtractable()));
+        let matters = |change: &&Change| {
+            change.spans.overlaps(self.interval) && !reader.broker.windows.erased_tenants.is_untouched(reader, change)
+        };
         let (has_appends, revised) = match table.live().and_then(|live| Some((live, live.revisions_after(since)?))) {
             Some((live, revisions)) => {
                 let has_appends = live.append_times.has_any_after(since, self.interval);
-                (has_appends, table.plan_catch_up(revisions, &time, subtractable))
+                (has_appends, table.plan_catch_up(revisions.filter(matters), &time, subtractable))
             }
             None => {
-                let (appends, revisions): (Vec<_>, Vec<_>) = changes_after(reader, since)?
-                    .filter(|change| change.spans.overlaps(self.interval))
-                    .partition(|change| change.appended.is_some());
+                let (appends, revisions): (Vec<_>, Vec<_>) =
+                    changes_after(reader, since)?.filter(matters).partition(|change| change.appended.is_some());
                 (!appends.is_empty(), table.plan_catch_up(revisions.into_iter(), &time, subtractable))
             }
         };

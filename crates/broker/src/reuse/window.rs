@@ -319,7 +319,7 @@ impl Window {
         for (part, step) in self.parts.iter_mut().zip(steps) {
             *part = step.apply(part.take(), &mut derived, &self.strategy.scan, reserved)?;
         }
-        if is_start_new {
+        if is_start_new || self.density.is_none() {
             self.note_density();
         }
         is_complete &= self.parts.iter().all(Option::is_some);

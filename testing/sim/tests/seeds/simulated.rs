@@ -358,6 +358,16 @@ fn a_refresh_from_live_shards_asks_one_node() {
 }
 
 #[test]
+fn an_unrounded_refresh_asks_one_node() {
+    SCRIPT_SEEDS.for_each(live_scripts::an_unrounded_refresh_asks_one_node);
+}
+
+#[test]
+fn a_missed_guess_reads_nothing_twice() {
+    SCRIPT_SEEDS.for_each(live_scripts::a_missed_guess_reads_nothing_twice);
+}
+
+#[test]
 fn with_live_shards_a_broker_receives_no_stream() {
     SCRIPT_SEEDS.for_each(live_scripts::a_broker_receives_no_stream);
 }
