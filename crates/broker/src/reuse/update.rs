@@ -191,7 +191,7 @@ impl<'a> Update<'a> {
 
     /// Whether it reads live shards, and nothing else.
     pub fn is_live(&self) -> bool {
-        !self.plan.live.is_empty() && self.plan.len() == self.plan.live.len()
+        !self.plan.live.is_empty() && self.plan.len() == self.plan.live.len() && self.plan.gone.is_empty()
     }
 }
 
