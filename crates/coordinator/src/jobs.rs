@@ -336,12 +336,14 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
     let term = &scheduler.placer.term;
     let servers = term.members(Role::Server);
     let is_idle = scheduler.jobs.lock().running.keys().all(|(table, _)| *table != id);
+    let pressure = term.health.lock().store.level;
     let (table, version, windows, busy, failures, vacant, room, paced_room) = {
         let mut jobs = scheduler.jobs.lock();
         let vacancies = jobs.vacancies(&servers, term.config.job_slots, is_idle);
         let room: usize = vacancies.values().map(|(free, _)| free).sum();
         let vacant: BTreeSet<_> = vacancies.into_keys().collect();
         let paced_room = jobs.room_for_paced(&servers, room, &term.config);
+        let (room, paced_room) = within_pressure((room, paced_room), jobs.running.len(), is_idle, pressure);
         // The catalog is read under the lock. A job unlocks its segments only after its commit, so each is either busy or replaced.
         let catalog = term.catalog();
         let table = catalog.tables.get(&id)?.clone();
@@ -443,6 +445,16 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         backlog.problems.clear();
     }
     Some(())
+}
+
+/// What is left of the `room` for all jobs and for paced ones, at this [pressure](crate::store_pressure) on deep storage. A table
+/// that `is_idle` may always start one job.
+fn within_pressure((room, paced_room): (usize, usize), running: usize, is_idle: bool, pressure: u8) -> (usize, usize) {
+    if pressure == 0 {
+        return (room, paced_room);
+    }
+    let left = ((room + running) >> pressure).saturating_sub(running);
+    (left.max(is_idle.into()).min(room), paced_room.min(is_idle.into()))
 }
 
 /// How many of the job's input bytes each server has on its disk.

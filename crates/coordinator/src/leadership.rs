@@ -76,6 +76,7 @@ impl Leadership {
             }
         });
         term.spawn(register_nodes(term.clone()));
+        term.spawn(crate::health::keep_judging(term.clone()));
         term.spawn(witnesses::keep_adding(term.clone()));
         term.spawn(crate::quorum::keep_choosing(term.clone()));
         term.spawn(partitions::assign(term.clone(), caught_up.clone()));
@@ -173,7 +174,11 @@ impl Leadership {
         let file_bytes = term.config.policy.fitted_to(&servers).file.bytes;
         let own = catalog.node(name).and_then(|(id, _)| term.members.lock().member(&catalog, id));
         let extra_copy_bytes = self.placer.room_for_extra_copies(if is_broker { &servers } else { own.as_slice() });
+        // Both come from what nodes report only from format 11 on, so an earlier format never has to express them.
+        let health = term.health.lock();
         Ok(Welcome {
+            store_pressure: health.store.level,
+            is_sick: health.brokers.illness(name).is_some(),
             epoch: term.epoch,
             version: catalog.version,
             caught_up,

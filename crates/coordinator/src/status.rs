@@ -56,6 +56,8 @@ pub(crate) async fn gather(placer: &Placer, scheduler: &Scheduler, caught_up: &C
         };
         let problem = members.beat(&member.node.name).and_then(|beat| beat.report.problem.clone());
         let problem = problem.or_else(|| placement.is_drain_stuck(member.id).then(|| STUCK_DRAIN.into()));
+        let illness = term.health.lock().brokers.illness(&member.node.name).filter(|_| state == NodeState::Up);
+        let problem = problem.or_else(|| illness.map(|illness| illness.problem().into()));
         let lacks_successor = state == NodeState::Draining && member.node.role == Role::Ingester && !has_free_ingester;
         let problem = problem.or_else(|| lacks_successor.then(|| NO_SUCCESSOR.into()));
         let problem = problem.or_else(|| placement.is_full(member.id).then(|| FULL.into()));

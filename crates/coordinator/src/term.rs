@@ -31,6 +31,8 @@ pub(crate) struct Term {
     pub etcd_problem: Mutex<Option<String>>,
     /// Each table's clock as it has run on from the catalog's, and when it was last read.
     pub clocks: Mutex<BTreeMap<TableId, (PacedClock, Instant)>>,
+    /// No other lock is taken while this is held.
+    pub health: Mutex<crate::health::Health>,
 }
 
 impl Deref for Term {
@@ -45,8 +47,8 @@ impl Term {
     /// `committer` starts from the version of this coordinator's claim.
     pub fn new(context: Arc<Context>, committer: Committer) -> Self {
         let epoch = committer.catalog().epoch;
-        let (over, problems, sweep_problem, etcd_problem, clocks) = Default::default();
-        Self { context, epoch, over, committer, problems, sweep_problem, etcd_problem, clocks }
+        let (over, problems, sweep_problem, etcd_problem, clocks, health) = Default::default();
+        Self { context, epoch, over, committer, problems, sweep_problem, etcd_problem, clocks, health }
     }
 
     /// Ends the term, and cancels all its tasks.

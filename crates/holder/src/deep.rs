@@ -4,13 +4,14 @@ use crate::{
     pack::{Pack, PackReader},
     query_reads::QueryReads,
     timeout::with_timeout,
+    write_waits::WriteWaits,
 };
 use baton_segment::Segment;
 use baton_storage::{Store, StoreError};
 use baton_types::{Env, EnvExt, FileId, FileRef};
 use bytes::Bytes;
 use metrics::counter;
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::sync::Semaphore;
 
 /// The size that is assumed, for the timeout, of a file whose size is not known.
@@ -87,6 +88,7 @@ pub struct DeepStore {
     packs: Arc<PackReader>,
     pack_checks: Arc<Semaphore>,
     query_reads: Arc<QueryReads>,
+    write_waits: Arc<WriteWaits>,
 }
 
 impl DeepStore {
@@ -96,9 +98,25 @@ impl DeepStore {
             packs: PackReader::new(env.clone(), store.clone()),
             pack_checks,
             query_reads: QueryReads::new().into(),
+            write_waits: Arc::default(),
             env,
             store,
         }
+    }
+
+    /// Whether a write has had to wait for the store within the last `time`. `None` if there has been no write.
+    pub fn writes_waited_within(&self, time: Duration) -> Option<bool> {
+        self.write_waits.within(time)
+    }
+
+    /// See [`baton_wire::Welcome::store_pressure`].
+    pub fn set_pressure(&self, pressure: u8) {
+        self.query_reads.set_pressure(pressure.into());
+    }
+
+    /// Whether fetches that can be done without should be left undone.
+    pub fn is_under_pressure(&self) -> bool {
+        self.query_reads.pressure() > 0
     }
 
     /// Writes a segment. After a failure, the caller must use a new id, since the old write may yet take effect.
@@ -114,7 +132,9 @@ impl DeepStore {
     /// Writes a file that need not be a segment. After a failure, the caller must use a new id.
     pub async fn put_object(&self, id: FileId, bytes: Bytes) -> Result<(), StoreError> {
         let size = bytes.len() as u64;
+        let write = self.write_waits.begin(size);
         with_timeout(size, self.store.create(&id.path(), bytes)).await?;
+        write.succeed();
         counter!("baton_deep_written_bytes_total").increment(size);
         Ok(())
     }

@@ -10,6 +10,7 @@ mod query_reads;
 mod shuffle;
 pub mod tail;
 mod timeout;
+mod write_waits;
 
 pub use answer::{ScanAnswer, refusal, rows_read};
 pub use deep::{DeepStore, FetchError, WantedFile};

@@ -1,7 +1,7 @@
 //! Paces the reads from deep storage that queries wait for. See journal/paged-reads.md.
 //!
 //! A query makes hundreds of them and waits for the last, so one that is late is sent again. They are bounded by their bytes,
-//! and the bound shrinks while the store asks to slow down.
+//! and the bound shrinks while the store asks to slow down, or ingestion's writes wait for it.
 
 use crate::timeout::with_timeout;
 use baton_storage::StoreError;
@@ -29,6 +29,10 @@ const MOST_PAUSE: Duration = Duration::from_millis(400);
 const OUTAGE: Duration = Duration::from_secs(8);
 /// The share of requests that are slow enough to be sent again.
 const HEDGED_SHARE: f64 = 0.1;
+/// That time is learnt slowly, so a budget holds the hedges back when the store is suddenly slow for all: each takes the credit of so
+/// many requests, and so many can be saved up.
+const REQUESTS_PER_HEDGE: u32 = 7;
+const MOST_SAVED_HEDGES: u32 = 32;
 /// Each request moves the estimate of that time by at most this share of it.
 const LEARNING_RATE: f64 = 0.1;
 /// The least time after which a request is sent again, and the time before anything is known.
@@ -41,6 +45,9 @@ struct State {
     /// How often the bound had been halved at the last refusal, and when that was.
     halved: Option<(u32, Instant)>,
     last_success: Option<Instant>,
+    hedge_credit: u32,
+    /// See [`baton_wire::Welcome::store_pressure`].
+    pressure: u32,
 }
 
 impl State {
@@ -48,6 +55,12 @@ impl State {
         self.halved.map_or(0, |(halvings, at)| {
             halvings.saturating_sub(at.elapsed().div_duration_f64(DOUBLING_INTERVAL) as u32)
         })
+    }
+
+    /// Takes the credit for a hedge, if one may be sent.
+    fn spend_hedge(&mut self) -> bool {
+        let left = self.hedge_credit.checked_sub(REQUESTS_PER_HEDGE).filter(|_| self.halvings() + self.pressure == 0);
+        left.inspect(|left| self.hedge_credit = *left).is_some()
     }
 
     fn note_refusal(&mut self) {
@@ -62,6 +75,7 @@ impl State {
         let step = if took > *delay { 1.0 - HEDGED_SHARE } else { -HEDGED_SHARE };
         *delay = delay.mul_f64(1.0 + LEARNING_RATE * step).max(LEAST_HEDGE_DELAY);
         self.last_success = Some(Instant::now());
+        self.hedge_credit = (self.hedge_credit + 1).min(MOST_SAVED_HEDGES * REQUESTS_PER_HEDGE);
     }
 }
 
@@ -75,8 +89,22 @@ pub(crate) struct QueryReads {
 
 impl QueryReads {
     pub fn new() -> Self {
-        let state = State { hedge_delays: [FIRST_HEDGE_DELAY; 2], halved: None, last_success: None };
+        let state = State {
+            hedge_delays: [FIRST_HEDGE_DELAY; 2],
+            halved: None,
+            last_success: None,
+            hedge_credit: MOST_SAVED_HEDGES * REQUESTS_PER_HEDGE,
+            pressure: 0,
+        };
         Self { turn: tokio::sync::Mutex::default(), in_flight: Budget::new(BYTES_AT_ONCE), state: state.into() }
+    }
+
+    pub fn set_pressure(&self, pressure: u32) {
+        self.state.lock().pressure = pressure;
+    }
+
+    pub fn pressure(&self) -> u32 {
+        self.state.lock().pressure
     }
 
     /// Reads so many `bytes` by calling `request`, perhaps several times. Dropping the future ends them all.
@@ -105,11 +133,15 @@ impl QueryReads {
 
     async fn room_for(&self, bytes: u64) -> Reservation {
         let _turn = self.turn.lock().await;
-        let weight = bytes.max(LEAST_REQUEST_BYTES) << self.state.lock().halvings();
+        let halvings = {
+            let state = self.state.lock();
+            (state.halvings() + state.pressure).min(MOST_HALVINGS)
+        };
+        let weight = bytes.max(LEAST_REQUEST_BYTES) << halvings;
         self.in_flight.reserve(weight.min(BYTES_AT_ONCE)).await
     }
 
-    /// Sends the request, and again if it is late, unless the store has lately asked to slow down.
+    /// Sends the request, and again if it is late, unless the store is overloaded or the budget is used up.
     async fn hedged<F>(&self, bytes: u64, request: &impl Fn() -> F) -> Result<Bytes, StoreError>
     where
         F: Future<Output = Result<Bytes, StoreError>>,
@@ -118,7 +150,7 @@ impl QueryReads {
         let delay = self.state.lock().hedge_delays[size];
         let hedge = async {
             sleep(delay).await;
-            if self.state.lock().halvings() > 0 {
+            if !self.state.lock().spend_hedge() {
                 std::future::pending::<()>().await;
             }
             counter!("baton_deep_hedged_requests_total").increment(1);
@@ -155,6 +187,24 @@ mod tests {
             assert!(began.elapsed() <= 160 * MS, "{:?}", began.elapsed());
         }
         assert!(sent.get() < 1_150, "{} requests", sent.get());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_suddenly_slow_for_all_gets_few_hedges_and_under_pressure_none() {
+        for (pressure, most_hedges, most_at_once) in [(0, 32, 512 + 32), (3, 0, 64)] {
+            let (reads, sent, now, most) = (QueryReads::new(), Cell::new(0), Cell::new(0), Cell::new(0));
+            reads.set_pressure(pressure);
+            let request = || async {
+                sent.set(sent.get() + 1);
+                now.set(now.get() + 1);
+                most.set(most.get().max(now.get()));
+                sleep(2_000 * MS).await;
+                now.set(now.get() - 1);
+                Ok(Bytes::new())
+            };
+            join_all((0..512).map(|_| reads.read(&SystemEnv, 1, request))).await;
+            assert!(sent.get() <= 512 + most_hedges && most.get() == most_at_once, "{sent:?}, {most:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

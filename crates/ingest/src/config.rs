@@ -63,7 +63,7 @@ impl Config {
             pack_lifetime: Duration::from_secs(900),
             seal_threads: 4,
             merge_after: Duration::from_secs(2),
-            linger: Duration::from_secs(3),
+            linger: Duration::from_secs(8),
             release_after: Duration::from_secs(120),
             scrub_interval: Duration::from_secs(5),
             memory_bytes: 8 << 30,

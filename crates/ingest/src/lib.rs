@@ -84,6 +84,10 @@ use tokio::{sync::Semaphore, time::sleep};
 
 /// The timeout of one long poll for this node's assignments.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// A write that has waited for deep storage is reported for this long, which spans two checkpoints.
+const WAITS_REPORTED_FOR: Duration = Duration::from_secs(2);
+/// For this long after such a write, the node is no better a leader than one whose writes are stuck.
+const DOUBTFUL_AFTER_WAITING: Duration = Duration::from_secs(5);
 /// About what a partition takes while it has no events. All together may take as much as the tails and the work on them.
 const PARTITION_BYTES: usize = 32 << 10;
 /// So many partitions run however small those budgets are set.
@@ -262,14 +266,17 @@ fn report(context: &Context, deep_storage: Reach, store: &dyn Store) -> Report {
     metrics::gauge!("baton_ingest_memory_bytes").set((usage.led + usage.followed) as f64);
     metrics::gauge!("baton_ingest_id_bytes").set(context.memory.ids.bytes() as f64);
     let cut_off = || (deep_storage == Reach::CutOff).then(|| "it cannot reach deep storage".into());
+    // Probes carry no bytes, so they may pass through a store that has no bandwidth left.
+    let has_waited = context.deep.writes_waited_within(DOUBTFUL_AFTER_WAITING) == Some(true);
     Report {
+        writes_wait: context.deep.writes_waited_within(WAITS_REPORTED_FOR),
         partitions: partitions.values().map(|state| state.report()).collect(),
         problem: partitions
             .values()
             .find_map(|state| state.problem())
             .or_else(cut_off)
             .or_else(|| store.problems().pop()),
-        deep_storage,
+        deep_storage: if has_waited { deep_storage.max(Reach::Doubtful) } else { deep_storage },
         sealing: partitions
             .values()
             .filter_map(|it| Some((it.table, it.partition, it.status.lock().seal_from?)))

@@ -59,6 +59,8 @@ impl Transport for Rig {
                     version,
                     caught_up: true,
                     file_bytes: u64::MAX,
+                    store_pressure: 0,
+                    is_sick: false,
                 });
             }
             (_, Request::WatchTails(watch)) => return answer::<WatchTails>(self.assignments(watch).await),

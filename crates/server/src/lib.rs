@@ -51,6 +51,8 @@ use tokio::{sync::Semaphore, time::sleep};
 const FILES_AT_ONCE: usize = 8;
 /// How often extra copies that are idle, or no longer fit, are dropped.
 const EXTRA_COPIES_TIDY_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the leader's word on deep storage is looked at.
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How often the caches that hold values in memory are emptied.
 const FORGET_INTERVAL: Duration = Duration::from_secs(3_600);
 
@@ -193,7 +195,15 @@ impl Server {
         });
         server.env.start(server.clone().keep_tidying_extra_copies());
         server.env.start(server.clone().keep_forgetting());
+        server.env.start(server.clone().keep_yielding_to_ingestion());
         server
+    }
+
+    async fn keep_yielding_to_ingestion(self: Arc<Self>) {
+        loop {
+            sleep(PRESSURE_CHECK_INTERVAL).await;
+            self.deep.set_pressure(self.leader.recent_welcome().map_or(0, |welcome| welcome.store_pressure));
+        }
     }
 
     /// Empties the caches in memory now and then, so that values which have been erased do not live on in them.

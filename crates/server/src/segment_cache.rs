@@ -189,9 +189,9 @@ impl SegmentCache {
         Ok(MappedSegment { segment, path, fingerprint })
     }
 
-    /// Begins an extra copy, unless the file is here, on its way, or has no room. The receiver hears when that has ended.
+    /// Begins an extra copy, unless the file is here, on its way, or has no room, or deep storage is overloaded. The receiver hears when that has ended.
     pub fn start_extra_copy(self: &Arc<Self>, file: FileRef) -> Option<oneshot::Receiver<()>> {
-        if self.has(file.id) || !self.extra.lock().begin(file) {
+        if self.has(file.id) || self.deep.is_under_pressure() || !self.extra.lock().begin(file) {
             return None;
         }
         let this = self.clone();

@@ -17,6 +17,8 @@ pub const HEARTBEAT: Duration = Duration::from_millis(200);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(600);
 /// A node that has had no welcome for this long asks for a new leader.
 const UNLED_AFTER: Duration = Duration::from_millis(1_100);
+/// A leader's advice outlasts an election, and a few heartbeats that time out.
+const ADVICE_HOLDS_FOR: Duration = Duration::from_secs(5);
 
 /// A node's client for the leading coordinator. It learns who leads from the replies to its heartbeats.
 pub struct Leader {
@@ -49,6 +51,9 @@ impl Leader {
                 let unled = this.welcomed.lock().elapsed() > UNLED_AFTER;
                 let mut report = report();
                 report.problem = report.problem.or_else(|| this.transport.problem());
+                if this.format() < Format::V0_5 {
+                    (report.writes_wait, report.vitals) = (None, None);
+                }
                 Heartbeat { node: node.clone(), incarnation, unled, clock: clock.now(), report, build: Build::this() }
             };
             // Standbys hear from every node too, so that one which takes over knows at once who is alive.
@@ -86,6 +91,11 @@ impl Leader {
     /// What the leader last said to this node.
     pub fn welcome(&self) -> Option<Welcome> {
         self.found.borrow().as_ref().map(|(_, welcome)| welcome.clone())
+    }
+
+    /// As [`Self::welcome`], for advice that holds only while a leader repeats it.
+    pub fn recent_welcome(&self) -> Option<Welcome> {
+        self.welcome().filter(|_| self.welcomed.lock().elapsed() < ADVICE_HOLDS_FOR)
     }
 
     /// The newest format that this node knows it may write. It may be behind the catalog's, but is never ahead.

@@ -218,6 +218,22 @@ pub struct Report {
     pub stripings: Vec<Striping>,
     /// Something that an operator should know, such as a failing disk.
     pub problem: Option<String>,
+    /// From ingesters that write to deep storage: whether they have lately had to wait for it.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub writes_wait: Option<bool>,
+    /// From brokers.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub vitals: Option<Vitals>,
+}
+
+/// How a broker has fared in the last seconds. The leader compares it with the others.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// The share of the time in which its threads or its door had a queue.
+    pub late_percent: u32,
+    pub queries_per_s: u32,
+    /// The servers and ingesters that do not answer it, if those are many.
+    pub unreached: Vec<baton_types::NodeId>,
 }
 
 /// Whether a node can reach deep storage.
@@ -300,6 +316,12 @@ pub struct Welcome {
     pub extra_copy_bytes: u64,
     /// The newest format that may be written.
     pub format: Format,
+    /// How often work for queries is to halve its use of deep storage, because ingestion's writes wait.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub store_pressure: u8,
+    /// Whether this broker is so much worse than the others that it should leave its clients to them.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub is_sick: bool,
 }
 
 /// Asks for an ingester's [`Assignments`]. The reply comes when the catalog is past `after`, or in about a second.

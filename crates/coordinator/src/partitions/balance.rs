@@ -24,7 +24,7 @@ pub struct Assignment {
     pub follower: Option<NodeId>,
     /// Whether the follower holds the whole tail.
     pub follower_up_to_date: bool,
-    /// Whether the leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while.
+    /// Whether the leader sends heartbeats, but has been unable to save, or to fetch its tail, for a while. Or it falls behind its peers.
     pub stalled: bool,
 }
 

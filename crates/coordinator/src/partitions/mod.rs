@@ -1,6 +1,7 @@
 //! The log's partitions: finding them, giving each a leader and a follower, and telling the ingesters.
 
 mod balance;
+mod laggards;
 mod rerouting;
 mod stalls;
 mod survey;

@@ -15,7 +15,7 @@ const STALLED_AFTER: Duration = Duration::from_secs(4);
 /// trouble, a partition changes hands about once in this time.
 const STALL_COOLDOWN: Duration = Duration::from_secs(60);
 
-type LedPartition = (NodeId, TableId, Partition);
+pub(super) type LedPartition = (NodeId, TableId, Partition);
 
 /// The progress of the leaders that report trouble.
 #[derive(Default)]

@@ -1,6 +1,6 @@
 //! Works out from the ingesters' heartbeats how each partition is doing. It does no I/O.
 
-use super::{balance::Assignment, stalls::Stalls};
+use super::{balance::Assignment, laggards::Laggards, stalls::Stalls};
 use crate::members::Member;
 use baton_catalog::Catalog;
 use baton_types::{NodeId, Offset, Partition, TableId};
@@ -31,14 +31,20 @@ pub(super) struct Surveyor {
     /// The version that becomes the reference next, and when it was the newest.
     next_reference: (Arc<Catalog>, Instant),
     stalls: Stalls,
+    laggards: Laggards,
 }
 
 impl Surveyor {
     pub fn new(catalog: Arc<Catalog>, now: Instant) -> Self {
-        Self { reference: catalog.clone(), next_reference: (catalog, now), stalls: Stalls::default() }
+        Self {
+            reference: catalog.clone(),
+            next_reference: (catalog, now),
+            stalls: Stalls::default(),
+            laggards: Laggards::default(),
+        }
     }
 
-    /// Surveys all partitions. This also marks the `ingesters` that have stalled, or have trouble with deep storage, as unsteady.
+    /// Surveys all partitions. This also marks the `ingesters` that have stalled or fallen behind, or have trouble with deep storage, as unsteady.
     pub fn survey<'a>(
         &mut self,
         catalog: &Arc<Catalog>,
@@ -51,16 +57,22 @@ impl Surveyor {
         }
         let mut held = BTreeMap::new();
         let mut troubled = BTreeSet::new();
+        let mut lags = BTreeMap::new();
         for (ingester, heartbeat) in heartbeats {
             for report in &heartbeat.report.partitions {
                 held.insert((ingester, report.table, report.partition), report.held);
+                if matches!(report.state, Ingestion::Reading | Ingestion::Slowed(_)) {
+                    lags.insert((ingester, report.table, report.partition), report.lag);
+                }
                 if heartbeat.unled || matches!(report.state, Ingestion::Slowed(_)) {
                     troubled.insert((ingester, report.table, report.partition));
                 }
             }
         }
         self.stalls.observe(catalog, &troubled, now);
+        self.laggards.observe(catalog, &lags, now);
         for ingester in ingesters.iter_mut() {
+            ingester.steady &= !self.laggards.has_lagged(ingester.id, now);
             ingester.steady &= !self.stalls.has_stalled(ingester.id) && ingester.deep_storage == Reach::Fine;
         }
         let cut_off: BTreeSet<_> =
@@ -82,7 +94,9 @@ impl Surveyor {
                 let stalled = leader.is_some_and(|node| {
                     let leadership = (node, table, partition);
                     let suffers = || troubled.contains(&leadership) || !is_up_to_date(node, table, partition);
-                    self.stalls.is_stalled(leadership, now) || cut_off.contains(&node) && suffers()
+                    self.stalls.is_stalled(leadership, now)
+                        || self.laggards.is_lagging(node, table)
+                        || cut_off.contains(&node) && suffers()
                 });
                 assignments.push(Assignment { table, partition, leader, follower, follower_up_to_date, stalled });
             }

@@ -46,9 +46,19 @@ impl Handler for Listener {
         match request {
             Request::Heartbeat(beat) => {
                 _ = self.0.set(beat.incarnation);
-                let (epoch, version, caught_up, file_bytes, extra_copy_bytes) = Default::default();
+                let (epoch, version, caught_up, file_bytes, extra_copy_bytes, store_pressure, is_sick) =
+                    Default::default();
                 let format = baton_types::Format::NEWEST;
-                answer::<Heartbeat>(Welcome { epoch, version, caught_up, file_bytes, extra_copy_bytes, format })
+                answer::<Heartbeat>(Welcome {
+                    epoch,
+                    version,
+                    caught_up,
+                    file_bytes,
+                    extra_copy_bytes,
+                    format,
+                    store_pressure,
+                    is_sick,
+                })
             }
             Request::IsInUse(IsInUse(file)) => answer::<IsInUse>(file != GARBAGE),
             _ => Err(CallError::NotLeader),
