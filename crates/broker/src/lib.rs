@@ -8,6 +8,7 @@
 mod any_groups;
 mod busy;
 mod corrections;
+mod delays;
 mod door;
 mod exchange;
 mod former_rows;
@@ -40,6 +41,7 @@ mod strategy;
 mod system;
 mod trace;
 mod tuning;
+mod vitals;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
 pub use replay::StagedReplay;
@@ -110,7 +112,7 @@ impl Config {
             merge_bytes: 2 << 30,
             node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
-            max_queries: 4_096,
+            max_queries: 16_384,
             round_rows: 30_000_000,
             pin: PinConfig::default(),
             busy: BusyConfig::default(),
@@ -262,6 +264,7 @@ pub struct Broker {
     busy: busy::BusyTables,
     freshness: freshness::Freshness,
     readiness: readiness::Readiness,
+    vitals: Arc<parking_lot::Mutex<baton_wire::Vitals>>,
     windows: WindowCache,
     classes: lookups::ClassCache,
     erased_rows: Arc<corrections::ErasedRowsCache>,
@@ -296,12 +299,17 @@ impl Broker {
     ) -> Arc<Self> {
         let name = config.node.name.clone();
         let class_bytes = config.cache_bytes / lookups::ClassCache::SHARE;
+        let (delays, vitals) =
+            (Arc::<delays::Delays>::default(), Arc::<parking_lot::Mutex<baton_wire::Vitals>>::default());
+        let reported = vitals.clone();
+        let report = move || Report { vitals: Some(reported.lock().clone()), ..Report::default() };
         let broker = Arc::new(Self {
             busy: busy::BusyTables::new(config.busy),
             pins: pin::PinRounds::new(config.pin, config.node.clone()),
             holders: baton_wire::VersionHolders::start(&env, config.node.clone(), transport.clone(), replica.clone()),
-            leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, Report::default),
-            peers: Peers::new(env.clone(), transport.clone()),
+            leader: Leader::start(&env, transport.clone(), config.coordinators, config.node, report),
+            vitals,
+            peers: Peers::new(env.clone(), transport.clone(), delays.clone()),
             uploads: Budget::new(config.upload_bytes),
             upload_checks: Budget::new(config.upload_bytes / UPLOAD_COPIES),
             classes: lookups::ClassCache::new(class_bytes),
@@ -314,7 +322,7 @@ impl Broker {
             node_bytes: config.node_bytes as usize,
             round_rows: config.round_rows,
             sieves: config.sieves,
-            door: door::Door::new(tokio::runtime::Handle::current().metrics().num_workers()),
+            door: door::Door::new(tokio::runtime::Handle::current().metrics().num_workers(), delays),
             running: Semaphore::new(config.max_queries),
             partitioning: config.partitioning,
             admission: overload::AdmissionControl::default(),
@@ -333,6 +341,7 @@ impl Broker {
         broker.env.start(freshness::catch_up_at_start(broker.clone()));
         broker.env.start(freshness::keep_watching(broker.clone(), log));
         broker.env.start(readiness::keep_checking(broker.clone()));
+        broker.env.start(vitals::keep_measuring(broker.clone()));
         broker.env.start(door::keep_time(broker.clone()));
         broker.env.start(quota::keep_collecting(broker.clone()));
         reuse::start_tasks(&broker);

@@ -39,7 +39,7 @@ const SIZE_CLASSES: usize = u64::BITS.div_ceil(3) as usize;
 #[derive(Default)]
 pub(crate) struct AdmissionControl {
     /// The number of overdue reads for each [`rank`]: light ones, then heavy ones.
-    overdue: [[AtomicUsize; 2]; 4],
+    overdue: [[AtomicUsize; 2]; RANKS],
     shedding: [Mutex<Shedding>; SIZE_CLASSES],
     pub in_stages: std::sync::Arc<crate::stages::Places>,
 }
@@ -76,8 +76,10 @@ impl Shedding {
     }
 }
 
+pub(crate) const RANKS: usize = 4;
+
 /// Orders priorities, most urgent first. A read is never refused because reads of a later rank are overdue.
-fn rank(priority: Priority) -> usize {
+pub(crate) fn rank(priority: Priority) -> usize {
     match priority {
         Priority::Refresh => 0,
         Priority::Dashboard => 1,

@@ -1,8 +1,11 @@
 //! The health of the nodes that this broker asks, and the budget for hedges. These decide which node is asked first,
 //! but never which rows count.
 
-use crate::QueryOptions;
-use baton_catalog::Catalog;
+use crate::{
+    QueryOptions,
+    delays::{Delays, Traffic},
+};
+use baton_catalog::{Catalog, Role};
 use baton_types::{Env, EnvExt, NodeId};
 use baton_wire::{AdmitReply, Call, CallError, Ping, Transport, TransportExt};
 use parking_lot::{Mutex, RwLock};
@@ -11,7 +14,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicU32, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -20,6 +23,11 @@ use tokio::time::{Instant, sleep, timeout};
 /// A node that leaves a ping unanswered for this long is asked last. It is far above a round trip, and far enough below
 /// the dashboards' limit during faults to ask another.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(60);
+/// Any limit on silence grows by so many times what pings wait at the typical node. Busy nodes are not taken for dead ones.
+const SILENCE_PER_DELAY: u32 = 4;
+/// A node that has been silent for this long is reported to the leader, if at least one in so many is.
+const UNREACHED_AFTER: Duration = Duration::from_secs(1);
+const NODES_PER_UNREACHED: usize = 3;
 /// How long a ping waits for its reply. A node is sent one ping at a time.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause after a failed ping, so that a node which refuses connections is not pinged in a tight loop.
@@ -64,10 +72,13 @@ pub(crate) struct Peers {
     /// Bounded by the nodes that the catalog has ever had.
     known: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     hedge_credits: [AtomicU32; HEDGE_SIZE_CLASSES.len()],
+    pub delays: Arc<Delays>,
 }
 
 /// Another node, as this broker sees it.
 pub(crate) struct Peer {
+    id: NodeId,
+    pub role: Role,
     pub name: String,
     pub address: String,
     health: Mutex<Health>,
@@ -75,6 +86,8 @@ pub(crate) struct Peer {
     outstanding: AtomicU32,
     /// Those of them that are scans, and have taken many times as long as they should.
     overdue: AtomicU32,
+    /// The least that a reply has taken beside its work, in microseconds. That is the way, which no load explains.
+    shortest: AtomicU64,
     pub sent_lookups: crate::lookups::SentLookups,
 }
 
@@ -88,12 +101,15 @@ struct Health {
     /// When the node's latest backoff for being slow began, and its length.
     slow_backoff: Option<(Instant, Duration)>,
     bad_read_through_at: Option<Instant>,
+    /// When it was last asked whether its threads are stuck, and whether its last answer said so.
+    probed_at: Option<Instant>,
+    is_stuck: bool,
 }
 
 impl Peers {
-    pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>) -> Self {
+    pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>, delays: Arc<Delays>) -> Self {
         let hedge_credits = HEDGE_SIZE_CLASSES.map(|(_, saved)| AtomicU32::new(saved * REQUESTS_PER_HEDGE));
-        Self { env, transport, known: RwLock::default(), hedge_credits }
+        Self { env, transport, known: RwLock::default(), hedge_credits, delays }
     }
 
     /// `None` for a node that has been forgotten.
@@ -103,7 +119,8 @@ impl Peers {
         known.or_else(|| {
             let (name, address) = (node.name.clone(), node.address.clone());
             let (health, outstanding, overdue, sent_lookups) = Default::default();
-            let peer = Arc::new(Peer { name, address, health, outstanding, overdue, sent_lookups });
+            let (role, shortest) = (node.role, u64::MAX.into());
+            let peer = Arc::new(Peer { id, role, name, address, health, outstanding, overdue, shortest, sent_lookups });
             self.known.write().insert(id, peer.clone());
             Some(peer)
         })
@@ -147,13 +164,36 @@ impl Peers {
     /// noticed.
     pub fn health_penalty(&self, peer: &Arc<Peer>, now: Instant) -> u8 {
         let health = peer.health.lock();
-        let gone = health.failed || health.unanswered_since.is_some_and(|since| now >= since + SILENCE_TIMEOUT);
+        let gone = health.failed || self.has_been_silent(peer, &health, SILENCE_TIMEOUT, now);
         let slow = health.slow_backoff.is_some_and(|(since, length)| now < since + length);
         drop(health);
         if gone {
             self.ping(peer, now);
         }
         DOWN_PENALTY * u8::from(gone) + SLOW_PENALTY * u8::from(slow)
+    }
+
+    fn has_been_silent(&self, peer: &Peer, health: &Health, limit: Duration, now: Instant) -> bool {
+        let patience = || SILENCE_PER_DELAY * self.delays.typical(peer.role, Traffic::Pings, now);
+        health.unanswered_since.is_some_and(|since| now >= since + limit + patience())
+    }
+
+    /// The data nodes that do not answer, or none if they are few. They are pinged, so that their return is noticed without queries.
+    pub fn unreached_if_many(&self, catalog: &Catalog) -> Vec<NodeId> {
+        let (now, holds_data) = (Instant::now(), |role| matches!(role, Role::Server | Role::Ingester));
+        let is_unreached = |peer: &&Arc<Peer>| {
+            let health = peer.health.lock();
+            health.failed || self.has_been_silent(peer, &health, UNREACHED_AFTER, now)
+        };
+        let mut unreached: Vec<_> = self.known.read().values().filter(is_unreached).cloned().collect();
+        unreached.retain(|peer| {
+            holds_data(peer.role) && catalog.nodes.get(&peer.id).is_some_and(|it| it.address == peer.address)
+        });
+        if unreached.len() * NODES_PER_UNREACHED < catalog.nodes.values().filter(|node| holds_data(node.role)).count() {
+            return Vec::new();
+        }
+        unreached.iter().for_each(|peer| self.ping(peer, now));
+        unreached.iter().map(|peer| peer.id).collect()
     }
 
     /// Forgets which nodes seemed slow, since the fault was this broker's, and pings all so that it has their connections.
@@ -175,11 +215,12 @@ impl Peers {
         }
         health.next_ping = Some(now + PING_TIMEOUT);
         health.unanswered_since.get_or_insert(now);
-        let (peer, transport) = (peer.clone(), self.transport.clone());
+        let (peer, transport, delays) = (peer.clone(), self.transport.clone(), self.delays.clone());
         self.env.start(async move {
             let pause = match transport.call(&peer.address, Ping, PING_TIMEOUT).await {
                 Ok(()) => {
                     peer.note_reply();
+                    peer.note_delay(&delays, Traffic::Pings, now.elapsed());
                     Duration::ZERO
                 }
                 Err(_) => PING_PAUSE,
@@ -192,8 +233,11 @@ impl Peers {
     /// a request.
     pub async fn until_silent(&self, peer: &Arc<Peer>, limit: Duration) {
         loop {
-            sleep(limit / 2).await;
-            if self.is_silent(peer, limit) {
+            let pause = limit / 2 + self.delays.typical(peer.role, Traffic::Pings, Instant::now());
+            let due = Instant::now() + pause;
+            sleep(pause).await;
+            // If this broker has been held up, the reply may be waiting to be read.
+            if self.is_silent(peer, limit + 2 * due.elapsed()) {
                 return;
             }
         }
@@ -202,7 +246,7 @@ impl Peers {
     /// Whether the node has left pings unanswered for `limit`. If not, it is pinged.
     pub fn is_silent(&self, peer: &Arc<Peer>, limit: Duration) -> bool {
         let now = Instant::now();
-        let is_silent = peer.health.lock().unanswered_since.is_some_and(|since| now >= since + limit);
+        let is_silent = self.has_been_silent(peer, &peer.health.lock(), limit, now);
         if !is_silent {
             self.ping(peer, now);
         }
@@ -263,6 +307,27 @@ impl Peer {
 
     pub fn has_overdue_request(&self) -> bool {
         self.overdue.load(Ordering::Relaxed) > 0
+    }
+
+    /// Notes a reply that has taken `waited` beside the node's work on it.
+    pub fn note_delay(&self, delays: &Delays, traffic: Traffic, waited: Duration) {
+        let micros = waited.as_micros() as u64;
+        let shortest = self.shortest.fetch_min(micros, Ordering::Relaxed);
+        delays.note((self.id, self.role), traffic, Duration::from_micros(micros.saturating_sub(shortest)));
+    }
+
+    /// Whether its threads are stuck. It is asked by `probe` at most once in each `interval`, however many queries want to know.
+    pub async fn is_stuck(&self, interval: Duration, probe: impl Future<Output = bool>) -> bool {
+        {
+            let mut health = self.health.lock();
+            if health.probed_at.is_some_and(|at| at.elapsed() < interval) {
+                return health.is_stuck;
+            }
+            health.probed_at = Some(Instant::now());
+        }
+        let is_stuck = probe.await;
+        self.health.lock().is_stuck = is_stuck;
+        is_stuck
     }
 
     fn note_reply(&self) {

@@ -3,6 +3,8 @@
 //! Such a broker is *behind*: its catalog and connections are as old as its absence. It answers rightly all
 //! the same, so this decides only what `/ready` says. It *stands back* only while another broker can take its clients, so
 //! trouble that all of them share leaves them all ready. See journal/returns.md.
+//!
+//! A broker also counts as behind for as long as the leader finds it far worse than the others (see `vitals`).
 
 use crate::Broker;
 use baton_catalog::Role;
@@ -71,7 +73,9 @@ impl Readiness {
     async fn keep_checking(&self, broker: &impl Subject) {
         loop {
             while !self.check(broker).await {}
-            tracing::info!("this broker has been paused or cut off, and leaves its clients to others if it can");
+            tracing::info!(
+                "this broker has been paused, cut off or starved, and leaves its clients to others if it can"
+            );
             metrics::gauge!("baton_broker_behind").set(1);
             let keep_asking = async {
                 loop {
@@ -161,6 +165,7 @@ impl Subject for Broker {
     fn is_cut_off(&self) -> bool {
         self.pins.under_way_since().is_some_and(|since| since.elapsed() >= ABSENT_AFTER)
             || self.holders.waiting_time() >= ABSENT_AFTER
+            || self.leader.recent_welcome().is_some_and(|welcome| welcome.is_sick)
     }
 
     fn reconnect(&self) {

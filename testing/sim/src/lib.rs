@@ -12,6 +12,7 @@ mod faults;
 mod keyed;
 pub mod live_scripts;
 mod outages;
+pub mod overload_scripts;
 pub mod pins;
 mod scenario;
 pub mod scripts;

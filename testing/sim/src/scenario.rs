@@ -108,6 +108,8 @@ pub struct Scenario {
     pub live_retention: Option<Duration>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
     pub checkpoint_interval: Option<Duration>,
+    /// For scripts whose queries wait. Holders keep what has been replaced for as long as by default. Otherwise each start draws a time.
+    pub keeps_old_rows: bool,
 }
 
 /// From this seed on, raw rows are rolled up. Lower seeds keep them, so that every query of theirs has an answer.
@@ -221,6 +223,7 @@ impl Scenario {
             comparisons: false,
             live_retention: None,
             checkpoint_interval: None,
+            keeps_old_rows: false,
         }
     }
 
@@ -279,6 +282,7 @@ impl Scenario {
 
     /// Sizes and delays are shrunk, so that a few thousand rows in a minute reach every limit. They differ between starts.
     pub fn ingester(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_ingest::Config {
+        let default = baton_ingest::Config::new(node, coordinators);
         baton_ingest::Config {
             checkpoint_interval: self.checkpoint_interval.unwrap_or_else(|| ms(dice.one_of([300, 1_000, 1_000]))),
             checkpoint_bytes: self
@@ -290,7 +294,7 @@ impl Scenario {
             merged_checkpoints: dice.one_of([2, 4, 16]),
             pack_lifetime: dice.duration(2_000, 120_000),
             merge_after: dice.duration(1, 5_000),
-            linger: dice.duration(1, 3_000),
+            linger: if self.keeps_old_rows { default.linger } else { dice.duration(1, 3_000) },
             release_after: dice.duration(4_000, 20_000),
             scrub_interval: ms(2_000),
             memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
@@ -299,7 +303,7 @@ impl Scenario {
             } else {
                 u64::MAX
             },
-            ..baton_ingest::Config::new(node, coordinators)
+            ..default
         }
     }
 
@@ -319,16 +323,17 @@ impl Scenario {
     }
 
     pub fn coordinator(&self, dice: &Dice, node: Node, coordinators: Vec<String>) -> baton_coordinator::Config {
+        let default = baton_coordinator::Config::new(node, coordinators);
         let mut config = baton_coordinator::Config {
             repair_grace: dice.duration(1_000, 10_000),
-            release_delay: dice.duration(10, 3_000),
+            release_delay: if self.keeps_old_rows { default.release_delay } else { dice.duration(10, 3_000) },
             garbage_grace: self.garbage_grace,
             rollback_window: dice.duration(3_000, 30_000),
             expiry_undo: EXPIRY_UNDO,
             load_timeout: ms(10_000),
             rerouting_grace: ms(REROUTING_GRACE as u64),
             snapshot_every: dice.spread(5, 100),
-            ..baton_coordinator::Config::new(node, coordinators)
+            ..default
         };
         config.policy.file.rows = dice.spread(100, 2_000);
         config.policy.fan_in = dice.one_of([3, 4, 10]);

@@ -344,6 +344,9 @@ pub fn respond(content_type: &'static str, body: bytes::Bytes) -> Response {
     response
 }
 
+/// The shortest pause that the header can ask for. A broker stops refusing within as long once the overload has ended.
+const RETRY_AFTER_SECONDS: &str = "1";
+
 impl ApiError {
     /// Builds the error's HTTP response, with `fields` added to the error's own JSON fields.
     pub(super) fn respond_with(self, mut fields: Value) -> Response {
@@ -353,8 +356,9 @@ impl ApiError {
         }
         let challenge = (header::WWW_AUTHENTICATE, r#"Basic realm="baton""#);
         let challenge = (self.code == Code::Unauthenticated).then_some([challenge]);
+        let pause = (self.code == Code::Overloaded).then_some([(header::RETRY_AFTER, RETRY_AFTER_SECONDS)]);
         let status = StatusCode::from_u16(self.code.http_status()).expect("a status");
-        (status, challenge, axum::Json(fields)).into_response()
+        (status, challenge, pause, axum::Json(fields)).into_response()
     }
 }
 

@@ -1,16 +1,18 @@
 //! Shares a broker between tenants, and sheds the load that it cannot answer in time. See journal/door.md.
 //!
-//! A *tenant* is a stored token, or a subject of signed ones. One kind of [queue](queue) stands at three places:
+//! A *tenant* is a stored token, or a subject of signed ones. One kind of [queue](queue) stands at four places:
 //!
 //! - **Queries** wait before they pin a version. A turn covers the broker's own work and the reads of a refresh.
 //! - **Cache misses** wait before they are planned, so that refreshes do not queue behind them on the nodes.
 //! - **A tenant's reads** of one class wait for each other, so that they cannot fill the nodes' queues for that class.
+//! - **All reads** wait while the data [`nodes`] have queues of their own.
 
+mod nodes;
 mod queue;
 #[cfg(test)]
 mod tests;
 
-use crate::{Broker, QueryOptions, overload};
+use crate::{Broker, QueryOptions, delays::Delays, overload};
 use baton_types::{AccountId, QueryError, scan::Priority};
 use parking_lot::Mutex;
 use queue::{Entry, FairQueue, Policy};
@@ -37,6 +39,7 @@ const QUERIES: Policy = Policy {
     longest_turn: ms(100),
     least_backlog: 256,
     longest_wait: ms(60),
+    longest_burst: Duration::ZERO,
     most_waiting: usize::MAX,
     most_overdue: usize::MAX,
 };
@@ -44,14 +47,16 @@ const QUERIES: Policy = Policy {
 const MOST_OVERDUE_IF_SHARED: usize = 128;
 /// A broker with many threads has at least this many turns of [`QUERIES`] for each.
 const TURNS_PER_THREAD: usize = 16;
-/// A dashboard's first opening may take 1 s. So few turns still keep the cores busy.
+/// A dashboard's first opening may take 1 s. So few turns still keep the cores busy. When many open together, as at the start of
+/// a working day, waiting is better than an error.
 const MISSES: Policy = Policy {
     least_turns: 24,
     target_latency: ms(6),
     longest_turn: ms(8),
     least_backlog: 1_024,
     longest_wait: ms(500),
-    most_waiting: 3_072,
+    longest_burst: ms(3_000),
+    most_waiting: 7_168,
     most_overdue: usize::MAX,
 };
 /// For one tenant and class. With its misses, that is too few to use up [`crate::Config::max_queries`].
@@ -61,6 +66,7 @@ const READS: Policy = Policy {
     longest_turn: Duration::MAX,
     least_backlog: 128,
     longest_wait: ms(500),
+    longest_burst: Duration::ZERO,
     most_waiting: 512,
     most_overdue: 0,
 };
@@ -104,6 +110,10 @@ impl Gate {
     }
 
     async fn enter(&self, id: u64, tenant: u64) -> Result<Turn<'_>, QueryError> {
+        self.enter_noting(id, tenant, || ()).await
+    }
+
+    async fn enter_noting(&self, id: u64, tenant: u64, before_waiting: impl FnOnce()) -> Result<Turn<'_>, QueryError> {
         let entry = self.queue.lock().enter(id, tenant, Instant::now());
         let called = match entry {
             Entry::Admitted => return Ok(Turn(self, id)),
@@ -113,6 +123,7 @@ impl Gate {
         // If this future is dropped, the wait ends before `turn` does, so no turn can be given after that.
         let turn = Turn(self, id);
         self.has_waiting.notify_one();
+        before_waiting();
         called.await.map_err(|_| refusal())?;
         Ok(turn)
     }
@@ -153,7 +164,10 @@ pub(crate) struct Door {
     misses: Gate,
     /// Each is kept only while it has reads.
     reads: Mutex<foldhash::HashMap<ReadsKey, Arc<Gate>>>,
+    nodes: nodes::NodeLanes,
     pins: Mutex<Pins>,
+    /// How many queries have come, whether or not they were let in.
+    arrivals: AtomicU64,
     /// Numbers misses and reads, of which one query can have several.
     last_id: AtomicU64,
     threads: u32,
@@ -173,18 +187,24 @@ impl Drop for ReadsGate<'_> {
 }
 
 impl Door {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(threads: usize, delays: Arc<Delays>) -> Self {
         let queries = Gate::new(Policy { least_turns: QUERIES.least_turns.max(TURNS_PER_THREAD * threads), ..QUERIES });
-        let (reads, pins, last_id) = Default::default();
+        let (reads, pins, arrivals, last_id) = Default::default();
         Self {
             queries,
             misses: Gate::new(MISSES),
             reads,
+            nodes: nodes::NodeLanes::new(delays),
             pins,
+            arrivals,
             last_id,
             threads: threads as u32,
             last_refusal_due: Instant::now().into(),
         }
+    }
+
+    pub fn arrivals(&self) -> u64 {
+        self.arrivals.load(Relaxed)
     }
 
     fn is_shared(&self) -> bool {
@@ -202,6 +222,7 @@ impl Door {
             }
             queue.sheds_the_crowd()
         };
+        self.arrivals.fetch_add(1, Relaxed);
         let is_flood = !sheds_the_crowd && self.is_shared();
         let interval = if is_flood { FLOOD_REFUSAL_INTERVAL } else { REFUSAL_INTERVAL } / self.threads;
         let due = {
@@ -220,6 +241,7 @@ impl Door {
         if query.is_long {
             return Ok(None);
         }
+        self.arrivals.fetch_add(1, Relaxed);
         let turn = self.queries.enter(query.id.0, query.user).await?;
         self.pins.lock().awaited_since.get_or_insert_with(Instant::now);
         Ok(Some(turn))
@@ -255,25 +277,36 @@ impl Door {
         read.await
     }
 
-    /// Runs `read` once it has a turn among its tenant's reads of that priority and size. There are more turns with more
-    /// `servers`. Neither an admin nor a broker's only tenant waits here.
+    /// Runs `read` once it has a turn among its tenant's reads of that priority and size, and the nodes have room for it. A tenant
+    /// has more turns with more `servers`. Neither an admin nor a broker's only tenant needs those.
     pub async fn share<T>(
         &self,
         query: &QueryOptions,
         priority: Priority,
-        rows: u64,
-        servers: impl FnOnce() -> usize,
+        (rows, pieces): (u64, usize),
+        servers: impl Fn() -> usize,
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
         let class = overload::class(priority, rows);
         if class != overload::class(Priority::Refresh, 0) {
             self.step_aside(query);
         }
-        let Some(account) = query.account.filter(|_| !query.is_long && self.is_shared()) else { return read.await };
-        let policy = Policy { least_turns: READS.least_turns + servers(), ..READS };
-        let mut held = ReadsGate(self, (account, class), None);
-        let gate = held.2.insert(self.reads.lock().entry(held.1).or_insert_with(|| Gate::new(policy).into()).clone());
-        let _turn = gate.enter(self.last_id.fetch_add(1, Relaxed), query.user).await?;
+        let mut held = None;
+        let mut _tenants_turn = None;
+        if let Some(account) = query.account.filter(|_| !query.is_long && self.is_shared()) {
+            let policy = Policy { least_turns: READS.least_turns + servers(), ..READS };
+            let held = held.insert(ReadsGate(self, (account, class), None));
+            let gate =
+                held.2.insert(self.reads.lock().entry(held.1).or_insert_with(|| Gate::new(policy).into()).clone());
+            _tenants_turn = Some(gate.enter(self.last_id.fetch_add(1, Relaxed), query.user).await?);
+        }
+        // Refusing a further pass would waste the earlier ones, and a long query's rounds are few.
+        let mut _nodes_turn = None;
+        if priority != Priority::Continued && !query.is_long {
+            let lane = self.nodes.of(priority, rows, pieces, &servers);
+            let id = self.last_id.fetch_add(1, Relaxed);
+            _nodes_turn = Some(self.nodes.enter(lane, (id, query.user), || self.step_aside(query)).await?);
+        }
         read.await
     }
 
@@ -294,7 +327,7 @@ impl Door {
             let is_late = queued_for > MISSES.longest_wait / 2 && !queue.sheds();
             queue.policy.longest_turn = if is_late { TURN_CHECK_INTERVAL } else { MISSES.longest_turn };
         };
-        tokio::join!(biased; self.queries.keep_time(adjust), self.misses.keep_time(hurry));
+        tokio::join!(biased; self.queries.keep_time(adjust), self.misses.keep_time(hurry), self.nodes.keep_time());
     }
 }
 

@@ -28,6 +28,7 @@ const COMPARED_TENANTS: usize = 8;
 const LEAST_FLOODER_LIMIT: usize = 4;
 /// What is usual is learnt over about this long, at times when nothing waits.
 const HABIT_MEMORY: Duration = Duration::from_secs(10);
+const HABITS_KNOWN_AFTER: Duration = Duration::from_secs(2);
 /// A turn is slow if it takes so many times as long as usual, and over half of the target latency.
 const SLOW_FACTOR: f64 = 3.0;
 /// Where turns are usually long, the target latency grows by up to this factor, so that there are turns to spare.
@@ -45,6 +46,8 @@ pub(super) struct Policy {
     /// A backlog is more work than this, and more than is done in `longest_wait`.
     pub least_backlog: usize,
     pub longest_wait: Duration,
+    /// Beyond the grace, a backlog is not shed for up to this long, as long as all of it could be done within as long.
+    pub longest_burst: Duration,
     /// A tenant's further work is refused even within the grace.
     pub most_waiting: usize,
     /// A tenant with so much work running, beyond what may have turns, starts no more.
@@ -62,19 +65,23 @@ pub(super) enum Entry {
 struct Backlog {
     /// Since when it has not shrunk by a quarter, and its greatest length since then.
     standing: Option<(Instant, usize)>,
+    /// Whether it was overload when it was last measured.
+    is_overload: bool,
     /// The time of the latest refusal, while it is being shed.
     refused_at: Option<Instant>,
 }
 
 impl Backlog {
-    fn measure(&mut self, length: usize, least: usize, now: Instant) {
+    /// `burst` is [`Policy::longest_burst`], and how much is done within that.
+    fn measure(&mut self, length: usize, least: usize, burst: (Duration, usize), now: Instant) {
         self.standing = match self.standing {
             _ if length <= least => None,
             Some((since, peak)) if 4 * length > 3 * peak => Some((since, peak.max(length))),
             _ => Some((now, length)),
         };
-        self.refused_at =
-            if self.has_stood(GRACE, now) { Some(now) } else { self.refused_at.filter(|at| now - *at < GRACE) };
+        let may_be_burst = !self.has_stood(burst.0, now) && length <= burst.1 && self.refused_at.is_none();
+        self.is_overload = self.has_stood(GRACE, now) && !may_be_burst;
+        self.refused_at = if self.is_overload { Some(now) } else { self.refused_at.filter(|at| now - *at < GRACE) };
     }
 
     fn has_stood(&self, time: Duration, now: Instant) -> bool {
@@ -146,6 +153,8 @@ pub(super) struct FairQueue {
     others_time: Duration,
     /// The seconds that a turn usually takes. Most of that may be the network, for which no flooder is to blame.
     usual_turn: f64,
+    /// For how long it has seen work at times when nothing waited.
+    habits_learnt_for: Duration,
     /// See [`Limits::of_flooder`]. It falls while others wait or a quarter of their turns are slow, and otherwise grows back.
     flooder_limit: usize,
 }
@@ -166,12 +175,22 @@ impl FairQueue {
             others_turns: [0; 2],
             others_time: Duration::ZERO,
             usual_turn: 0.0,
+            habits_learnt_for: Duration::ZERO,
             flooder_limit: policy.least_turns,
         }
     }
 
     pub fn has_waiting(&self) -> bool {
         !self.rotation.is_empty()
+    }
+
+    pub fn turns_in_use(&self) -> usize {
+        self.turns
+    }
+
+    /// Until it does, a tenant with much work may simply be large. So it floods only if it is being shed.
+    fn knows_habits(&self) -> bool {
+        self.habits_learnt_for >= HABITS_KNOWN_AFTER
     }
 
     fn done_within(&self, time: Duration) -> usize {
@@ -340,7 +359,11 @@ impl FairQueue {
         let others_wait = self.tenants.values().any(|it| !it.floods && !it.waiting.is_empty());
         let [quick, slow] = std::mem::take(&mut self.others_turns);
         let others_time = std::mem::take(&mut self.others_time).as_secs_f64();
-        let habit_weight = if self.has_waiting() { 0.0 } else { elapsed.div_duration_f64(HABIT_MEMORY).min(1.0) };
+        // A pause says little of what is usual, and the first moments are all that is known.
+        let is_telling = !self.has_waiting() && elapsed < HABIT_MEMORY / 10;
+        self.habits_learnt_for += if is_telling { elapsed } else { Duration::ZERO };
+        let memory = if is_telling { self.habits_learnt_for.min(HABIT_MEMORY) } else { HABIT_MEMORY };
+        let habit_weight = if self.has_waiting() { 0.0 } else { elapsed.div_duration_f64(memory).min(1.0) };
         if quick + slow > 0 {
             self.usual_turn += (others_time / (quick + slow) as f64 - self.usual_turn) * habit_weight;
         }
@@ -352,16 +375,18 @@ impl FairQueue {
         };
 
         let least = self.policy.least_backlog.max(self.done_within(self.policy.longest_wait));
+        let burst = (self.policy.longest_burst, self.done_within(self.policy.longest_burst));
+        let knows_habits = self.knows_habits();
         let lengths = || self.tenants.values().map(|it| it.waiting.len());
-        self.crowd.measure(lengths().sum::<usize>() - lengths().max().unwrap_or(0), least, now);
+        self.crowd.measure(lengths().sum::<usize>() - lengths().max().unwrap_or(0), least, burst, now);
         let allowance = self.allowance(self.rotation.len());
         self.tenants.retain(|_, Tenant { waiting, running, backlog, floods, usually_running, .. }| {
             waiting.retain(|(_, call)| !call.is_closed());
-            backlog.measure(waiting.len(), least, now);
-            if backlog.has_stood(GRACE, now) || self.crowd.has_stood(GRACE, now) {
+            backlog.measure(waiting.len(), least, burst, now);
+            if backlog.is_overload || self.crowd.is_overload {
                 waiting.drain(..waiting.len().saturating_sub(allowance));
             }
-            *floods = backlog.refused_at.is_some() || *running + waiting.len() > 2 * least;
+            *floods = backlog.refused_at.is_some() || knows_habits && *running + waiting.len() > 2 * least;
             *usually_running += (*running as f64 - *usually_running) * habit_weight;
             if backlog.refused_at.is_some() {
                 // A stall's backlog is gone within the grace. One that lasts is a flood, whatever came before it.

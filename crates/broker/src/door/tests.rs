@@ -38,7 +38,7 @@ impl Machine {
     fn start(catalog_outage: Duration) -> Arc<Self> {
         let [broker, servers] = [CORES; 2].map(Semaphore::new);
         let machine = Arc::new(Self {
-            door: Door::new(CORES),
+            door: Door::new(CORES, Arc::default()),
             broker,
             servers,
             catalog_is_back: Instant::now() + catalog_outage,
@@ -61,7 +61,7 @@ impl Machine {
         let _turn = self.door.enter(&query).await?;
         sleep_until(self.catalog_is_back).await;
         self.door.note_pin(&query, Duration::ZERO);
-        let read = |time| self.door.share(&query, Priority::New, 0, || 1, compute(&self.servers, time));
+        let read = |time| self.door.share(&query, Priority::New, (0, 1), || 1, compute(&self.servers, time));
         match work {
             Work::Refresh(time) => compute(&self.broker, time).await?,
             Work::Distant(time) => {

@@ -19,7 +19,10 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::Notify, time::sleep};
+use tokio::{
+    sync::{Notify, SetOnce},
+    time::sleep,
+};
 
 /// How many nodes one piece may cost.
 const MOST_EXPOSED: usize = 2;
@@ -33,6 +36,8 @@ pub(super) struct Exposure {
     pub fate: Mutex<Fate>,
     /// Tells the request to end. Only the first time is heeded, or nodes that are merely slow could end each other's for ever.
     pub withdrawal: Notify,
+    /// Set once its node is no longer expected to answer it, or is no better a source than deep storage.
+    given_up: SetOnce<()>,
     /// The requests that were made for its pieces after it.
     later: Mutex<Vec<Arc<Exposure>>>,
 }
@@ -40,9 +45,18 @@ pub(super) struct Exposure {
 impl Exposure {
     pub fn new(node: NodeId, peer: Arc<Peer>, earlier: Earlier) -> Arc<Self> {
         let (fate, withdrawal) = (Fate::Pending.into(), Notify::new());
-        let exposure = Arc::new(Self { node, peer, fate, withdrawal, later: Mutex::default() });
+        let exposure =
+            Arc::new(Self { node, peer, fate, withdrawal, given_up: SetOnce::new(), later: Mutex::default() });
         earlier.iter().for_each(|it| it.later.lock().push(exposure.clone()));
         exposure
+    }
+
+    pub fn give_up(&self) {
+        _ = self.given_up.set(());
+    }
+
+    pub fn is_given_up(&self) -> bool {
+        self.given_up.initialized()
     }
 
     /// All other requests for its pieces, oldest first.
@@ -102,6 +116,22 @@ pub(super) fn is_any_exposed(earlier: Earlier) -> bool {
 }
 
 impl Round<'_, '_> {
+    /// Returns once no holder that has one of the `earlier` requests is expected to answer it. Any other source costs far more,
+    /// and deep storage is what ingestion needs.
+    pub async fn until_holders_have_failed(&self, earlier: Earlier<'_>) -> Result<(), QueryError> {
+        if earlier.iter().all(|it| it.is_given_up()) {
+            return Ok(());
+        }
+        // This is rare, so it is kept out of every request's future.
+        Box::pin(async {
+            for exposure in earlier {
+                exposure.given_up.wait().await;
+            }
+            self.until_safe_to_repeat(|| earlier.to_vec()).await
+        })
+        .await
+    }
+
     /// Returns when a further node may be asked for the pieces of these `requests`, which may become more meanwhile. If two
     /// have gone, it quarantines the scan instead.
     pub async fn until_safe_to_repeat(&self, requests: impl Fn() -> Vec<Arc<Exposure>>) -> Result<(), QueryError> {
@@ -123,7 +153,7 @@ impl Round<'_, '_> {
             let activities = join_all(pending.iter().map(|it| self.activity(&it.peer))).await;
             if activities.contains(&Activity::MayBeWorking) {
                 not_working.clear();
-                sleep(SILENCE_TIMEOUT).await;
+                sleep(pending.iter().map(|it| self.typical_delay(&it.peer)).fold(SILENCE_TIMEOUT, Duration::max)).await;
             } else {
                 not_working = pending.iter().map(|it| it.node).zip(activities).collect();
             }

@@ -1,11 +1,15 @@
 //! When a request is slow enough to be *hedged*: sent to other nodes as well, while the first may still answer.
+//!
+//! Two rules keep that from spreading an overload. While the typical node is slow too, every hedge needs the budget, unless its
+//! node *has failed*: it is gone, or its threads are stuck. And only pieces whose holders have all failed leave them, for deep storage.
 
 use super::{
     Reader,
     round::{Round, is_easily_repeated, rows},
 };
 use crate::{
-    overload::LIGHT_ROWS,
+    delays::Traffic,
+    overload::{LIGHT_ROWS, rank},
     peers::{DOWN_PENALTY, Peer, SILENCE_TIMEOUT},
     route::{SubRequest, Target},
 };
@@ -15,10 +19,14 @@ use baton_types::{
     scan::{Grouping, Progress},
 };
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A request that is slower than this, plus the time for its rows, is hedged if the budget allows.
 const HEDGE_AFTER: Duration = Duration::from_millis(60);
+/// It must also have taken so many times as long as such requests wait at the typical node.
+const HEDGE_AFTER_DELAYS: u32 = 4;
+/// The nodes are *strained* while such requests wait longer than this at the typical one.
+const STRAINED_DELAY: Duration = Duration::from_millis(20);
 /// The slowest rate at which a healthy node is expected to scan.
 const SLOWEST_ROWS_PER_MS: u64 = 100_000;
 /// Writing rows out as partitioned groups takes up to this many times as long again.
@@ -33,7 +41,7 @@ const SLOWEST_BYTES_PER_MS: u64 = 20_000;
 const USUAL_BYTES_PER_MS: u64 = 50_000;
 /// Requests of over [`LIGHT_ROWS`] are hedged only once no other node works on the scan, and like read-throughs are repeated
 /// only after a long silence: when nodes are silent because they are busy, repeating heavy work makes it worse.
-const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+pub(super) const LONG_SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// A request is *overdue* after this, plus [`OVERDUE_FACTOR`] times as long as it should take. Its hedge needs no budget.
 const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 const OVERDUE_FACTOR: u32 = 4;
@@ -91,32 +99,74 @@ impl<'a> Round<'_, 'a> {
         are_few(slow, prompt) || role == Role::Ingester && slow == 1
     }
 
-    /// Returns when it is time to try elsewhere too: the node is silent, or slow and a hedge can be afforded, or the
-    /// request is overdue.
-    pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, sub_requests: &[SubRequest<'a>]) {
-        let peers = &self.reader.broker.peers;
-        let rows = rows(sub_requests);
-        let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
-        let bytes = bytes_to_fetch(target, sub_requests);
-        let slow = async {
-            let partitioning = if self.strategy.partitioned.is_some() { PARTITIONING_FACTOR } else { 0 };
-            let partitioning = Duration::from_millis(rows / SLOWEST_ROWS_PER_MS) * partitioning;
-            sleep(usual_time(target, sub_requests) + partitioning).await;
-            while !(is_due() && peers.spend_hedge(rows)) {
-                sleep(HEDGE_AFTER).await;
-            }
-        };
+    /// How long requests like this round's wait at the typical node of the peer's role.
+    pub fn typical_delay(&self, peer: &Peer) -> Duration {
+        self.reader.broker.peers.delays.typical(peer.role, Traffic::Scans(rank(self.priority)), Instant::now())
+    }
+
+    fn is_strained(&self, peer: &Peer) -> bool {
+        self.typical_delay(peer) > STRAINED_DELAY
+    }
+
+    /// Whether another holder may be asked in place of one that has refused, or has been silent for a moment.
+    pub fn may_pass_over(&self, peer: &Peer, sub_requests: &[SubRequest]) -> bool {
+        !self.is_strained(peer) || self.reader.broker.peers.spend_hedge(rows(sub_requests))
+    }
+
+    /// Returns once the node has failed this request: it has long been silent, or the request is overdue through its own fault.
+    pub async fn until_failed(
+        &self,
+        peer: &Arc<Peer>,
+        target: Target,
+        sub_requests: &[SubRequest<'a>],
+        asked_at: Instant,
+    ) {
         // A node whose scans hang still answers pings, and would soon have used up the budget.
         let overdue = async {
-            let asked_at = Instant::now();
-            sleep(self.overdue_after(target, sub_requests)).await;
+            sleep_until(asked_at + self.overdue_after(target, sub_requests)).await;
             let is_straggler = || asked_at.elapsed() >= *self.reader.longest_request.lock() * STRAGGLER_FACTOR;
-            while !(is_straggler() && self.is_node_to_blame(target.node)) {
+            let probe = async || matches!(self.reader.progress(peer).await, Some(Ok(Progress::Stuck)));
+            let is_at_fault = async || match self.is_strained(peer) {
+                // This is rare, so it is kept out of every request's future.
+                true => Box::pin(peer.is_stuck(LONG_SILENCE_TIMEOUT, probe())).await,
+                false => self.is_node_to_blame(target.node),
+            };
+            while !(is_straggler() && is_at_fault().await) {
                 sleep(LONG_SILENCE_TIMEOUT).await;
             }
             // Later queries avoid the node even if this one has too little time left for its hedge.
             peer.note_slow(asked_at.elapsed());
         };
+        tokio::select! {
+            biased;
+            () = self.reader.broker.peers.until_silent(peer, LONG_SILENCE_TIMEOUT) => {}
+            () = overdue => {}
+        }
+    }
+
+    /// Returns when it is time to try elsewhere too: the node has failed, or it is silent or slow and a hedge can be afforded.
+    pub async fn until_hedge_is_due(&self, peer: &Arc<Peer>, target: Target, sub_requests: &[SubRequest<'a>]) {
+        let (peers, asked_at) = (&self.reader.broker.peers, Instant::now());
+        let rows = rows(sub_requests);
+        let is_due = || rows <= LIGHT_ROWS || self.reader.busy.lock().iter().all(|other| *other == target.node);
+        let bytes = bytes_to_fetch(target, sub_requests);
+        let slow = async {
+            let partitioning = if self.strategy.partitioned.is_some() { PARTITIONING_FACTOR } else { 0 };
+            let usual =
+                usual_time(target, sub_requests) + Duration::from_millis(rows / SLOWEST_ROWS_PER_MS) * partitioning;
+            sleep(usual).await;
+            let is_outlier = || asked_at.elapsed() >= self.typical_delay(peer) * HEDGE_AFTER_DELAYS;
+            while !(is_outlier() && is_due() && peers.spend_hedge(rows)) {
+                sleep(HEDGE_AFTER.max(self.typical_delay(peer))).await;
+            }
+        };
+        let silent = async {
+            peers.until_silent(peer, SILENCE_TIMEOUT).await;
+            while !self.may_pass_over(peer, sub_requests) {
+                peers.until_silent(peer, SILENCE_TIMEOUT).await;
+            }
+        };
+        let has_alternative = target.read_through || sub_requests.iter().any(SubRequest::has_other_holder);
         // Hedging a stalled read-through is not charged to the hedge budget. It limits itself: if deep storage is slow
         // for all servers, there is soon no better server left to ask.
         let cut_off = async {
@@ -133,10 +183,10 @@ impl<'a> Round<'_, 'a> {
         tokio::select! {
             biased;
             () = cut_off, if target.read_through => {}
-            () = peers.until_silent(peer, if is_easily_repeated(sub_requests) { SILENCE_TIMEOUT } else { LONG_SILENCE_TIMEOUT }) => {}
+            () = silent, if is_easily_repeated(sub_requests) => {}
             // Splitting rows takes ten times as long as scanning them, so such a request always seems slow.
-            () = slow, if !matches!(self.strategy.partitioned, Some(Grouping::Split(_))) => {}
-            () = overdue => {}
+            () = slow, if has_alternative && !matches!(self.strategy.partitioned, Some(Grouping::Split(_))) => {}
+            () = self.until_failed(peer, target, sub_requests, asked_at) => {}
         }
     }
 }

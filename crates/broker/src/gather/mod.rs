@@ -309,10 +309,11 @@ impl<'a> Reader<'a> {
             history,
             nodes: AtomicUsize::new(0),
         };
+        let size = (rows, sub_requests.len());
         let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, round.gather(sub_requests, &[])));
         let servers = || self.catalog.nodes.values().filter(|node| node.role == baton_catalog::Role::Server).count();
         let Gathered { replies, lost } =
-            self.broker.door.share(&self.options, priority, rows, servers, admitted).await?;
+            self.broker.door.share(&self.options, priority, size, servers, admitted).await?;
         *self.priority.lock() = priority.continued();
         if lost.is_empty() { Ok(replies) } else { Err(self.missing(&lost)) }
     }

@@ -3,12 +3,13 @@
 use super::{
     Reader, Replies,
     exposure::{Earlier, Exposure, Fate, is_any_exposed},
-    hedge::FINAL_SILENCE_TIMEOUT,
+    hedge::{FINAL_SILENCE_TIMEOUT, LONG_SILENCE_TIMEOUT},
     race::{Coverage, Event, Race, Step, Winner},
 };
 use crate::{
     busy::Stripes,
-    overload::LIGHT_ROWS,
+    delays::{LONGEST_DELAY, Traffic},
+    overload::{LIGHT_ROWS, rank},
     peers::{DOWN_PENALTY, Peer},
     quarantine::Casualty,
     route::{SubRequest, Target, route, route_by_stripe},
@@ -22,8 +23,9 @@ use baton_types::{
 };
 use baton_wire::{CallError, Piece, Ping, RunScan, Scanned, Span};
 use futures::{
-    FutureExt,
-    future::{BoxFuture, OptionFuture, try_join_all},
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture, pending},
+    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use std::{
@@ -33,6 +35,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 use tokio::time::Instant;
 
@@ -103,10 +106,19 @@ impl<'a> Round<'_, 'a> {
                 routed.entry(target).or_default().extend(sub_requests);
             }
             self.nodes.fetch_max(routed.len(), Ordering::Relaxed);
-            let asked =
-                try_join_all(routed.into_iter().map(|(target, sub_requests)| self.ask(target, sub_requests, earlier)));
-            let (asked, rest) = futures::try_join!(asked, self.fall_back(unroutable, earlier))?;
-            Ok(asked.into_iter().fold(rest, Gathered::with))
+            // Each reply wakes only its own request, and any refusal ends all the others at once.
+            let ask = |(target, sub_requests)| self.ask(target, sub_requests, earlier);
+            let mut asking = FuturesUnordered::from_iter(routed.into_iter().map(ask));
+            let asked = async {
+                let mut asked = Vec::with_capacity(asking.len());
+                while let Some(answered) = asking.next().await {
+                    asked.push(answered?);
+                }
+                Ok(asked)
+            };
+            let (mut asked, rest) = futures::try_join!(asked, self.fall_back(unroutable, earlier))?;
+            asked.sort_by_key(|(target, _)| *target);
+            Ok(asked.into_iter().map(|(_, gathered)| gathered).fold(rest, Gathered::with))
         }
         .boxed()
     }
@@ -132,6 +144,9 @@ impl<'a> Round<'_, 'a> {
     /// summary's in its children, and a copy's in its host. The rows of a raw segment or of a rolled-up leaf are
     /// nowhere else, so such a piece is lost. So is a live piece, whose reader then plans again.
     async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
+        if !unroutable.is_empty() {
+            self.until_holders_have_failed(earlier).await?;
+        }
         let (mut others, mut lost) = (Vec::new(), Vec::new());
         for sub_request in unroutable {
             match (&sub_request.piece, sub_request.segment) {
@@ -156,19 +171,27 @@ impl<'a> Round<'_, 'a> {
     }
 
     /// Gets the pieces answered by `target`, or else by other nodes.
-    async fn ask(&self, target: Target, sub_requests: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
+    async fn ask(
+        &self,
+        target: Target,
+        sub_requests: Vec<SubRequest<'a>>,
+        earlier: Earlier<'_>,
+    ) -> Result<(Target, Gathered<'a>), QueryError> {
         let peer =
             self.reader.broker.peers.get(self.reader.catalog, target.node).expect("routed to a node of this version");
+        if target.read_through {
+            self.until_holders_have_failed(earlier).await?;
+        }
         let asked_at = Instant::now();
         match self.race(&peer, target, &sub_requests, earlier).await {
-            Winner::First(reply) => self.complete(&peer, target, &sub_requests, reply, earlier).await,
+            Winner::First(reply) => Ok((target, self.complete(&peer, target, &sub_requests, reply, earlier).await?)),
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
                     (true, true) => peer.note_bad_read_through(),
                     (true, false) => peer.note_slow(asked_at.elapsed()),
                     (false, _) => {}
                 }
-                Ok(result)
+                Ok((target, result))
             }
             Winner::Failure(error) => Err(error),
         }
@@ -182,7 +205,7 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
         earlier: Earlier<'_>,
     ) -> Winner<Scanned, Gathered<'a>> {
-        let exposure = Exposure::new(target.node, peer.clone(), earlier);
+        let (exposure, asked_at) = (Exposure::new(target.node, peer.clone(), earlier), Instant::now());
         let mut first = pin!(self.first_attempt(&exposure, target, sub_requests, earlier));
         let mut second = OptionFuture::default();
         let mut race = Race::FirstOnly { is_cheap_to_repeat: is_easily_repeated(sub_requests) };
@@ -195,12 +218,17 @@ impl<'a> Round<'_, 'a> {
                 () = self.until_hedge_is_due(peer, target, sub_requests), if awaited.hedge => Event::HedgeIsDue,
                 () = self.reader.broker.peers.until_silent(peer, FINAL_SILENCE_TIMEOUT), if awaited.silence => Event::FirstIsSilent,
             };
+            if let (Race::FirstOnly { is_cheap_to_repeat }, Event::FirstEnded(reply)) = (&mut race, &event)
+                && is_refusal(reply)
+            {
+                *is_cheap_to_repeat = *is_cheap_to_repeat && self.may_pass_over(peer, sub_requests);
+            }
             race = match race.step(event) {
                 Step::Wait(race) => race,
                 Step::StartSecond(race, reason) => {
                     let reason = format!("{}: {reason}", peer.name);
                     let earlier = earlier.iter().chain([&exposure]).cloned().collect();
-                    second = Some(self.second_attempt(target, sub_requests, reason, earlier)).into();
+                    second = Some(self.second_attempt(target, sub_requests, (reason, asked_at), earlier)).into();
                     race
                 }
                 Step::Finish(winner) => return winner,
@@ -219,6 +247,7 @@ impl<'a> Round<'_, 'a> {
         let ask = || async {
             let (reply, fate) = self.expose(&exposure.peer, target, sub_requests, earlier).await;
             *exposure.fate.lock() = fate;
+            exposure.give_up();
             reply
         };
         tokio::select! {
@@ -227,6 +256,7 @@ impl<'a> Round<'_, 'a> {
             () = exposure.withdrawal.notified() => {}
         }
         *exposure.fate.lock() = Fate::Unharmed;
+        exposure.give_up();
         // This is rare, so it is kept out of every request's future.
         Box::pin(async {
             self.reader.broker.peers.call(&exposure.peer, Ping).await?;
@@ -241,17 +271,33 @@ impl<'a> Round<'_, 'a> {
     fn second_attempt<'s>(
         &'s self,
         target: Target,
-        sub_requests: &[SubRequest<'a>],
-        reason: String,
+        sub_requests: &'s [SubRequest<'a>],
+        (reason, asked_at): (String, Instant),
         earlier: Vec<Arc<Exposure>>,
     ) -> BoxFuture<'s, Gathering<'a>> {
         let reason: Arc<str> = reason.into();
         let again = self.apart(sub_requests).into_iter().map(|it| it.tried(target, false, reason.clone())).collect();
         async move {
-            self.until_safe_to_repeat(|| earlier.clone()).await?;
-            self.reader.trace.lock().second_tries += 1;
-            metrics::counter!("baton_broker_second_tries_total").increment(1);
-            self.gather(again, &earlier).await
+            let first = earlier.last().expect("it is a second attempt");
+            let watch_first = async {
+                let has_failed = self.reader.broker.peers.is_silent(&first.peer, LONG_SILENCE_TIMEOUT);
+                if !(target.read_through || has_failed) {
+                    self.until_failed(&first.peer, target, sub_requests, asked_at).await;
+                }
+                first.give_up();
+                pending().await
+            };
+            let attempt = async {
+                self.until_safe_to_repeat(|| earlier.clone()).await?;
+                self.reader.trace.lock().second_tries += 1;
+                metrics::counter!("baton_broker_second_tries_total").increment(1);
+                self.gather(again, &earlier).await
+            };
+            tokio::select! {
+                biased;
+                never = watch_first, if !first.is_given_up() => never,
+                gathered = attempt => gathered,
+            }
         }
         .boxed()
     }
@@ -362,6 +408,13 @@ impl<'a> Round<'_, 'a> {
         let reply = peer
             .await_reply(self.overdue_after(target, sub_requests), self.reader.call_with_lookups(peer, request))
             .await;
+        if self.rows <= LIGHT_ROWS && !target.read_through && !self.reader.options.is_long {
+            let worked = reply.as_ref().ok().map(|reply| Duration::from_micros(reply.read.cpu_us));
+            let waited = worked.map(|worked| asked_at.elapsed().saturating_sub(worked));
+            if let Some(waited) = waited.or(is_refusal(&reply).then_some(LONGEST_DELAY)) {
+                peer.note_delay(&peers.delays, Traffic::Scans(rank(self.priority)), waited);
+            }
+        }
         if let Ok(Scanned { read, declined, .. }) = &reply {
             let mut longest = self.reader.longest_request.lock();
             *longest = asked_at.elapsed().max(*longest);
@@ -379,6 +432,10 @@ impl<'a> Round<'_, 'a> {
         }
         Ok(scanned)
     }
+}
+
+fn is_refusal<T>(reply: &Result<T, CallError>) -> bool {
+    matches!(reply, Err(CallError::Query(QueryError::Overloaded(_))))
 }
 
 pub(super) fn rows(sub_requests: &[SubRequest]) -> u64 {

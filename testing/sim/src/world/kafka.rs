@@ -232,6 +232,10 @@ impl Reader for KafkaReader {
         if kafka.lanes.lock()[lane].kept.end == self.from {
             sleep(ms(100)).await;
         }
+        let narrow = process.world.narrow_reader.lock().filter(|(node, _)| *node == process.name);
+        if let Some((_, time)) = narrow {
+            sleep(time).await;
+        }
         self.client.reach().await?;
         let log_partitions = kafka.lanes.lock().len() as u32;
         let lane = &mut kafka.lanes.lock()[lane];
@@ -239,7 +243,8 @@ impl Reader for KafkaReader {
         let position = ReadPosition { log: IDENTITY, next: self.from, start: self.start, bookmarks: &self.bookmarks };
         let evidence = divergence::verify(&position, &kept, lane)?;
         // It may end inside a hole. It has the records of one leader epoch.
-        let mut offsets = self.from..kept.end.min(Offset(self.from.0 + process.world.dice.spread(1, 200)));
+        let most = if narrow.is_some() { 1 } else { process.world.dice.spread(1, 200) };
+        let mut offsets = self.from..kept.end.min(Offset(self.from.0 + most));
         let mut read: Vec<Record> = Vec::new();
         for record in lane.records_in(offsets.clone()) {
             if read.last().is_some_and(|last| last.leader_epoch != record.leader_epoch) {

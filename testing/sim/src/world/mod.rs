@@ -1,5 +1,6 @@
 //! All that the roles take from outside, made from one seed: time, threads, the network, storage and Kafka.
 
+mod capacity;
 mod dice;
 mod kafka;
 mod network;
@@ -57,6 +58,9 @@ pub struct World {
     pub latency: Mutex<Option<Latency>>,
     /// Messages from and to this node take so much longer.
     pub slow_node: Mutex<Option<(&'static str, Duration)>>,
+    /// This node gets one record of each of Kafka's partitions in so much time.
+    pub narrow_reader: Mutex<Option<(&'static str, Duration)>>,
+    pub capacities: capacity::Capacities,
     pub dice: Dice,
     pub weather: Mutex<Weather>,
     /// Cancelled when the faults stop.
@@ -80,6 +84,8 @@ impl World {
         Arc::new(Self {
             latency: Mutex::default(),
             slow_node: Mutex::default(),
+            narrow_reader: Mutex::default(),
+            capacities: Default::default(),
             dice,
             weather: Mutex::default(),
             calm: CancellationToken::new(),

@@ -143,10 +143,22 @@ impl Socket {
             world.count("files copied ahead");
         }
         let (sent, stops) = (request.clone(), world.dice.chance(0.7));
+        // Pings wait behind scans, as they do for a node's threads.
+        let queued = world.capacities.is_limited(to).then(|| decode_request(&sent)).and_then(|request| match request {
+            Ok(Request::RunScan(_)) => Some((world.clone(), true)),
+            Ok(Request::Ping(_)) => Some((world.clone(), false)),
+            _ => None,
+        });
         let work = async move {
+            let respond = async {
+                if let Some((world, is_work)) = queued {
+                    world.queue_at(to, is_work).await;
+                }
+                handler.respond(&sent).await
+            };
             tokio::select! {
                 biased;
-                reply = handler.respond(&sent) => Some(reply),
+                reply = respond => Some(reply),
                 () = left.cancelled(), if stops => None,
             }
         };

@@ -121,6 +121,13 @@ fn failed<T>(why: &str) -> Result<T, StoreError> {
 }
 
 impl Mount {
+    /// Only segments take the store's time, since the catalog would be in etcd. Asking for one that is missing takes none.
+    async fn queue(&self, path: &str, has_bytes: bool) {
+        if folder(path) == baton_types::FileId::FOLDER && has_bytes {
+            self.process.world.queue_at(self.volume.name, true).await;
+        }
+    }
+
     async fn reach(&self) -> Result<(), StoreError> {
         let (world, volume) = (&self.process.world, &self.volume);
         world.travel(volume.remote).await;
@@ -152,6 +159,7 @@ impl Mount {
         let (world, volume, syncs) = (&self.process.world, &self.volume, !matches!(write, Write::Delete));
         let has_power = || volume.state.lock().power_losses == power_losses;
         world.strike(&[&self.process], || syncs);
+        self.queue(path, syncs && volume.remote).await;
         self.reach().await?;
         if !has_power() || !volume.remote && !self.process.is_alive() {
             return failed("its writer is gone");
@@ -188,6 +196,8 @@ impl Store for Mount {
     }
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
+        let is_transfer = self.volume.remote && self.volume.state.lock().files.contains_key(path);
+        self.queue(path, is_transfer).await;
         self.read(|state| match state.files.get(path) {
             _ if state.unreadable == Some(folder(path)) => failed("it cannot be read"),
             Some((bytes, _)) => Ok(bytes.clone()),

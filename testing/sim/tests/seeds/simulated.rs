@@ -1,3 +1,4 @@
+mod overload;
 mod pins;
 
 use baton_sim::{
