@@ -157,6 +157,27 @@ impl Points {
     }
 }
 
+/// What the cells of any column have shown about their commas, in a file whose cells commas separate.
+#[derive(Clone, Default)]
+pub struct Commas {
+    /// Only of the cells that have one, which are all quoted.
+    spelling: Spelling,
+    values: u64,
+}
+
+impl Commas {
+    pub fn add(&mut self, text: &str, is_quoted: bool) {
+        self.values += u64::from(!text.is_empty());
+        if is_quoted && self.spelling.fits(DecimalSign::Comma) && text.contains(',') {
+            self.spelling.add(text.trim());
+        }
+    }
+
+    pub fn are_decimal(&self) -> bool {
+        self.spelling.has_decimal_commas(self.values, false)
+    }
+}
+
 fn are_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }

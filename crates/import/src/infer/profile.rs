@@ -181,7 +181,8 @@ impl Profile {
     pub(super) fn end_file(&mut self, delimiter: u8) {
         self.has_semicolons = delimiter == b';';
         let has_commas = self.root.members.values().any(|it| it.spelling.has_decimal_commas(it.cells, false));
-        self.root.members.values_mut().for_each(|it| it.spelling.end_file(delimiter == b',' && !has_commas));
+        let has_decimal_points = delimiter == b',' && self.root.members.len() > 1 && !has_commas;
+        self.root.members.values_mut().for_each(|it| it.spelling.end_file(has_decimal_points));
     }
 
     /// Fails, and adds nothing, unless the record is a JSON object.

@@ -6,7 +6,10 @@ use super::{
     fields::{Binding, field_of, path_of, time_field},
     pg_array,
 };
-use crate::infer::{is_named_like_a_time, points::Points};
+use crate::infer::{
+    is_named_like_a_time,
+    points::{Commas, Points},
+};
 use anyhow::{Context, bail, ensure};
 use baton_decode::is_meant_as_json;
 use baton_types::{
@@ -265,10 +268,14 @@ impl Csv {
         let has_time = spec.columns.find(TIME).is_some();
         let is_bare = |cell: Cell| cell.text.is_empty() && !cell.is_quoted;
         let mut points = self.watched_points(spec);
+        let has_commas_between_cells = self.delimiter == b',' && self.names.len() > 1;
+        let watches_commas = has_commas_between_cells && points.iter().any(Option::is_some);
+        let mut commas = vec![Commas::default(); if watches_commas { self.names.len() } else { 0 }];
         self.read(text, Some(spec), |record| {
             if !has_fixed_time && record.is_empty() && (has_time || record.iter().all(is_bare)) {
                 return Ok(ControlFlow::Continue(()));
             }
+            commas.iter_mut().zip(record.iter()).for_each(|(commas, cell)| commas.add(cell.text, cell.is_quoted));
             event.clear();
             event.push(b'{');
             for (place, cell) in record.iter().enumerate() {
@@ -313,6 +320,10 @@ impl Csv {
             event.push(b'}');
             each(&event)
         })?;
+        let with_commas = self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format()));
+        if has_commas_between_cells && !with_commas.contains(&true) && !commas.iter().any(Commas::are_decimal) {
+            return Ok(());
+        }
         for (name, points) in self.names.iter().zip(points) {
             if let Some(Points::Unclear(cell)) = points {
                 bail!(
@@ -324,12 +335,9 @@ impl Csv {
         Ok(())
     }
 
-    /// A watch for each of the file's columns that is read as numbers whose decimal sign nothing declares. Commas between the
-    /// cells declare the point, unless the table reads decimal commas in the file.
+    /// A watch for each of the file's columns that is read as numbers whose decimal sign nothing declares.
     fn watched_points(&self, spec: &TableSpec) -> Vec<Option<Points>> {
-        let with_commas = self.taken_by(spec, |it| it.format.as_deref() == Some(DecimalSign::Comma.format()));
-        let is_open = self.delimiter != b',' || with_commas.contains(&true);
-        let bare = self.taken_by(spec, |it| is_open && it.kind.is_number() && it.format.is_none());
+        let bare = self.taken_by(spec, |it| it.kind.is_number() && it.format.is_none());
         bare.into_iter().map(|it| it.then(Points::default)).collect()
     }
 }
