@@ -595,7 +595,8 @@ components:
             type: object
             properties: {version: *integer, rows: {type: [integer, "null"]}, rolled_up_rows: {type: [integer, "null"]}, interval: *string, from: *integer, to: *integer, reason: *string,
                          still_counted_in: {type: [string, "null"]}, dropped_summaries: {type: array, items: *string}, events: *integer,
-                         before: *integer, views: {type: array, items: *string}, dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string}}
+                         before: *integer, views: {type: array, items: *string}, dropped_columns: {type: array, items: *string}, widened_columns: {type: array, items: *string},
+                         dropped_kept_forms: {type: array, items: *string}}
     Error:
       description: api.md lists the codes and their statuses
       content:

@@ -18,6 +18,7 @@ type Losses = {
   rolled_up_rows?: number | null;
   dropped_columns?: string[];
   widened_columns?: string[];
+  dropped_kept_forms?: string[];
   /** The views that read the table, if the update takes a column's name away. */
   views?: string[];
 };
@@ -56,7 +57,9 @@ function Latest({ name, chooser }: { name: string; chooser: ComponentChildren })
 }
 
 /** What must be confirmed of an update. */
-function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened, views }: Losses) {
+function warnings(losses: Losses) {
+  const { rows, rolled_up_rows, dropped_columns: dropped, widened_columns: widened, views } = losses;
+  const kept = losses.dropped_kept_forms;
   const count = (rows: number | null | undefined, noun: string) =>
     rows === null
       ? `all older ${noun}s, which cannot be counted since some are missing or already hidden`
@@ -69,6 +72,7 @@ function warnings({ rows, rolled_up_rows, dropped_columns: dropped, widened_colu
       "They can be brought back only until the cluster's --expiry-undo has passed, a day by default.",
     dropped?.length && `This drops ${dropped.join(", ")} for good.`,
     widened?.length && `This widens ${widened.join(", ")}, which cannot be undone.`,
+    kept?.length && `This ends the summaries of ${kept.join(", ")}, which cannot be undone.`,
     views?.length && `These views read the table, and fail if they use a column whose name goes: ${views.join(", ")}.`,
   ].filter(Boolean);
 }

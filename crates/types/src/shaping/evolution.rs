@@ -25,6 +25,9 @@ pub struct LastingChanges {
     pub dropped_columns: Vec<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub widened_columns: Vec<String>,
+    /// The `KEPT_` functions that no summary would call any more, so that days which are rolled up later lack them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub dropped_kept_forms: Vec<String>,
 }
 
 impl LastingChanges {
@@ -38,16 +41,34 @@ impl LastingChanges {
                 Some(_) => {}
             }
         }
+        changes.dropped_kept_forms = kept_forms(current).difference(&kept_forms(next)).cloned().collect();
         changes
     }
 
     /// A sentence for whoever is asked to confirm them. `None` if there are none.
     pub fn describe(&self) -> Option<String> {
         let phrase = |verb, names: &[String]| (!names.is_empty()).then(|| format!("{verb} {}", names.join(", ")));
-        let phrases = [phrase("drops", &self.dropped_columns), phrase("widens", &self.widened_columns)];
+        let phrases = [
+            phrase("drops", &self.dropped_columns),
+            phrase("widens", &self.widened_columns),
+            phrase("ends the summaries of", &self.dropped_kept_forms),
+        ];
         let phrases: Vec<_> = phrases.into_iter().flatten().collect();
         (!phrases.is_empty()).then(|| format!("{}, which cannot be undone", phrases.join(" and ")))
     }
+}
+
+/// The names of the functions by which the table's summaries keep what their SQL meant in an earlier release.
+fn kept_forms(spec: &TableSpec) -> std::collections::BTreeSet<String> {
+    let texts = spec.summaries.iter().flat_map(|it| it.by.iter().chain(&it.aggregates).chain(&it.condition));
+    let words = texts
+        .flat_map(|text| text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_'))
+        .map(str::to_ascii_uppercase);
+    words
+        .filter(|word| {
+            word.strip_prefix("KEPT_").is_some_and(|hash| hash.len() == 16 && u64::from_str_radix(hash, 16).is_ok())
+        })
+        .collect()
 }
 
 impl ColumnType {
