@@ -39,5 +39,16 @@ Now whole chunks are watched, and a later export ends the watch only over the ve
 - An hour that gets events all the time cannot be corrected until they stop. A `REPLACE` statement whose fence is the offsets that its own query read would do that.
 - Files from another user's export, from a plain query or from over a week ago are not protected. Nor are those of `COPY TO`: a small result has no lease that knows its time, and each would need a commit.
 - If a broker dies between the two checks, a row that was saved in those milliseconds is hidden. The catalog would have to make the check itself.
-- A deletion or another replacement between the export and the load is undone by it, as by any load. To count a replacement's rows as added would refuse the second run of one correction.
-  `connect_correction_hides_unwatched_rows.py` shows both gaps.
+- A deletion between the export and the load is undone by it, as by any load.
+
+## Other replacements, and plain queries
+
+At first another replacement's rows did not count as added, so that one correction could be run twice. But the table cannot tell that from a second correction, whose rows were then lost. Now they count, and the second run needs `--overwrite`.
+
+For files from a plain query no rule was found that is both whole and bearable, and `connect_correction_hides_unwatched_rows.py` still shows the loss.
+
+| Option | Why not |
+|---|---|
+| Refuse every replacement that hides rows which its user has not exported | It is the only whole rule. But every existing `--replace` would fail until it had `--overwrite`, and would then be as unprotected as now |
+| Watch each query that reads all rows and columns of some time | Queries would commit, and could not while the catalog is down. A look at a small table would refuse its next replacement, and files that are pieced together from filtered queries would pass |
+| Refuse a replacement with fewer rows than it hides, or with files older than those rows | Both are guesses: a correction may remove rows, and an edit moves the file's time |

@@ -195,6 +195,9 @@ impl Table {
             }
         }
         self.changes.loaded(files.values().flat_map(|file| file.spans.iter()));
+        if replace.is_some() {
+            self.changes.exports.note_added_rows(&files.values().flat_map(|file| file.spans.iter()).collect());
+        }
         if let Some(sampled) = sampled {
             self.add_sampled_time(sampled, step.version);
         }

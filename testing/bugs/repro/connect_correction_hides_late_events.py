@@ -57,9 +57,15 @@ def main():
         [c.restart(node) for node in c.role("coordinator") + c.role("broker")]
         until(lambda: c.call("/v1/status")[0] == 200, 60)
         replace("two", first, HOURS[10], True, [4, 308])
-        for _ in range(2):
-            replace("two", second, HOURS[11], False, [4, 288])
+        replace("two", second, HOURS[11], False, [4, 288])
+        # The table cannot tell a second run of one correction from another's, whose rows the export lacks.
+        replace("two", second, HOURS[11], True, [4, 288])
         replace("two", first, HOURS[10], False, [3, 271], "--overwrite")
+
+        create("replaced")
+        path = export("replaced", 10)
+        c.load("replaced", [{"__time": "2026-01-09T10:35:00Z", "id": 2, "price": 2}], "--replace", "2026-01-09T10:30:00Z/2026-01-09T10:40:00Z", "--overwrite")
+        replace("replaced", path, HOURS[10], True, [2, 102])
 
         create("keyed", key=["id"])
         path = export("keyed", 10)
