@@ -54,9 +54,7 @@ have raised its original, until those files are gone. `upgrade_dedupe_knows_ids_
 forbids one without a matching original. Ten scripts expected a late record to count with its neighbours. They keep their sequences, and now try both sides of the new edge.
 Two of those edits could no longer fail, and [an independent check](check-of-the-live-path.md) replaced them. The simulation no longer runs the rule of format 10, and the two new planted bugs have not been run.
 
-**Still open: a restore after a topic gained partitions while the cluster was down** (`ops_restore_compares_ids_after_partitions_added_while_down`). The restored table begins to compare
-all partitions' ids at the backup, and nothing in the catalog tells when the partition came. The offsets of Baton's consumer group say how far the former cluster had read
-without comparing, so the comparison could begin there. That was not built.
+**A restore after a topic gained partitions while the cluster was down** now begins to compare ids [at the offsets of Baton's consumer groups](disasters.md#a-restore-after-a-topic-gained-partitions).
 
 ## Kafka: the rule of 0.4.1
 

@@ -32,12 +32,14 @@ pub enum AutomaticChange {
 }
 
 /// What a held table remembers for the sake of those changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Repeating {
     /// See [`AutomaticChange::TooOld`].
     pub too_old_before: Option<Millis>,
     /// A rerouting has been ended although some partitions were added later. If no line says when, one begins with the hold's end.
     is_rerouting_due: bool,
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub delayed: Option<crate::delayed_rerouting::DelayedRerouting>,
 }
 
 impl fmt::Display for AutomaticChange {
@@ -116,7 +118,8 @@ impl Table {
 
     /// Precedes the end of a hold.
     pub(crate) fn end_repeating(&mut self, step: &Step) {
-        if std::mem::take(&mut self.repeating).is_rerouting_due {
+        let repeating = std::mem::take(&mut self.repeating);
+        if repeating.is_rerouting_due || repeating.delayed.is_some() {
             self.begin_rerouting(step);
         }
     }
@@ -184,7 +187,7 @@ impl Table {
         }
     }
 
-    fn end_rerouting(&mut self, step: &mut Step) -> Result<(), Refusal> {
+    pub(crate) fn end_rerouting(&mut self, step: &mut Step) -> Result<(), Refusal> {
         self.rerouting.map_or(Ok(()), |it| self.advance_rerouting(it.since, it.lasted, None, step))
     }
 }

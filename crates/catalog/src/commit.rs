@@ -338,6 +338,8 @@ pub enum TableOp {
     /// Has the table watch the time that an export has read.
     NoteExport(crate::Export),
     SealShards(crate::ShardSeal),
+    /// Puts off the rerouting that the same commit has begun, until these offsets of the log are saved. `None` begins it then.
+    DelayRerouting(Option<Vec<Offset>>),
 }
 
 /// Why an op changed nothing.

@@ -43,6 +43,9 @@ impl Table {
     }
 
     pub(crate) fn hold(&mut self, offsets: Option<Vec<Offset>>, step: &Step) -> Result<(), Refusal> {
+        if self.outlasts_hold() && offsets.is_none() {
+            return self.hold_for_rerouting(step);
+        }
         let (given, partitions) = (offsets.as_ref().map_or(0, Vec::len), self.tails.len());
         require!(given <= partitions, Invalid, "there are {given} offsets, but the table has {partitions} partitions");
         require!(offsets.is_none() || partitions > 0, Stale, "the table has no partition yet; see `baton status`");

@@ -17,6 +17,7 @@ mod columns;
 mod commit;
 mod commit_copies;
 mod corrections;
+mod delayed_rerouting;
 mod division;
 mod dropped;
 mod erasure;

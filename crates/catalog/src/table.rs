@@ -356,6 +356,7 @@ impl Table {
             TableOp::Handoff { partition, to } => self.handoff(partition, to, step),
             TableOp::Skip { partition, saved, resume, log } => self.skip(partition, saved, resume, log, step),
             TableOp::Hold(offsets) => self.hold(offsets, step),
+            TableOp::DelayRerouting(ends) => self.delay_rerouting(ends, step),
             TableOp::HoldBefore(offsets, change) => self.hold_before(offsets, change, step),
             TableOp::Repeat(change) => self.repeat(change, step),
             TableOp::Settle { partition, epoch, conventions } => {

@@ -298,6 +298,11 @@ pub trait Log: Send + Sync + 'static {
         Ok(None)
     }
 
+    /// For each of a topic's first so many `partitions`, the highest offset that any of Baton's groups has, or 0.
+    async fn furthest_committed(&self, _stream: &Stream, _partitions: u32) -> Result<Vec<Offset>, LogError> {
+        Ok(Vec::new())
+    }
+
     /// The landmark of the first record from each of the ascending `places` on, if Kafka still has that offset.
     async fn landmarks(
         &self,

@@ -134,6 +134,11 @@ impl Log for Logs {
         self.kafka.committed_offset(topic, partition, committed).await
     }
 
+    async fn furthest_committed(&self, stream: &Stream, partitions: u32) -> Result<Vec<Offset>, LogError> {
+        let Stream::Kafka(topic) = stream else { return Ok(Vec::new()) };
+        self.kafka.furthest_committed(topic, partitions).await
+    }
+
     async fn landmarks(
         &self,
         stream: &Stream,

@@ -145,7 +145,7 @@ impl Table {
             | NoteExport(_)
             | FinishLoad { .. }
             | AbortLoad(_) => op,
-            HoldBefore(..) | Repeat(_) => op,
+            HoldBefore(..) | Repeat(_) | DelayRerouting(_) => op,
             Finalise(_) | ForgetRejects(_) | MergeRecordFiles { .. } => op,
             Partitions(_) | TopicPartitions { .. } | Assign { .. } | Identify { .. } | RecordRun(_) => op,
             Seal { .. } | MergeCheckpoints(_) | Rewrite(_) | Handoff { .. } | Settle { .. } => op,

@@ -3,6 +3,7 @@
 mod balance;
 mod laggards;
 mod rerouting;
+mod restored;
 mod stalls;
 mod survey;
 mod topics;
@@ -105,14 +106,21 @@ async fn recount(term: &Term, table: &Table) {
         let Some(now) = catalog.tables.get(&table.id).filter(|now| now.declared_at == table.declared_at) else {
             return;
         };
-        let failure = match found.map(|found| found.changes(now)) {
-            Ok(ops) if ops.is_empty() => None,
-            Ok(ops) => term.commit(table.id, ops).await.err().map(|error| error.to_string()),
+        let failure = match found.map(|found| (found.changes(now), found)) {
+            Ok((ops, _)) if ops.is_empty() => None,
+            Ok((mut ops, found)) => match restored::delay(term, now, &found).await {
+                Ok(delay) => {
+                    ops.extend(delay);
+                    term.commit(table.id, ops).await.err().map(|error| error.to_string())
+                }
+                Err(why) => Some(why),
+            },
             Err(why) => Some(format!("cannot learn the topic's partitions: {why}")),
         };
         problem = problem.or(failure);
     }
     term.report(table.id, "source", problem);
+    restored::end_delay(term, table).await;
 }
 
 async fn find_topic<'a>(term: &Term, table: &Table, name: &'a str) -> Result<FoundTopic<'a>, LogError> {

@@ -55,7 +55,7 @@ impl FoundTopic<'_> {
 
     /// How many of the topic's partitions the table is to have. Another topic adds none, unless there is none yet that could
     /// stop and tell the operator.
-    fn count(&self, table: &Table) -> u32 {
+    pub fn count(&self, table: &Table) -> u32 {
         let has = table.partitions_of(self.name);
         if has == 0 || self.own_log(table) == self.log { has.max(self.partitions) } else { has }
     }

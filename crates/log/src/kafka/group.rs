@@ -40,6 +40,7 @@ const FORBIDDEN_PAUSE: Duration = Duration::from_secs(120);
 /// A table that has asked for no commit in this long no longer holds a partition's offset up.
 const FORGET_TABLE_AFTER: Duration = Duration::from_secs(600);
 const READS_AT_ONCE: usize = 4;
+const NAME_PREFIX: &str = "baton-";
 
 type TopicPartition = (String, Partition);
 /// A partition is missing if the group has no offset for it.
@@ -108,6 +109,29 @@ impl Groups {
                 (!may_have_expired).then_some(Offset(0))
             })),
             Err(code) => Err(client::explain(&client, code)),
+        };
+        run_blocking(read).await
+    }
+
+    /// See [`crate::Log::furthest_committed`].
+    pub async fn furthest(&self, topic: &str, partitions: u32) -> Result<Vec<Offset>, String> {
+        let (connector, topic) = (self.connector.clone(), topic.to_owned());
+        let read = move || {
+            let wanted = Vec::from_iter((0..partitions).map(|number| (topic.clone(), Partition(number))));
+            let listed = connect(&connector, 0)?.fetch_group_list(None, TIMEOUT).map_err(|error| error.to_string())?;
+            let own = |name: &str| u64::from_str_radix(name.strip_prefix(NAME_PREFIX)?, 16).ok();
+            let mut furthest = vec![Offset(0); wanted.len()];
+            for group in listed.groups().iter().filter_map(|it| own(it.name())) {
+                let client = connect(&connector, group)?;
+                let offsets = match committed(&client, wanted.iter()) {
+                    Err(code) if is_forbidden(code) => continue,
+                    offsets => offsets.map_err(|code| client::explain(&client, code))?,
+                };
+                for (offset, partition) in furthest.iter_mut().zip(&wanted) {
+                    *offset = offsets.get(partition).map_or(*offset, |it| (*it).max(*offset));
+                }
+            }
+            Ok(furthest)
         };
         run_blocking(read).await
     }
@@ -238,7 +262,7 @@ impl Writer {
 
 fn connect(connector: &Connector, group: u64) -> Result<Client, String> {
     // A commit waits for an absent group coordinator for as long as a session lasts, and must not outwait a restore.
-    let name = format!("baton-{group:016x}");
+    let name = format!("{NAME_PREFIX}{group:016x}");
     connector.connect(&[("group.id", &name), ("enable.auto.commit", "false"), ("session.timeout.ms", "1000")])
 }
 

@@ -163,6 +163,11 @@ impl Topics {
         self.get(topic).cluster.groups.commit(table, (topic.name.clone(), partition), epoch, offset, patience).await
     }
 
+    pub async fn furthest_committed(&self, topic: &KafkaTopic, partitions: u32) -> Result<Vec<Offset>, LogError> {
+        let topic = self.get(topic);
+        topic.cluster.groups.furthest(&topic.name, partitions).await.map_err(|why| topic.unavailable(why))
+    }
+
     pub async fn committed_offset(
         &self,
         topic: &KafkaTopic,
