@@ -47,6 +47,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [cold-reads](cold-reads.md) | Old rows in deep storage alone: whole columns, pages or row groups |
 | [garbage](garbage.md), [damage](damage.md) | Deleting files, and mending them |
 | [names-and-listings](names-and-listings.md) | Keeping within the limits of S3 and etcd: files' names, listing millions of files, and etcd's quota |
+| [disasters](disasters.md) | A lost etcd, a lost note, a lost part of deep storage, and a restore after added partitions |
 | [paged-reads](paged-reads.md) | More data than memory: reading and checking only the pages that a scan needs, from a disk or a store. Mapped files against a pool (64f3666b has that) |
 | [rot](rot.md) | Bits that rot after their check: jobs check copies, and scans check what they have read |
 | [row-filters](row-filters.md) | What a user with a row filter wrote runs on copies of that user's own rows |

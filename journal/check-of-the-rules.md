@@ -10,11 +10,11 @@ The oracles were PostgreSQL 15, DuckDB and 0.4.1. The generators were not kept. 
 |---|---|---|---|
 | A grant of `JSON_VALUE(...) <= CLAIM('level')` shows level 5 the rows of level 10 | 0.4.1 or earlier | `access_claim_orders_json_value_as_text` | A new grant is refused. A stored one still compares text |
 | `--replace` still hides a later event if the user has exported a count or other rows meanwhile, or if the export ended inside a chunk | The rule | `connect_other_export_ends_the_watch` | Fixed |
-| So it does if another replacement brought the row, or the file came from `COPY TO` or a plain query | 0.4.1 or earlier | `connect_correction_hides_unwatched_rows` | Open |
+| So it does if another replacement brought the row, or the file came from `COPY TO` or a plain query | 0.4.1 or earlier | `connect_correction_hides_unwatched_rows` | Fixed for a replacement, and open for a query |
 | Paging by `v > last ORDER BY v` skips rows of a `JSON_VALUE` such as `1a`, `9` and `2b` | The rule | `sql_pages_by_json_value_skip_rows` | Now refused |
-| An unchanged table file drops the summary that the finish kept, with no question. An old view then gets `rows_gone` for good | The rule, for `JSON_VALUE` | `upgrade_table_file_drops_kept_summary` | Open. The changelog warns of it |
+| An unchanged table file drops the summary that the finish kept, with no question. An old view then gets `rows_gone` for good | The rule, for `JSON_VALUE` | `upgrade_table_file_drops_kept_summary` | Fixed later: the update must be confirmed |
 | Over PostgreSQL's protocol, an epoch's text ends in `.0`, and the `SUM` of a series of integers is divided with a fraction. `DATE_PART($1, t)` fails in asyncpg, and an epoch no longer multiplies an interval | The rule | `clients_postgres_forms_newly_differ` | Fixed |
-| `1.250` beside `980` loads as 1.25 from a file of one column, or beside `"19,99"` in a column that is not read | 0.4.1 or earlier | `input_points_are_decimal_without_commas_between_cells` | Open |
+| `1.250` beside `980` loads as 1.25 from a file of one column, or beside `"19,99"` in a column that is not read | 0.4.1 or earlier | `input_points_are_decimal_without_commas_between_cells` | Fixed later |
 
 The fixes were tried again on a build of their branch, with nine forms of grants, seven sets of ids and the export's script.
 

@@ -15,7 +15,7 @@ Four kinds of input could each mean two things, and 0.4.1 chose by evidence. Eac
 | **Only the column's own cells in that file show it. Commas between the cells mean points, unless a column has decimal commas** | Chosen. `19.99` cannot be thousands, so that is a proof and no guess |
 
 The price is that a German sheet with `1.250` pieces beside `19,99`, and tab-separated weights with three decimals, need one edit of the table file. 0.4.1 read both rightly.
-The exception for commas is a convention. A file with commas between its cells, thousands like `1.250` and no decimal comma in any column that is read is still misread.
+The exception for commas is a convention. A file with commas between its cells, thousands like `1.250` and no column of decimal commas is still misread. At first the exception also covered a file of one column, and ignored the columns that the table does not read.
 
 A CSV file with a column of three decimals was saved again in 68 ways, and loaded into a new and a declared table. No number was stored wrongly. Its copies with tabs and with semicolons were refused, by this rule, and
 loaded once one cell of that column was `0.125`.

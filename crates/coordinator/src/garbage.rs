@@ -161,9 +161,9 @@ pub(crate) async fn sweep(collector: Arc<Collector>) {
         let (floor, version) = (catalog.floor, catalog.version);
         let compare = move || (lost_files::find(&before_listing, &catalog, &paths), unreferenced(&catalog, paths));
         let (lost, mut strays) = term.env.background(compare).await;
-        for (table, problem, derived) in lost {
+        for (table, problem, repairable) in lost {
             term.report(table, "lost files", problem);
-            collector.scheduler.suspects.add(table, derived);
+            collector.scheduler.suspects.add_lost(table, repairable);
         }
         strays.retain(|file| !collector.released_packs.lock().contains_key(file));
         // This leader's version may be behind, but no file of this history is stamped above a head that is read after it.

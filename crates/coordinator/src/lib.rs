@@ -192,7 +192,12 @@ impl Handler for Coordinator {
             Request::MarkStorage(_) => answer::<MarkStorage>(self.context.mark_storage().await?),
             Request::IsInUse(IsInUse(file)) => {
                 let head = self.context.replica.head().await.map_err(|error| CallError::Failed(error.to_string()))?;
-                answer::<IsInUse>(!head.files_among(&[file].into()).is_empty())
+                let is_in_use = !head.files_among(&[file].into()).is_empty();
+                // A server asks this when deep storage lacks a good copy, and files are seldom lost alone.
+                if is_in_use {
+                    self.context.garbage.lock().next_sweep = Instant::now();
+                }
+                answer::<IsInUse>(is_in_use)
             }
             Request::GetNewest(request) => request.answer(&self.context.config.node.name, &self.context.replica),
             Request::PassOn(request) => request.answer(&self.context.config.node.name, &self.context.replica),

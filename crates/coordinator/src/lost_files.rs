@@ -4,7 +4,8 @@ use baton_catalog::{Catalog, SegmentEntry, Table};
 use baton_types::{FileId, TableId};
 use std::sync::Arc;
 
-/// For each table, what operators are told if deep storage lacks some of its rows, and the lost files that can be built again.
+/// For each table, what operators are told if deep storage lacks some of its rows, and the lost files that a server has or that
+/// can be built again.
 ///
 /// `paths` is a sorted listing that was made between two versions, so it must have every file that is in both.
 pub(crate) fn find(before: &Catalog, after: &Catalog, paths: &[String]) -> Vec<(TableId, Option<String>, Vec<FileId>)> {
@@ -15,7 +16,8 @@ pub(crate) fn find(before: &Catalog, after: &Catalog, paths: &[String]) -> Vec<(
                 && paths.binary_search(&segment.id().path()).is_err()
         };
         let (derived, others): (Vec<_>, Vec<_>) = table.timeline.iter().filter(is_lost).partition(|it| it.is_derived());
-        (table.id, problem(others), derived.iter().map(|it| it.id()).collect())
+        let repairable = others.iter().filter(|it| !it.holders.is_empty()).chain(&derived).map(|it| it.id()).collect();
+        (table.id, problem(others), repairable)
     };
     after.tables.values().map(of_table).collect()
 }

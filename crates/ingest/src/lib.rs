@@ -29,6 +29,7 @@ mod group_offset;
 mod held;
 mod landmarks;
 mod lead;
+mod lost_ids;
 mod memory;
 mod merge;
 mod pace;

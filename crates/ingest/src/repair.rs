@@ -12,6 +12,7 @@ use crate::{
         list::IdList,
     },
     held::WriteKind,
+    lost_ids::Candidates,
     memory::Headroom,
     pack::UnwrittenFile,
     partition::PartitionState,
@@ -26,10 +27,13 @@ use baton_log::LogError;
 use baton_segment::{Rows, Segment};
 use baton_storage::StoreError;
 use baton_types::{
-    EnvExt, FileId, FileLimits, FileRef, KeysShown, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey,
+    EnvExt, FileId, FileLimits, FileRef, KeysShown, Offset, Offsets, Partition, SegmentMeta, TableSpec, dedupe::IdKey,
 };
 use std::{sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::Instant,
+};
 
 /// The most tail entries that are read from the log again at once. Each has a checkpoint's worth of rows in memory, uncompressed.
 const MAX_REREADS_AT_ONCE: u64 = 4;
@@ -37,6 +41,11 @@ const MAX_REREADS_AT_ONCE: u64 = 4;
 const WORK_BYTES_PER_REREAD: u64 = 256 << 20;
 /// Reading a tail entry's events again fails if the log has given none of them for this long.
 const REREAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// Records from before the tail are read for their ids in pieces of this many offsets, since their rows are kept meanwhile.
+const OFFSETS_PER_PIECE: u64 = 50_000;
+/// The originals of a lost file's repeats are sought among the first so many offsets before it, and then among four times as
+/// many more each time, up to the last.
+const LOOK_BACK_OFFSETS: [u64; 2] = [1 << 10, 1 << 22];
 
 /// Why a file could not be repaired.
 #[derive(Debug, thiserror::Error)]
@@ -77,12 +86,15 @@ pub struct Repairer {
     source: Arc<LogSource>,
     saver: Arc<Saver>,
     rereaders: Semaphore,
+    /// Changes when this node finds any file damaged or missing in deep storage, since files are seldom lost alone.
+    pub losses: watch::Sender<()>,
 }
 
 impl Repairer {
     pub fn new(context: Arc<Context>, source: Arc<LogSource>, saver: Arc<Saver>) -> Self {
         let rereads_at_once = (context.config.work_bytes / WORK_BYTES_PER_REREAD).clamp(1, MAX_REREADS_AT_ONCE);
-        Self { context, source, saver, rereaders: Semaphore::new(rereads_at_once as usize) }
+        let (rereaders, losses) = (Semaphore::new(rereads_at_once as usize), watch::Sender::new(()));
+        Self { context, source, saver, rereaders, losses }
     }
 
     /// Keeps a file that has been `fetched`, or repairs it if it was damaged. After `Ok` this node has a copy of the file,
@@ -121,6 +133,7 @@ impl Repairer {
         if !is_listed(&tail, entry) {
             return Err(RepairError::NotInTail);
         }
+        self.losses.send_replace(());
         let good = match copy {
             Some(copy) => copy,
             None => match self.rebuild(state, &tail, entry, file).await? {
@@ -203,12 +216,16 @@ impl Repairer {
         }
     }
 
-    /// Finds the ids of a lost file in the log again. That works only while the tail says which of their rows were stored.
+    /// Finds the ids of a lost file in the log again.
     pub async fn rebuild_ids(&self, state: &PartitionState, key: IdKey, file: &IdFile) -> Result<IdList, RepairError> {
-        let _turn = self.rereaders.acquire().await;
+        let turn = self.rereaders.acquire().await;
         let (tail, spec) = (state.held.borrow().tail.clone(), state.held.borrow().spec.clone());
-        if file.offsets.is_empty() || file.offsets.start < tail.cut {
+        if file.offsets.is_empty() {
             return Err(RepairError::NotInTail);
+        }
+        if file.offsets.start < tail.cut {
+            drop(turn);
+            return Box::pin(self.decide_ids_again(state, &tail, key, file)).await;
         }
         let mut lost = Some(LostIds::of(file, key));
         for entry in tail.entries_in(&file.offsets).iter().filter(|entry| !entry.files.is_empty()) {
@@ -231,6 +248,62 @@ impl Repairer {
         found.filter(is_whole).ok_or(RepairError::OtherRows)
     }
 
+    /// [`Self::rebuild_ids`] for a file from before the tail, which alone says which rows were stored.
+    async fn decide_ids_again(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        key: IdKey,
+        file: &IdFile,
+    ) -> Result<IdList, RepairError> {
+        let (env, within) = (&self.context.env, tail.ids.as_ref().map_or(0, |window| window.within));
+        let (all, mut gap) = self.ids_in_log(state, tail, key, file, file.offsets.clone()).await?;
+        let mut candidates = env.compute(move || Candidates::new(all, within)).await;
+        let (mut start, [mut look_back, most], mut earlier) =
+            (file.offsets.start, LOOK_BACK_OFFSETS, IdList::default());
+        loop {
+            let is_far_enough = earlier.span().is_some_and(|(_, newest)| newest < file.oldest - 2 * within);
+            let wanted = file.clone();
+            let decide = move || {
+                candidates.add_earlier(&earlier);
+                (candidates.matching(&wanted), candidates)
+            };
+            let found;
+            (found, candidates) = env.compute(decide).await;
+            if found.is_some() || gap.is_some() || is_far_enough || start == Offset(0) || look_back > most {
+                return found.ok_or(gap.unwrap_or(RepairError::OtherRows));
+            }
+            let offsets = Offset(start.0.saturating_sub(look_back))..start;
+            (start, look_back) = (offsets.start, 4 * look_back);
+            (earlier, gap) = self.ids_in_log(state, tail, key, file, offsets).await?;
+        }
+    }
+
+    /// The ids of all rows at `offsets`, with times like those of `file`, and why the log did not give some of the records.
+    async fn ids_in_log(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        key: IdKey,
+        file: &IdFile,
+        offsets: Offsets,
+    ) -> Result<(IdList, Option<RepairError>), RepairError> {
+        let (mut ids, mut gap) = (IdList::default(), None);
+        for start in (offsets.start.0..offsets.end.0).step_by(OFFSETS_PER_PIECE as usize) {
+            let _turn = self.rereaders.acquire().await;
+            let (piece, spec) =
+                (Offset(start)..offsets.end.min(Offset(start + OFFSETS_PER_PIECE)), state.held.borrow().spec.clone());
+            let lost = LostIds::of(&IdFile { offsets: piece.clone(), oldest: 0, ..file.clone() }, key);
+            let mut reread = Reread::new(spec, state.partition, RecordedGate::admitting_all(lost));
+            reread.keys_shown =
+                KeysShown { formats: tail.key_formats, findings: tail.key_findings, ..KeysShown::default() };
+            let reread = self.reread_offsets(state, tail, &piece, reread).await?;
+            gap = gap.or(reread.gap);
+            ids.extend(reread.gate.lost.map(LostIds::finish).unwrap_or_default().iter());
+        }
+        Ok((ids, gap))
+    }
+
     /// Reads a tail entry's rows from the log again, and on the way looks for any `lost` ids.
     async fn reread_entry(
         &self,
@@ -240,10 +313,21 @@ impl Repairer {
         spec: Arc<TableSpec>,
         lost: Option<LostIds>,
     ) -> Result<Reread, RepairError> {
-        let definitions = state.held.borrow().definitions_of(state.partition, &entry.offsets);
-        let mut reread = Reread::new(spec.clone(), state.partition, RecordedGate::new(entry, lost));
+        let mut reread = Reread::new(spec, state.partition, RecordedGate::new(entry, lost));
         reread.keys_shown =
             KeysShown { formats: entry.key_formats, findings: entry.key_findings, ..KeysShown::default() };
+        self.reread_offsets(state, tail, &entry.offsets, reread).await
+    }
+
+    /// Adds the rows of the log's records at `offsets`, each by the definition that it was read with.
+    async fn reread_offsets(
+        &self,
+        state: &PartitionState,
+        tail: &Tail,
+        offsets: &Offsets,
+        mut reread: Reread,
+    ) -> Result<Reread, RepairError> {
+        let (definitions, spec) = (state.held.borrow().definitions_of(state.partition, offsets), reread.spec.clone());
         for (mut share, definition) in definitions {
             let definition = Arc::new(definition.connected_as(&spec));
             while !share.is_empty() {

@@ -106,10 +106,19 @@ def damage():
         need(until(lambda: status_of(c)["partitions"][0]["state"] == "reading"), "the partition does not read")
         restart(c, "ingester", meanwhile=lose)
         send(c, events(0, 1))
+        expect(c, 300, 301, "after ids from before the tail were rebuilt from the log")
+
+        # The log's records now give other ids than were stored.
+        table["source"]["where"] = "n <> 7"
+        need(update(c, table)[0] == 200, "no update")
+        send(c, events(1, 1))
+        need(until(lambda: offsets(c)["cut"] == 602), "no handoff")
+        restart(c, "ingester", meanwhile=lose)
+        send(c, events(0, 1))
         promised(until(lambda: "cannot tell which events are repeats" in problem(c)), f"without its ids, the table says {problem(c)!r}")
-        expect(c, 300, 300, "without its ids")
+        expect(c, 300, 302, "without its ids")
         need(update(c, table, dedupe=None)[0] == 200, "no update")
-        expect(c, 301, 300, "once the ids were given up")
+        expect(c, 301, 302, "once the ids were given up")
 
 
 def memory():

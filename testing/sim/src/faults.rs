@@ -141,6 +141,14 @@ impl Cluster {
                 }
             }
             Fault::DamagedCopy => {}
+            Fault::DamagedOriginal if dice.chance(0.25) => {
+                world.count("parts of deep storage lost");
+                for id in BTreeSet::from_iter(self.replaceable_originals()).into_iter().filter(|_| dice.chance(0.3)) {
+                    tracing::info!(path = id.path(), "FAULT: lost with others");
+                    self.deep.state.lock().tamper(&id.path(), None);
+                    self.damaged.lock().insert((id, self.deep.state.lock().durable(&id.path())));
+                }
+            }
             Fault::DamagedOriginal => {
                 if let Some(id) = dice.any(self.replaceable_originals()) {
                     self.damage(&self.deep, &id.path(), true, "files damaged in deep storage");

@@ -180,6 +180,11 @@ impl RecordedGate {
         Self { rows: 0, dropped, lost }
     }
 
+    /// The gate of records from before the tail, which finds the ids of all their rows.
+    pub fn admitting_all(lost: LostIds) -> Self {
+        Self { rows: 0, dropped: VecDeque::new(), lost: Some(lost) }
+    }
+
     /// Announces the next records. Only those in `offsets` will be parsed, and those in a gap of `cutoffs` were never read.
     pub fn expect(&mut self, fetched: &Fetched, offsets: &Offsets, cutoffs: &[Cutoff]) {
         if let Some(lost) = &mut self.lost {

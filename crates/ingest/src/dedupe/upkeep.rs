@@ -12,6 +12,7 @@ use crate::{
     save::Saver, source::LogSource,
 };
 use baton_catalog::{IdChange, IdFile, IdWindow, LogPartition, NewIds, SharedWindow, TableOp, Tail};
+use baton_holder::FetchError;
 use baton_log::{AppendOptions, LogError, RoutedRecords};
 use baton_types::{EnvExt, Epoch, Millis, Offset, Partition, dedupe::EventId, shaping::Decoding};
 use baton_wire::RoutedReply;
@@ -31,6 +32,8 @@ const MAX_REPACKED_BYTES: u64 = 128 << 10;
 const MERGES_PER_WINDOW: Millis = 4;
 /// With more files than this, those of unlike size are merged too, since the list is sent with every tail.
 const MANY_FILES: usize = 64;
+/// All files are checked at most once in so many scrub intervals, since a file that cannot be repaired is found again and again.
+const SCRUBS_PER_FULL_CHECK: u32 = 12;
 
 type Failure = Box<dyn Error + Send + Sync>;
 
@@ -52,6 +55,7 @@ impl IdKeeper {
                 self.keep_merging(state, epoch),
                 self.serve_heirs(state, epoch),
                 self.scrub(state),
+                self.check_after_losses(state),
                 self.expire_when_quiet(state, epoch),
                 self.keep_answering(state, epoch)
             );
@@ -248,6 +252,18 @@ impl IdKeeper {
         self.saver.commit(state, op, has_moved_on).await.map_or(Ok(()), |refusal| Err(refusal.into()))
     }
 
+    /// Checks all the files whenever this node has found any file lost, since only its memory may still have their ids.
+    async fn check_after_losses(&self, state: &PartitionState) {
+        let mut losses = self.reader.repairer.losses.subscribe();
+        while losses.changed().await.is_ok() {
+            for file in window_of(state).map(|window| window.files).unwrap_or_default() {
+                let _memory = self.context.memory.budgets.id_files.reserve(2 * file.file.bytes).await;
+                _ = self.reader.fetch(state, &file).await;
+            }
+            sleep(SCRUBS_PER_FULL_CHECK * self.context.config.scrub_interval).await;
+        }
+    }
+
     /// Checks the files in deep storage in turn, so that damage is found while this node can still mend it.
     async fn scrub(&self, state: &PartitionState) {
         let mut checked_before = 0;
@@ -258,7 +274,9 @@ impl IdKeeper {
             let Some(window) = window_of(state) else { return };
             if let Some(file) = window.files.iter().find(|it| it.numbers.end > checked_before).or(window.files.first())
             {
-                _ = self.reader.fetch(state, file).await;
+                if let Err(FetchError::Damaged(_)) = self.reader.fetch(state, file).await {
+                    self.reader.repairer.losses.send_replace(());
+                }
                 checked_before = file.numbers.end;
             }
         }
