@@ -10,8 +10,9 @@
  *  1 a handoff ends the border                       6 a seal ends at the offsets of its last tick
  *  2 a border has only whole ticks after it          7 its files have as many rows as the slices
  *  3 and the tails have no other rows                8 no tombstone reaches its rows
- *  4 a border whose ticks are forgotten is none      9 no open replacement must spare them
+ *  4 a border whose ticks are forgotten is none      9 no open replacement must spare only some of them
  *  5 a seal starts at the border                    10 a tail that a tombstone reaches is not read from slices
+ *                                                   11 a fence spares the files whose first tick it spares
  */
 #ifndef BREAK
 #define BREAK 0
@@ -27,8 +28,8 @@
 byte rows;
 
 /* The catalog. Ticks are remembered from `first` to `next`. Seals of ingesters have offsets, and those of shards have none. */
-byte saved, tails, with_offsets, before_tombstone, after_tombstone;
-byte tick_rows[4], first, next, border = NONE;
+byte saved, tails, with_offsets, before_tombstone, spared;
+byte tick_rows[5], first, next, border = NONE;
 byte fence;
 bool is_open, has_tombstone;
 
@@ -73,10 +74,12 @@ inline commit_seal() {
 	:: (HAS_BORDER && (files_from == border || BREAK == 5) && border <= files_until
 		&& (COUNT(files) == COUNT(set) || BREAK == 7)
 		&& (!(tails & HIDDEN) || BREAK == 8)
-		&& (!is_open || !(set & LATE & ~fence) || BREAK == 9)) ->
-		assert(!(files & (with_offsets | before_tombstone | after_tombstone)));
-		before_tombstone = before_tombstone | (has_tombstone -> 0 : files);
-		after_tombstone = after_tombstone | (has_tombstone -> files : 0);
+		&& (!is_open || !(set & LATE & ~fence) || !(set & fence) || BREAK == 9)) ->
+		assert(!(files & (with_offsets | before_tombstone | spared)));
+		if
+		:: has_tombstone || (is_open && !(tick_rows[files_from] & fence) && BREAK != 11) -> spared = spared | files
+		:: else -> before_tombstone = before_tombstone | files
+		fi;
 		rows_of_ticks(files_until, next);
 		tails = (BREAK == 6 -> 0 : tails & set);
 		border = files_until
@@ -84,9 +87,9 @@ inline commit_seal() {
 	fi
 }
 
-/* A tombstone hides a file without offsets whole if that is older than it, and else not at all. */
+/* A tombstone hides a file without offsets whole or not at all. */
 inline ask() {
-	answer = (with_offsets & ~HIDDEN) | (before_tombstone & ~(has_tombstone -> LATE : 0)) | after_tombstone;
+	answer = (with_offsets & ~HIDDEN) | (before_tombstone & ~(has_tombstone -> LATE : 0)) | spared;
 	if
 	:: HAS_BORDER && (!(tails & HIDDEN) || BREAK == 10) -> rows_of_ticks(border, next)
 	:: else -> set = tails & ~HIDDEN

@@ -68,7 +68,7 @@ fn share(rows: u64, spans: &Intervals, wanted: &Intervals) -> u64 {
 
 /// The servers that have held the piece's shard since its first tick.
 pub(crate) fn live_holders(piece: &LivePiece, table: &Table) -> SmallVec<[NodeId; 4]> {
-    let holders = table.live().and_then(|live| live.holders.get(piece.shard.0 as usize)).into_iter().flatten();
+    let holders = table.live().into_iter().flat_map(|live| live.holders_of(piece.shard));
     holders.filter(|holder| holder.since <= piece.ticks.start).map(|holder| holder.node).collect()
 }
 

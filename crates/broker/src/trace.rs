@@ -68,6 +68,8 @@ pub(crate) struct Trace {
     raw_files: u64,
     tails: u64,
     live: u64,
+    /// Whether one of those was the digest.
+    has_digest: bool,
     /// Whether no holder was left for a live piece, so that the scan was planned again.
     pub has_lost_live: bool,
     key_ranges: u64,
@@ -84,6 +86,7 @@ impl Trace {
         self.gone = self.gone.union(&plan.gone);
         self.tails += plan.tails.len() as u64;
         self.live += plan.live.len() as u64;
+        self.has_digest |= plan.live.iter().any(|piece| piece.shard == baton_types::live::Shard::DIGEST);
         self.key_ranges += plan.keys.len() as u64;
         for segment in &plan.segments {
             match segment.summary() {
@@ -168,6 +171,7 @@ impl Trace {
         self.raw_files += other.raw_files;
         self.tails += other.tails;
         self.live += other.live;
+        self.has_digest |= other.has_digest;
         self.has_lost_live |= other.has_lost_live;
         self.key_ranges += other.key_ranges;
         self.is_corrected |= other.is_corrected;
@@ -237,6 +241,9 @@ impl Trace {
         });
         if self.live > 0 {
             lines.push(format!("live: {} pieces of shards", self.live));
+        }
+        if self.has_digest {
+            lines.push("digest: the newest rows were read from their sample".into());
         }
         if self.has_lost_live {
             lines.push("live shards given up: no holder could answer, so the tails were read".into());

@@ -472,7 +472,7 @@ impl Table {
         let inputs = self.job_inputs(read_at, &[input], step)?;
         step.admit(&outputs)?;
         let origin = inputs[0].origin.clone();
-        require!(matches!(origin, Origin::Stream { .. }), Invalid, "{input} is not a seal");
+        require!(matches!(origin, Origin::Stream { .. } | Origin::LiveShard { .. }), Invalid, "{input} is not a seal");
         require!(!self.is_frozen_by_tombstone(&inputs[0], read_at, step.format), Stale, "a replacement is in the way");
         let ids: Vec<_> = outputs.iter().map(|file| file.file.id).collect();
         self.swap_rows(read_at, &inputs, outputs, origin, step)?;
@@ -540,6 +540,9 @@ fn is_above_fence(segment: &SegmentEntry, interval: Interval, fence: &[Offset]) 
     match &segment.origin {
         Origin::Stream { partition, offsets } => {
             segment.file.spans.overlaps(interval) && offsets.end > fence_of(fence, *partition)
+        }
+        Origin::LiveShard { partition, offset } => {
+            segment.file.spans.overlaps(interval) && *offset >= fence_of(fence, *partition)
         }
         _ => false,
     }

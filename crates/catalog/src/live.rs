@@ -4,7 +4,7 @@
 //! which questions the remembered ticks can answer. Forgetting a tick only costs time.
 
 use crate::{
-    AppendTimes, Change, Refusal, Table,
+    AppendTimes, Change, LiveDigest, Refusal, Table,
     commit::{Step, require},
 };
 use baton_types::{
@@ -28,6 +28,7 @@ pub struct Live {
     pub sharding: Arc<Sharding>,
     /// The servers that hold each shard.
     pub holders: Arc<[Vec<LiveHolder>]>,
+    pub digest: LiveDigest,
     /// The table's last ticks, oldest first. Invariant: each was sliced by `sharding`, and none is missing between them.
     pub(crate) ticks: Vector<Arc<SavedTick>>,
     /// Invariant: all events that have been saved after this version are in `ticks`.
@@ -65,6 +66,8 @@ pub struct SavedTick {
     pub parts: Box<[(Partition, Offsets)]>,
     /// By shard.
     pub slices: Box<[Slice]>,
+    /// It is empty if no digest was made.
+    pub(crate) digest: Slice,
     /// The rows of the ticks that have been remembered before this one, since there last were none.
     pub(crate) rows_before: u64,
     /// No row of this or an earlier remembered tick has this time or a later one.
@@ -81,16 +84,20 @@ impl SavedTick {
         &Step { version, at, .. }: &Step,
     ) -> Self {
         let time_bound = end_of(&spans);
-        Self { id, version, at, ingester, spans, parts, slices, rows_before: 0, time_bound }
+        Self { id, version, at, ingester, spans, parts, slices, digest: Slice::default(), rows_before: 0, time_bound }
     }
 
     pub fn rows(&self) -> u64 {
         self.slices.iter().map(|it| it.rows).fold(0, u64::saturating_add)
     }
 
+    pub fn slice(&self, shard: Shard) -> Slice {
+        if shard == Shard::DIGEST { self.digest } else { self.slices[usize::from(shard.0)] }
+    }
+
     /// About what it takes in memory. All replicas must forget the same ticks, so this does not ask the compiler.
     fn bytes(&self) -> usize {
-        128 + 16 * self.spans.as_slice().len() + 24 * self.parts.len() + 16 * self.slices.len()
+        144 + 16 * self.spans.as_slice().len() + 24 * self.parts.len() + 16 * self.slices.len()
     }
 }
 
@@ -103,7 +110,6 @@ fn end_of(spans: &Intervals) -> Millis {
 pub enum LiveOp {
     /// Divides the ticks from the next one on in this way, among these servers for each shard, and forgets all earlier ticks.
     Begin(Arc<Sharding>, Vec<Vec<NodeId>>),
-    End,
     Hold {
         sharding: ShardingId,
         shard: Shard,
@@ -249,6 +255,7 @@ impl Table {
                 self.changes.live = Some(Live {
                     sharding,
                     holders: holders.into_iter().map(|nodes| named(nodes, &[], next)).collect::<Result<_, _>>()?,
+                    digest: LiveDigest::default(),
                     ticks: Vector::new(),
                     ticks_after: step.version,
                     revisions,
@@ -259,14 +266,13 @@ impl Table {
                 });
                 self.order_seals(|_| None);
             }
-            (LiveOp::End, live) => {
-                *live = None;
-                self.order_seals(|_| None);
-            }
             (LiveOp::SealToBorder(id), Some(live)) if live.sharding.id == id => self.order_seals(|it| Some(it.saved)),
             (LiveOp::SealFreely(id), Some(live)) if live.sharding.id == id => self.order_seals(|_| None),
             (LiveOp::Hold { sharding, shard, holders }, Some(live)) if live.sharding.id == sharding => {
-                let former = Arc::make_mut(&mut live.holders).get_mut(usize::from(shard.0));
+                let former = match shard {
+                    Shard::DIGEST => Some(&mut live.digest.holders),
+                    _ => Arc::make_mut(&mut live.holders).get_mut(usize::from(shard.0)),
+                };
                 let former = former.ok_or_else(|| Refusal::Invalid(format!("there is no shard {}", shard.0)))?;
                 *former = named(holders, former, next)?;
             }

@@ -62,7 +62,7 @@ impl Table {
 
     /// The rows that these ticks have in one shard, as far as they are remembered.
     pub fn rows_of_shard(&self, ticks: &TickRange, shard: Shard) -> u64 {
-        self.saved_ticks(ticks).map(|(_, tick)| tick.slices[usize::from(shard.0)].rows).fold(0, u64::saturating_add)
+        self.saved_ticks(ticks).map(|(_, tick)| tick.slice(shard).rows).fold(0, u64::saturating_add)
     }
 
     /// The rows of the ticks before `until` that are in the tails, if their shards may seal them now.
@@ -77,7 +77,8 @@ impl Table {
                 .partitions()
                 .zip(self.offsets_before(until))
                 .any(|((partition, tail), end)| tail.may_have(fence_of(fence, partition).max(tail.cut)..end, interval));
-            require!(!spares_rows, Stale, "an open replacement must spare some of the rows");
+            let spares_all = self.partitions().all(|(partition, tail)| fence_of(fence, partition) <= tail.cut);
+            require!(spares_all || !spares_rows, Stale, "a replacement has begun among the ticks");
         }
         Ok(LiveRows::new(self, ticks.start..until, Intervals::all()))
     }
@@ -119,11 +120,16 @@ impl Table {
         }
         self.set_border(Some(ticks.end));
         self.forget_definitions();
-        let as_of = Version(step.version.0 - 1);
+        let first_part = self.saved_ticks(&ticks).find_map(|(_, tick)| tick.parts.first().cloned());
+        let Some((partition, offsets)) = first_part else {
+            require!(files.iter().all(Vec::is_empty), Invalid, "a seal without ticks has no files");
+            return Ok(());
+        };
+        let (origin, as_of) = (Origin::LiveShard { partition, offset: offsets.start }, Version(step.version.0 - 1));
         files
             .into_iter()
             .flatten()
-            .try_for_each(|it| self.timeline.insert(SegmentEntry::new(it, Origin::LiveShard, as_of)))
+            .try_for_each(|it| self.timeline.insert(SegmentEntry::new(it, origin.clone(), as_of)))
     }
 
     /// Gives each partition the [`Tail::seal_to`] that `offset` says.

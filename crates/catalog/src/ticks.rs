@@ -1,7 +1,7 @@
 //! Saves a tick, which is the checkpoints that one ingester has made of one table at one time, whole or not at all.
 
 use crate::{
-    Checkpoint, Refusal, SavedTick, Table, TableOp,
+    Checkpoint, DigestSlice, Refusal, SavedTick, Table, TableOp,
     commit::{Step, require},
 };
 use baton_types::{
@@ -25,6 +25,7 @@ pub struct Slices {
     pub tick: TickId,
     pub sharding: ShardingId,
     pub by_shard: Vec<Slice>,
+    pub digest: Option<DigestSlice>,
 }
 
 impl NewTick {
@@ -70,18 +71,21 @@ impl Table {
         if step.format < baton_types::Format::V0_5 {
             return Ok(());
         }
-        self.changes.next_tick.0 = self.changes.next_tick.0.saturating_add(1);
+        let number = self.changes.next_tick;
+        self.changes.next_tick.0 = number.0.saturating_add(1);
         let Some(live) = &mut self.changes.live else { return Ok(()) };
         live.append_times.note(&spans, step.version);
         // Refusing a tick for its slices would delay its events, and live shards are only a faster way to the same rows.
-        let Some(Slices { tick: id, by_shard, .. }) = slices.filter(|it| it.sharding == live.sharding.id) else {
+        let Some(Slices { tick: id, by_shard, digest, .. }) = slices.filter(|it| it.sharding == live.sharding.id)
+        else {
             live.restart_after(&spans, step);
             return Ok(());
         };
         require!(by_shard.len() == live.holders.len(), Invalid, "a tick must have a slice for each shard");
         let sliced = by_shard.iter().map(|it| it.rows).fold(0, u64::saturating_add);
         require!(sliced == rows, Invalid, "the slices have {sliced} rows, but the checkpoints have {rows}");
-        live.remember(SavedTick::new(id, ingester, spans, parts, by_shard.into(), step));
+        let digest = live.digest.note_tick(number, digest);
+        live.remember(SavedTick { digest, ..SavedTick::new(id, ingester, spans, parts, by_shard.into(), step) });
         Ok(())
     }
 }

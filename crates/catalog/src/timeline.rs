@@ -6,8 +6,8 @@
 
 use crate::{Refusal, commit::require};
 use baton_types::{
-    Content, FileId, Interval, Millis, NodeId, Offsets, Partition, SegmentMeta, SummaryId, SummarySection, TenantRange,
-    Version,
+    Content, FileId, Interval, Millis, NodeId, Offset, Offsets, Partition, SegmentMeta, SummaryId, SummarySection,
+    TenantRange, Version,
 };
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Serialize};
@@ -49,14 +49,15 @@ pub enum Origin {
     Attached { rows: u64 },
     /// Summaries that have taken the place of at most this many raw rows, or so many rows of a sample. Nothing else has them.
     RolledUp { rows: u64 },
-    /// Some ticks of one live shard, as its holder has sealed them. No fence has spared any of them, and they have no offsets.
-    LiveShard,
+    /// Some ticks of one live shard, as its holder has sealed them. The first of them began at this offset of one of its
+    /// partitions. Its rows have no offsets, so a fence spares all of them if it spares that one, and else none.
+    LiveShard { partition: Partition, offset: Offset },
 }
 
 impl Origin {
     pub fn name(&self) -> &'static str {
         match self {
-            Self::Stream { .. } | Self::LiveShard => "stream",
+            Self::Stream { .. } | Self::LiveShard { .. } => "stream",
             Self::Load => "load",
             Self::Compacted { shard: true, .. } => "shard",
             Self::Compacted { .. } => "compaction",

@@ -94,6 +94,7 @@ impl Tombstone {
             }
             _ if !reach.times.meets(wanted) || !reach.times.meets(&segment.file.spans) => None,
             Origin::Stream { partition, offsets } => self.over_stream(*partition, offsets, &segment.file.spans),
+            Origin::LiveShard { partition, offset } if fence_of(fence, *partition) <= *offset => None,
             _ if segment.as_of >= self.version => None,
             _ => match self.forgetting.as_ref().filter(|_| segment.is_rolled_up()) {
                 Some(it) => it.changes(segment).then(|| HiddenRows { blank: it.columns.clone(), ..self.hidden(None) }),

@@ -105,7 +105,7 @@ impl World {
         };
         let (sharding, by_shard) =
             (self.table().live().unwrap().sharding.id, vec![Slice { checksum: 0, rows: rows.len() as u64 }]);
-        let slices = Slices { tick: TickId(self.ids), sharding, by_shard };
+        let slices = Slices { tick: TickId(self.ids), sharding, by_shard, digest: None };
         self.by_tick.insert(slices.tick, rows.clone());
         (NewTick::new(self.table().partitions().zip(&rows).map(checkpoint).collect(), Some(slices)), rows)
     }
@@ -298,8 +298,12 @@ fn segments_and_the_live_tail_are_the_tables_rows() {
             world.by_version.clear();
             world.check();
         }
-        sealed_by_shard +=
-            world.table().timeline.iter().filter(|it| it.origin == baton_catalog::Origin::LiveShard).count();
+        sealed_by_shard += world
+            .table()
+            .timeline
+            .iter()
+            .filter(|it| matches!(it.origin, baton_catalog::Origin::LiveShard { .. }))
+            .count();
         let restored: Catalog = decode(&encode(&world.catalog)).unwrap();
         assert_eq!(
             (restored.tables[&TABLE].live(), &restored.tables[&TABLE].tails),

@@ -4,12 +4,14 @@
 //! newest rows. No failure here stops a tick: queries then read the checkpoints' files.
 
 use crate::context::Context;
-use baton_catalog::Slices;
+use baton_catalog::{DigestSlice, Slices};
 use baton_holder::tail::known_section;
+use baton_scan::{Input, visible_rows};
 use baton_segment::{Compression, Error, Rows, Segment};
 use baton_types::{
-    EnvExt, FileId, FileLimits, TableId, TableSpec,
-    live::{Sharding, Slice, TickId},
+    EnvExt, FileId, FileLimits, HiddenRows, TableId, TableSpec,
+    live::{Shard, Sharding, Slice, TickId},
+    scan::Filter,
 };
 use baton_wire::{Assignments, FetchSlice, PushSlice, Slicing, Transport, TransportExt};
 use bytes::Bytes;
@@ -47,14 +49,14 @@ pub struct TickRows {
 
 struct Kept {
     tick: (TableId, TickId),
-    by_shard: Vec<Option<Bytes>>,
+    by_shard: BTreeMap<Shard, Bytes>,
     user: Arc<()>,
     last_used: Instant,
 }
 
 impl Kept {
     fn bytes(&self) -> usize {
-        self.by_shard.iter().flatten().map(Bytes::len).sum()
+        self.by_shard.values().map(Bytes::len).sum()
     }
 }
 
@@ -101,38 +103,53 @@ impl Slicer {
         files: Vec<Segment>,
     ) -> Option<TickRows> {
         let slicing = self.tables.lock().get(&table)?.clone();
-        let sharding = slicing.sharding.clone();
         let written = match &files[..] {
-            [] => Ok(vec![None; sharding.shards.into()]),
-            [only] if sharding.key.is_none() => Ok(vec![Some(only.clone())]),
+            [] => Ok(BTreeMap::new()),
+            [only] if slicing.sharding.key.is_none() && slicing.digest.is_none() => {
+                Ok([(Shard(0), only.clone())].into())
+            }
             _ => {
-                let limit = output_limit(&files, &sharding);
+                let (limit, slicing) = (output_limit(&files, &slicing.sharding), slicing.clone());
                 let memory = self.context.memory.budgets.checkpoints.reserve(limit.writing_memory()).await;
                 let work = move || {
                     let _until_written = memory;
-                    write(&spec, &sharding, &files, limit)
+                    write(&spec, &slicing, &files, limit)
                 };
                 self.context.env.compute(work).await
             }
         };
         let written = written.inspect_err(|error| tracing::warn!(%table, %error, "a tick cannot be sliced")).ok()?;
-        let describe = |slice: &Segment| Slice {
-            checksum: slice.file_ref(FileId::default()).checksum,
-            rows: slice.sections()[0].rows() as u64,
+        let describe = |shard| {
+            written.get(&shard).map_or_else(Slice::default, |slice| Slice {
+                checksum: slice.file_ref(FileId::default()).checksum,
+                rows: slice.sections()[0].rows() as u64,
+            })
         };
-        let by_shard = written.iter().map(|slice| slice.as_ref().map(describe).unwrap_or_default()).collect();
-        let slices = Slices { tick: TickId(self.context.env.random()), sharding: slicing.sharding.id, by_shard };
-        let by_shard: Vec<_> = written.iter().map(|slice| slice.as_ref().map(|it| it.bytes().clone())).collect();
+        let digest =
+            |(filter, _): &(Arc<Filter>, _)| DigestSlice { filter: filter.clone(), slice: describe(Shard::DIGEST) };
+        let slices = Slices {
+            tick: TickId(self.context.env.random()),
+            sharding: slicing.sharding.id,
+            by_shard: slicing.sharding.all().map(describe).collect(),
+            digest: slicing.digest.as_ref().map(digest),
+        };
+        let by_shard: BTreeMap<_, _> = written.iter().map(|(shard, slice)| (*shard, slice.bytes().clone())).collect();
         let (tick, user) = ((table, slices.tick), Arc::new(()));
         self.keep(Kept { tick, by_shard: by_shard.clone(), user: user.clone(), last_used: Instant::now() });
         self.push(tick, &slicing, by_shard).await;
         Some(TickRows { slices, _in_use: user })
     }
 
-    async fn push(self: &Arc<Self>, (table, tick): (TableId, TickId), slicing: &Slicing, slices: Vec<Option<Bytes>>) {
+    async fn push(
+        self: &Arc<Self>,
+        (table, tick): (TableId, TickId),
+        slicing: &Slicing,
+        slices: BTreeMap<Shard, Bytes>,
+    ) {
         let mut awaited = Vec::new();
-        for ((shard, holders), bytes) in slicing.sharding.all().zip(&slicing.holders).zip(slices) {
-            let Some(bytes) = bytes else { continue };
+        let digest = slicing.digest.iter().map(|(_, holders)| (Shard::DIGEST, holders));
+        for (shard, holders) in slicing.sharding.all().zip(&slicing.holders).chain(digest) {
+            let Some(bytes) = slices.get(&shard) else { continue };
             for holder in holders.iter().cloned() {
                 let (done, until_done) = oneshot::channel::<()>();
                 awaited.extend((!self.silent.lock().contains(&holder)).then_some(until_done));
@@ -163,7 +180,7 @@ impl Slicer {
     }
 
     pub fn fetch(&self, FetchSlice { table, tick, shard }: FetchSlice) -> Option<Bytes> {
-        self.kept.lock().iter().rfind(|it| it.tick == (table, tick))?.by_shard.get(usize::from(shard.0))?.clone()
+        self.kept.lock().iter().rfind(|it| it.tick == (table, tick))?.by_shard.get(&shard).cloned()
     }
 
     /// Drops the slices that no holder will ask for any more, for as long as the node runs.
@@ -193,18 +210,32 @@ fn output_limit(files: &[Segment], sharding: &Sharding) -> FileLimits {
     FileLimits { rows, bytes: 2 * bytes + metadata.unwrap_or(0) * u64::from(sharding.shards) + SLACK_BYTES }
 }
 
+/// The slices that have rows.
 fn write(
     spec: &TableSpec,
-    sharding: &Sharding,
+    Slicing { sharding, digest, .. }: &Slicing,
     files: &[Segment],
     limit: FileLimits,
-) -> Result<Vec<Option<Segment>>, Error> {
-    let mut rows = Rows::new(spec);
-    rows.set_compression(Compression::Light);
-    rows.limit_output(limit.bytes);
-    for file in files {
-        known_section(spec, file)?;
-        rows.push_section(file, 0, None)?;
+) -> Result<BTreeMap<Shard, Segment>, Error> {
+    let write = |sharding: &Sharding, filter: Option<&Filter>| {
+        let mut rows = Rows::new(spec);
+        rows.set_compression(Compression::Light);
+        rows.limit_output(limit.bytes);
+        for file in files {
+            known_section(spec, file)?;
+            rows.push_section(file, 0, filter.map_or(Ok(None), |filter| rows_that_pass(file, filter))?)?;
+        }
+        rows.write_shards(sharding)
+    };
+    let mut slices: Vec<_> = sharding.all().zip(write(sharding, None)?).collect();
+    if let Some((filter, _)) = digest {
+        slices.extend([Shard::DIGEST].into_iter().zip(write(&Sharding::whole(sharding.id), Some(filter))?));
     }
-    rows.write_shards(sharding)
+    Ok(slices.into_iter().filter_map(|(shard, slice)| Some((shard, slice?))).collect())
+}
+
+/// `None` if all do.
+fn rows_that_pass(file: &Segment, filter: &Filter) -> Result<Option<Vec<u32>>, Error> {
+    let input = Input { hidden: vec![HiddenRows::all_but(filter)], ..Input::whole(file.clone(), 0) };
+    visible_rows(&input).map_err(|error| Error::Input(error.to_string()))
 }

@@ -6,14 +6,13 @@
 use crate::{
     Server,
     job::{JobContext, failed},
-    sample::all_but,
     source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    Clustering, Column, Division, FileLimits, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
+    Clustering, Column, Division, FileLimits, HiddenRows, Interval, Level, Millis, SegmentMeta, TableSpec, Value,
     scan::{Expr, Filter},
 };
 use baton_wire::{CallError, Cut};
@@ -69,7 +68,7 @@ impl Server {
         for shard in filters {
             let mut inputs = inputs.clone();
             if !shard.is_true() {
-                let others = all_but(&shard);
+                let others = HiddenRows::all_but(&shard);
                 inputs.iter_mut().for_each(|input| input.hidden.push(others.clone()));
             }
             let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;

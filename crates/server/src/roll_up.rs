@@ -9,14 +9,13 @@ use crate::{
     Server,
     compact::{keys_at, keys_from},
     job::{BuildError, JobContext, failed, largest_bytes},
-    sample::all_but,
     source::with_private_copy,
 };
 use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
 use baton_types::{
-    Column, Interval, Intervals, Level, Millis, QueryError, SegmentMeta, TIME,
+    Column, HiddenRows, Interval, Intervals, Level, Millis, QueryError, SegmentMeta, TIME,
     scan::{Aggregate, Expr, Filter, Precision},
     time::{DAY, HOUR},
 };
@@ -207,7 +206,7 @@ impl From<Interval> for Part {
 impl Part {
     fn of(&self, pieces: &[SegmentPiece]) -> Vec<SegmentPiece> {
         let mut pieces = within(pieces, &self.time.into());
-        pieces.iter_mut().for_each(|piece| piece.hidden.extend(self.keys.iter().map(all_but)));
+        pieces.iter_mut().for_each(|piece| piece.hidden.extend(self.keys.iter().map(HiddenRows::all_but)));
         pieces
     }
 

@@ -8,7 +8,7 @@ use crate::{
 };
 use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::{Rows, Split};
-use baton_types::{HiddenRows, Interval, SegmentMeta, SummaryShape, TableSpec, scan::Filter};
+use baton_types::{HiddenRows, SegmentMeta, SummaryShape, TableSpec};
 use baton_wire::{CallError, Cut, SampleSource};
 use std::sync::Arc;
 
@@ -31,7 +31,7 @@ impl Server {
             let SummaryShape::Sample { layout, .. } = &sample.shape else {
                 return Err(failed(format!("the {sample} is not a sample")));
             };
-            inputs.iter_mut().for_each(|input| input.hidden.push(all_but(&sample.filter)));
+            inputs.iter_mut().for_each(|input| input.hidden.push(HiddenRows::all_but(&sample.filter)));
             // Finding the rows takes a copy of one input at a time, and a number for each row that is kept.
             let selecting = largest_bytes(&inputs) + run.limits.rows * size_of::<u32>() as u64;
             let selection = self.scan_step(run, selecting, &inputs, Selection::of).await?.map_err(failed)?;
@@ -46,16 +46,6 @@ impl Server {
     }
 }
 
-/// Hides every row that does not pass `filter`.
-pub(crate) fn all_but(filter: &Filter) -> HiddenRows {
-    HiddenRows {
-        interval: Interval::ALL,
-        below: None,
-        filter: Filter::Not(Box::new(filter.clone())).into(),
-        blank: Vec::new(),
-    }
-}
-
 /// Inputs with the same rows, in which the values that are to be forgotten are null. The rows that have such values are
 /// written anew, without those columns.
 fn blanked(spec: &TableSpec, input: &Input) -> Result<Vec<Input>, ScanError> {
@@ -67,7 +57,7 @@ fn blanked(spec: &TableSpec, input: &Input) -> Result<Vec<Input>, ScanError> {
         for input in &mut inputs {
             let mut matching = with_private_copy(input);
             matching.intervals = matching.intervals.intersect(&forgotten.interval.into());
-            matching.hidden.push(all_but(&forgotten.filter));
+            matching.hidden.push(HiddenRows::all_but(&forgotten.filter));
             rewritten.push_section(&input.segment, input.section, visible_rows(&matching)?)?;
             input.hidden.push(HiddenRows { blank: Vec::new(), ..forgotten.clone() });
         }

@@ -21,6 +21,11 @@ pub struct TickId(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard(pub u16);
 
+impl Shard {
+    /// Stands for the *digest*, which has the sampled rows of all shards once more, and is held like them.
+    pub const DIGEST: Self = Self(u16::MAX);
+}
+
 /// Tells a [`Sharding`] from all others. It is drawn at random.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShardingId(pub u64);

@@ -227,6 +227,14 @@ pub struct HiddenRows {
     pub blank: Vec<String>,
 }
 
+impl HiddenRows {
+    /// Hides every row that does not pass `filter`.
+    pub fn all_but(filter: &Filter) -> Self {
+        let filter = Filter::Not(Box::new(filter.clone())).into();
+        Self { interval: Interval::ALL, below: None, filter, blank: Vec::new() }
+    }
+}
+
 /// An event that could not be read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Reject {

@@ -4,6 +4,7 @@ use baton_catalog::{NewTick, Refusal};
 use baton_types::{
     Intervals, Partition, TableId, TableSpec, Version,
     live::{Shard, Sharding, ShardingId, Slice, TickId, TickNumber, TickRange},
+    scan::Filter,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ pub struct Slicing {
     pub sharding: Arc<Sharding>,
     /// By shard, the addresses of its holders.
     pub holders: Vec<Vec<String>>,
+    /// The rows that belong in the digest, and the addresses of its holders.
+    pub digest: Option<(Arc<Filter>, Vec<String>)>,
 }
 
 /// Asks the coordinator to commit a tick, whole or not at all. The sender gets the new tails with its assignments. A repeat is

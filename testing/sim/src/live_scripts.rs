@@ -15,8 +15,9 @@ use crate::{
 use baton_broker::QueryOptions;
 use baton_catalog::{Op, Role, TableOp};
 use baton_types::{
-    Interval, Millis, Offset, Partition, QueryId, TableSpec, Value,
+    Interval, LoadId, Millis, Offset, Partition, QueryId, TableSpec, Value,
     live::TickRange,
+    scan::Filter,
     time::{DAY, HOUR, MINUTE},
 };
 use baton_wire::{Piece, Request};
@@ -77,9 +78,13 @@ impl Watched {
     }
 
     async fn refresh_from(&self, shape: Shape, from: Millis) -> (QueryId, Vec<String>) {
+        self.ask(shape, from, true).await
+    }
+
+    async fn ask(&self, shape: Shape, from: Millis, cache: bool) -> (QueryId, Vec<String>) {
         let world = &self.cluster.world;
         sleep(ms(350)).await;
-        let options = QueryOptions { timeout: ms(2_000), ..QueryOptions::new(QueryId(world.dice.word())) };
+        let options = QueryOptions { timeout: ms(2_000), cache, ..QueryOptions::new(QueryId(world.dice.word())) };
         let window = Interval::new(from, world.now());
         ask(self.cluster.clone(), shape, None, window, options).await;
         let asked = self.cluster.history.lock().queries.pop().expect("a broker runs");
@@ -126,6 +131,34 @@ impl Watched {
         let holds =
             |it: &&Machine| live.holders[shard.0 as usize].iter().any(|h| catalog.nodes[&h.node].name == it.name);
         self.cluster.machines.iter().filter(holds).collect()
+    }
+
+    /// Opens the tenant's panel again and again for three seals' time. Fails unless the shards alone seal meanwhile, and each
+    /// opening reads its newest rows from one shard.
+    async fn expect_openings_without_ingesters(&self, when: &str) {
+        let seals = || {
+            ["ops: seals", "ops: seals by shard"]
+                .map(|it| self.cluster.world.tally.lock().get(it).copied().unwrap_or(0))
+        };
+        let (before, mut ids) = (seals(), Vec::new());
+        let opening = async {
+            while seals()[1] < before[1] + 3 && ids.len() < 100 {
+                ids.push(self.ask(OF_TENANT, self.from, false).await.0);
+            }
+        };
+        let (mut shards, mut live_reads) = (BTreeSet::new(), 0);
+        for sent in self.cluster.wiretap.record(opening).await {
+            let Request::RunScan(scan) = &sent.request else { continue };
+            for piece in scan.pieces.iter().filter(|_| ids.contains(&scan.query)) {
+                assert!(!matches!(piece, Piece::Tail(_)), "{when}, {} was asked", sent.to);
+                if let Piece::Live(piece) = piece {
+                    shards.insert(piece.shard);
+                    live_reads += 1;
+                }
+            }
+        }
+        assert_eq!(seals(), [before[0], before[1] + 3], "the seals of ingesters and of shards {when}");
+        assert!(shards.len() == 1 && 2 * live_reads > ids.len(), "{when}, {live_reads} reads of {shards:?}");
     }
 
     /// Whether some of so many refreshes of the tenant's panel have read tails.
@@ -252,4 +285,53 @@ pub fn holders_fail(seed: u64) {
             assert!(!watched.reads_tails(10).await, "the holders are not used again");
         }
     });
+}
+
+/// With late events, a tenant's first opening asks no ingester. That comes back by itself after whatever keeps the shards from
+/// sealing, and every answer meanwhile is right.
+pub fn shards_seal_themselves(seed: u64) {
+    run_script(
+        seed,
+        |drawn| Scenario { live_shard_rate: Some(1), ..busy(drawn) },
+        |cluster| async move {
+            let watched = Watched::start(cluster.clone(), 5, 0.2).await;
+            let change = async |op| cluster.propose(Op::Table(cluster.table().id, op)).await.expect("nothing fails");
+            let recover = async || {
+                for _ in 0..60 {
+                    watched.ask(OF_TENANT, watched.from, false).await;
+                }
+            };
+            watched.expect_openings_without_ingesters("at first").await;
+
+            watched.holders().into_iter().for_each(|holder| holder.process().kill());
+            sleep(ms(10_000)).await;
+            recover().await;
+            watched.expect_openings_without_ingesters("after both holders have restarted").await;
+
+            // Both changes reach the time of the late events, and neither hides a row.
+            let (load, late) =
+                (LoadId(seed), Interval::new(watched.from / HOUR * HOUR, (watched.from / HOUR + 2) * HOUR));
+            let nobody = Filter::In(crate::clients::queries::column("key"), vec![Value::String("nobody".into())]);
+            change(TableOp::Delete { interval: late, filter: nobody, probe: None }).await;
+            recover().await;
+            watched.expect_openings_without_ingesters("after a deletion").await;
+
+            change(TableOp::BeginLoad { load, replace: Some(late) }).await;
+            let keep_open = async {
+                loop {
+                    sleep(ms(2_000)).await;
+                    change(TableOp::Stage { load, files: Vec::new() }).await;
+                }
+            };
+            let meanwhile = async {
+                recover().await;
+                watched.expect_openings_without_ingesters("during a replacement").await;
+            };
+            tokio::select! {
+                biased;
+                () = meanwhile => {}
+                () = keep_open => {}
+            }
+        },
+    );
 }

@@ -106,6 +106,8 @@ pub struct Scenario {
     pub comparisons: bool,
     /// For scripts whose windows must find their ticks. Otherwise each start draws its own.
     pub live_retention: Option<Duration>,
+    /// For scripts whose table must have several shards. Otherwise each start draws its own.
+    pub live_shard_rate: Option<u64>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
     pub checkpoint_interval: Option<Duration>,
     /// For scripts whose queries wait. Holders keep what has been replaced for as long as by default. Otherwise each start draws a time.
@@ -222,6 +224,7 @@ impl Scenario {
             joins: false,
             comparisons: false,
             live_retention: None,
+            live_shard_rate: None,
             checkpoint_interval: None,
             keeps_old_rows: false,
         }
@@ -339,7 +342,7 @@ impl Scenario {
         config.policy.fan_in = dice.one_of([3, 4, 10]);
         config.policy.summary_rows = dice.spread(30, 300);
         config.live.retention = self.live_retention.unwrap_or_else(|| dice.duration(4_000, 60_000));
-        config.live.rows_per_second = dice.one_of([1, 1, 20, 1_000]);
+        config.live.rows_per_second = self.live_shard_rate.unwrap_or_else(|| dice.one_of([1, 1, 20, 1_000]));
         if self.samples {
             config.policy.sample_rows = 1;
         }

@@ -15,8 +15,14 @@ use tokio::time::Instant;
 const MOST_ROWS_OF_ALL_SHARDS: u64 = 8_000_000;
 
 impl<'a> Reader<'a> {
-    /// A piece for each shard that this scan needs of `rows`. `None` if some shard has no holder that is likely to answer.
+    /// A piece for each shard that this scan needs of `rows`, or one of the digest. `None` if some shard has no holder that is
+    /// likely to answer.
     pub fn live_pieces(&self, rows: &LiveRows) -> Option<Vec<LivePiece>> {
+        self.live_pieces_within(rows, u64::MAX)
+    }
+
+    /// As [`Self::live_pieces`], but `None` if the scan would read all shards, and those have more than `most_rows`.
+    fn live_pieces_within(&self, rows: &LiveRows, most_rows: u64) -> Option<Vec<LivePiece>> {
         if rows.ticks.is_empty() {
             return Some(Vec::new());
         }
@@ -24,33 +30,43 @@ impl<'a> Reader<'a> {
         let (peers, now) = (&self.broker.peers, Instant::now());
         let is_up =
             |node| peers.get(self.catalog, node).is_some_and(|it| peers.health_penalty(&it, now) < DOWN_PENALTY);
-        let shards = live.sharding.shards_named_by(&self.scan.filter);
-        let shards = shards.unwrap_or_else(|| live.sharding.all().collect());
         let has_holder = |piece: &LivePiece| live_holders(piece, self.table).into_iter().any(is_up);
+        let shards = match live.sharding.shards_named_by(&self.scan.filter) {
+            Some(named) => named,
+            None => match self.table.digest_piece(rows, &self.scan.filter).filter(has_holder) {
+                Some(digest) => return Some(vec![digest]),
+                None => (rows.rows() <= most_rows).then(|| live.sharding.all().collect())?,
+            },
+        };
         shards.into_iter().map(|shard| rows.piece(shard).filter(has_holder)).collect()
     }
 
     /// As [`Self::plan`], but the newest time comes from live shards if the ingesters then need not be asked. `is_gained` says
     /// that the time is what a cached window has gained, which is little.
     pub fn plan_with_live(&self, intervals: &Intervals, is_gained: bool) -> ScanPlan<'a> {
-        self.plan_by_time(intervals, is_gained).unwrap_or_else(|| {
-            let plan = self.plan(intervals);
-            let Some(live) = (!plan.tails.is_empty()).then(|| self.live_tail(intervals)).flatten() else { return plan };
-            ScanPlan { tails: Vec::new(), live, is_tail_live: true, ..plan }
-        })
+        if self.options.is_long || self.options.is_of_stored_rows {
+            return self.plan(intervals);
+        }
+        // The ticks that shards have sealed may have summaries by now, and their holders may have dropped them.
+        let is_by_time = is_gained || self.table.tail_ticks().is_none();
+        is_by_time
+            .then(|| self.plan_by_time(intervals, is_gained))
+            .flatten()
+            .unwrap_or_else(|| self.plan_by_border(intervals))
     }
 
-    /// The pieces that take the place of all tails, while the shards seal the table.
-    fn live_tail(&self, intervals: &Intervals) -> Option<Vec<LivePiece>> {
-        let live = self.table.live().filter(|_| !self.options.is_long && !self.options.is_of_stored_rows)?;
-        let rows = self.table.live_tail(intervals)?;
-        let is_light =
-            rows.rows() <= MOST_ROWS_OF_ALL_SHARDS || live.sharding.shards_named_by(&self.scan.filter).is_some();
-        is_light.then(|| self.live_pieces(&rows))?
+    /// While the shards seal the table, their pieces take the place of all tails.
+    fn plan_by_border(&self, intervals: &Intervals) -> ScanPlan<'a> {
+        let plan = self.plan(intervals);
+        // A plan that lacks time is no answer, and must not pass for one that has only live pieces.
+        let rows = (!plan.tails.is_empty() && plan.gone.is_empty()).then(|| self.table.live_tail(intervals)).flatten();
+        match rows.and_then(|rows| self.live_pieces_within(&rows, MOST_ROWS_OF_ALL_SHARDS)) {
+            Some(live) => ScanPlan { tails: Vec::new(), live, is_tail_live: true, ..plan },
+            None => plan,
+        }
     }
 
     fn plan_by_time(&self, intervals: &Intervals, is_gained: bool) -> Option<ScanPlan<'a>> {
-        let live = self.table.live().filter(|_| !self.options.is_long && !self.options.is_of_stored_rows)?;
         // Whether the rows of closed days are gone must not depend on a cache.
         let open = Interval::new(self.table.closing.end(), Interval::ALL.to);
         let mut newest = intervals.intersect(&self.table.live_time()).intersect(&open.into());
@@ -64,10 +80,8 @@ impl<'a> Reader<'a> {
             return None;
         }
         let rows = self.table.live_in(&newest)?;
-        let is_light = is_gained && older.is_empty()
-            || rows.rows() <= MOST_ROWS_OF_ALL_SHARDS
-            || live.sharding.shards_named_by(&self.scan.filter).is_some();
-        let live = is_light.then(|| self.live_pieces(&rows))??;
+        let most_rows = if is_gained && older.is_empty() { u64::MAX } else { MOST_ROWS_OF_ALL_SHARDS };
+        let live = self.live_pieces_within(&rows, most_rows)?;
         let plan = if older.is_empty() { ScanPlan::default() } else { self.plan(&older) };
         plan.gone.is_empty().then_some(ScanPlan { live, ..plan })
     }

@@ -27,7 +27,7 @@ pub(crate) async fn keep_listing(term: Arc<Term>) {
     loop {
         let catalog = term.catalog();
         let holders =
-            catalog.tables.values().filter_map(|table| table.live()).flat_map(|it| it.holders.iter().flatten());
+            catalog.tables.values().filter_map(|table| table.live()).flat_map(|it| it.held()).flat_map(|(_, it)| it);
         for holder in holders.filter(|it| catalog.nodes.contains_key(&it.node) && busy.insert(it.node)) {
             let (its_term, server, end) = (term.clone(), holder.node, end.clone());
             term.spawn(async move { _ = end.send(list_for(&its_term, server).await) });
@@ -88,7 +88,7 @@ fn list(told: &Catalog, now: &Catalog, server: NodeId) -> ListTicks {
             id: tick.id,
             spans: tick.spans.clone(),
             ingester: tick.ingester.and_then(|id| Some(now.nodes.get(&id)?.address.clone())),
-            slices: shards.iter().map(|held| tick.slices[usize::from(held.shard.0)]).collect(),
+            slices: shards.iter().map(|held| tick.slice(held.shard)).collect(),
         });
         let (ticks, spec) = (ticks.collect(), table.physical.spec.clone());
         tables.push(LiveTable { id: table.id, spec, sharding: live.sharding.id, shards, remembered, ticks });
@@ -97,8 +97,8 @@ fn list(told: &Catalog, now: &Catalog, server: NodeId) -> ListTicks {
 }
 
 fn held_by(table: &Table, server: NodeId) -> Vec<HeldShard> {
-    let shards = table.live().into_iter().flat_map(|live| live.sharding.all().zip(live.holders.iter()));
-    let held = |(shard, holders): (_, &Vec<baton_catalog::LiveHolder>)| {
+    let shards = table.live().into_iter().flat_map(|live| live.held());
+    let held = |(shard, holders): (_, &[baton_catalog::LiveHolder])| {
         Some(HeldShard { shard, since: holders.iter().find(|it| it.node == server)?.since })
     };
     shards.filter_map(held).collect()

@@ -27,7 +27,8 @@ pub(crate) async fn keep_sharding(term: Arc<Term>) {
         let catalog = term.catalog();
         if catalog.format >= Format::V0_5 {
             let (servers, new_id) = (term.members(Role::Server), || ShardingId(term.env.random()));
-            let changes = policy::changes(&term.config.live, &catalog, &servers, term.env.now(), new_id);
+            let file_rows = term.config.policy.fitted_to(&servers).file.rows;
+            let changes = policy::changes(&term.config.live, &catalog, &servers, (term.env.now(), file_rows), new_id);
             let op = |(table, change)| Op::Table(table, TableOp::Live(change));
             let ops: Vec<_> = changes.into_iter().take(CHANGES_AT_ONCE).map(op).collect();
             if !ops.is_empty() {
@@ -42,6 +43,11 @@ pub(crate) async fn keep_sharding(term: Arc<Term>) {
 pub(crate) fn slicing(catalog: &Catalog, table: &Table) -> Option<Arc<Slicing>> {
     let live = table.live()?;
     let address = |holder: &baton_catalog::LiveHolder| Some(catalog.nodes.get(&holder.node)?.address.clone());
-    let holders = live.holders.iter().map(|holders| holders.iter().filter_map(address).collect()).collect();
-    Some(Slicing { sharding: live.sharding.clone(), holders }.into())
+    let addresses = |holders: &Vec<_>| holders.iter().filter_map(address).collect();
+    let digest =
+        (!live.digest.holders.is_empty()).then(|| (table.digest_filter().into(), addresses(&live.digest.holders)));
+    Some(
+        Slicing { sharding: live.sharding.clone(), holders: live.holders.iter().map(addresses).collect(), digest }
+            .into(),
+    )
 }

@@ -5,19 +5,19 @@ use crate::members::{Liveness, Member};
 use baton_catalog::{Catalog, LiveOp, Table};
 use baton_types::{
     Millis, NodeId, ShardKey, TableId,
-    live::{Sharding, ShardingId, TickNumber},
+    live::{Shard, Sharding, ShardingId, TickNumber},
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
 /// Each shard has so many holders, if there are as many servers.
 const COPIES: usize = 2;
 /// Every tick has a slice for each shard, so more than these would make slices too small to be worth their requests.
 const MAX_SHARDS: u64 = 64;
-/// A new number of shards makes every window read its new rows from ingesters once. So they become fewer only when the rate has
-/// fallen to so small a share of what they are made for.
-const SHRINKS_AT_ONE_IN: u64 = 4;
-/// The rate is not judged before the remembered ticks span this share of the retention, since a backlog comes in a burst.
-const JUDGED_AFTER_ONE_IN: Millis = 5;
+/// Shards become more once the rate is known for this share of the retention. Until then too few holders take the stream.
+const GROWS_AFTER_ONE_IN: Millis = 30;
+/// A new number of shards makes every window read its new rows from ingesters once. So they become fewer only after this share
+/// of the retention, and only as far as would do for twice the rate.
+const SHRINKS_AFTER_ONE_IN: Millis = 5;
 /// Old ticks are forgotten so many times in each retention.
 const FORGETTINGS_PER_RETENTION: Millis = 10;
 
@@ -26,38 +26,44 @@ const FORGETTINGS_PER_RETENTION: Millis = 10;
 pub struct LivePolicy {
     /// How long ticks are remembered and held. A window that is refreshed less often reads the tails.
     pub retention: Duration,
-    /// The most rows a second that one shard should take. With the default retention, that is about 8 GB on each holder.
+    /// The most rows a second that one shard should take. One core holds and seals so many with a tenth of its time.
     pub rows_per_second: u64,
 }
 
 impl Default for LivePolicy {
     fn default() -> Self {
-        Self { retention: Duration::from_secs(300), rows_per_second: 650_000 }
+        Self { retention: Duration::from_secs(300), rows_per_second: 50_000 }
     }
 }
 
-/// What should change now.
+/// What should change now. Files have at most `file_rows`.
 pub(super) fn changes(
     policy: &LivePolicy,
     catalog: &Catalog,
     servers: &[Member],
-    now: Millis,
+    (now, file_rows): (Millis, u64),
     new_id: impl Fn() -> ShardingId,
 ) -> Vec<(TableId, LiveOp)> {
     let (mut changes, mut servers) = (Vec::new(), Servers::new(catalog, servers));
     // A table that is only loaded has no new rows to hold.
     for table in catalog.tables.values().filter(|it| it.keyed.is_none() && it.next_tick() > TickNumber(0)) {
-        let (key, shards) = policy.division(table, servers.usable());
-        let Some(live) = table.live().filter(|it| it.sharding.key == key && it.sharding.shards == shards) else {
+        let of_files = catalog.division(table, 0, file_rows).map_or(1, |division| division.shards());
+        let (key, shards) = policy.division(table, servers.usable(), of_files);
+        let live = table.live().filter(|it| it.sharding.key == key && it.sharding.shards == shards);
+        servers.of_table = live.iter().flat_map(|it| it.held()).flat_map(|(_, it)| it).map(|it| it.node).collect();
+        let Some(live) = live else {
             if servers.usable() > 0 {
-                let holders = (0..shards).map(|_| servers.choose(Vec::new())).collect();
-                changes.push((table.id, LiveOp::Begin(Sharding { id: new_id(), key, shards }.into(), holders)));
+                let sharding = Sharding { id: new_id(), key, shards };
+                let holders =
+                    sharding.all().map(|it| servers.choose(Vec::new(), || homes(table, &sharding, it))).collect();
+                changes.push((table.id, LiveOp::Begin(sharding.into(), holders)));
             }
             continue;
         };
-        for (shard, holders) in live.sharding.all().zip(live.holders.iter()) {
+        // One shard is on one node as it is.
+        for (shard, holders) in live.held().filter(|(shard, _)| *shard != Shard::DIGEST || shards > 1) {
             let former: Vec<_> = holders.iter().map(|it| it.node).collect();
-            let holders = servers.choose(former.clone());
+            let holders = servers.choose(former.clone(), || homes(table, &live.sharding, shard));
             if holders != former {
                 changes.push((table.id, LiveOp::Hold { sharding: live.sharding.id, shard, holders }));
             }
@@ -67,29 +73,35 @@ pub(super) fn changes(
     changes
 }
 
+/// The servers that have the shard's files. A tenant's query asks those anyway.
+fn homes(table: &Table, sharding: &Sharding, shard: Shard) -> Vec<NodeId> {
+    let division = sharding.division().filter(|_| shard != Shard::DIGEST);
+    division.map_or_else(Vec::new, |division| table.homes(division.range(shard.0)))
+}
+
 impl LivePolicy {
-    /// The key and the number of shards that the table should have.
-    fn division(&self, table: &Table, servers: usize) -> (Option<ShardKey>, u16) {
+    /// The key and the number of shards that the table should have, if its files are cut into so many.
+    fn division(&self, table: &Table, servers: usize, of_files: u16) -> (Option<ShardKey>, u16) {
         let key = table.physical.spec.sort_by.first().and_then(|name| table.shard_key_of(name));
-        let now = table.live().map_or(1, |live| u64::from(live.sharding.shards));
-        let needed = |rate: u64| rate.div_ceil(self.rows_per_second.max(1)).next_power_of_two();
-        // More shards than pairs of servers would spread no load. A lost server does not make them fewer.
-        let most = servers.div_ceil(COPIES).next_power_of_two() as u64;
-        let shards = match self.rate(table) {
-            Some(rate) if needed(rate) > now => needed(rate).min(most).min(MAX_SHARDS).max(now),
-            Some(rate) if needed(rate * SHRINKS_AT_ONE_IN) <= now => needed(2 * rate).min(now),
-            _ => now,
-        };
-        key.filter(|_| shards > 1).map_or((None, 1), |key| (Some(key), shards as u16))
+        let now = table.live().map_or(1, |live| live.sharding.shards);
+        let shards = rate(table).map_or(now, |rate| self.shards(now, rate, servers, of_files));
+        key.filter(|_| shards > 1).map_or((None, 1), |key| (Some(key), shards))
     }
 
-    /// The rows that the table has lately saved in a second, if that is known.
-    fn rate(&self, table: &Table) -> Option<u64> {
-        let rows = table.remembered_rows();
-        let (first, last) = (table.saved_tick(rows.ticks.start)?, table.saved_tick(TickNumber(rows.ticks.end.0 - 1))?);
-        let elapsed = last.at - first.at;
-        let is_known = elapsed > self.retention.as_millis() as Millis / JUDGED_AFTER_ONE_IN;
-        is_known.then(|| (rows.rows() - first.rows()).saturating_mul(1_000) / elapsed as u64)
+    /// How many shards should follow on those that there are `now`, if the rate has been this for so long.
+    fn shards(&self, now: u16, (rate, known_for): (u64, Millis), servers: usize, of_files: u16) -> u16 {
+        let needed =
+            |rate: u64, most: u64| match rate.div_ceil(self.rows_per_second.max(1)).min(most).next_power_of_two() {
+                1 => 1,
+                // Seals of wider shards than the files' would have to be cut again.
+                shards => shards.max(of_files.into()).min(MAX_SHARDS) as u16,
+            };
+        // More shards than pairs of servers would spread no load. A lost server does not make them fewer.
+        let pairs = 1 << servers.div_ceil(COPIES).max(1).ilog2();
+        let is_known = |one_in| known_for > self.retention.as_millis() as Millis / one_in;
+        let most = if is_known(SHRINKS_AFTER_ONE_IN) { needed(rate.saturating_mul(2), MAX_SHARDS) } else { now };
+        let least = if is_known(GROWS_AFTER_ONE_IN) { needed(rate, pairs) } else { 1 };
+        now.min(most).max(least)
     }
 
     /// The first tick that is not too old, if it is time to forget those before it. A tick from the future is old too, since
@@ -103,19 +115,30 @@ impl LivePolicy {
     }
 }
 
+/// The rows that the table has lately saved in a second, and for how long that has been measured.
+fn rate(table: &Table) -> Option<(u64, Millis)> {
+    let rows = table.remembered_rows();
+    let (first, last) = (table.saved_tick(rows.ticks.start)?, table.saved_tick(TickNumber(rows.ticks.end.0 - 1))?);
+    let elapsed = last.at - first.at;
+    (elapsed > 0).then(|| ((rows.rows() - first.rows()).saturating_mul(1_000) / elapsed as u64, elapsed))
+}
+
 /// The servers, with how many shards each holds.
 struct Servers<'a> {
     members: BTreeMap<NodeId, &'a Member>,
     held: BTreeMap<NodeId, usize>,
+    /// The holders of the table that is being reviewed, once for each of their shards.
+    of_table: Vec<NodeId>,
 }
 
 impl<'a> Servers<'a> {
     fn new(catalog: &Catalog, members: &'a [Member]) -> Self {
         let mut held = BTreeMap::new();
-        for holder in catalog.tables.values().filter_map(|it| it.live()).flat_map(|it| it.holders.iter().flatten()) {
+        for holder in catalog.tables.values().filter_map(|it| it.live()).flat_map(|it| it.held()).flat_map(|(_, it)| it)
+        {
             *held.entry(holder.node).or_default() += 1;
         }
-        Self { members: members.iter().map(|it| (it.id, it)).collect(), held }
+        Self { members: members.iter().map(|it| (it.id, it)).collect(), held, of_table: Vec::new() }
     }
 
     fn candidates(&self) -> impl Iterator<Item = &'a Member> {
@@ -128,7 +151,7 @@ impl<'a> Servers<'a> {
 
     /// The holders that a shard should have. A new holder starts with nothing, so one that is only away keeps its place while
     /// its partner answers, and none is moved for balance.
-    fn choose(&mut self, former: Vec<NodeId>) -> Vec<NodeId> {
+    fn choose(&mut self, former: Vec<NodeId>, homes: impl FnOnce() -> Vec<NodeId>) -> Vec<NodeId> {
         let may_stay = |it: &&Member| it.liveness != Liveness::Lost && !it.draining;
         let mut holders: Vec<_> =
             former.iter().filter_map(|id| self.members.get(id).copied()).filter(may_stay).collect();
@@ -142,10 +165,17 @@ impl<'a> Servers<'a> {
                 holders.pop();
             }
         }
+        let homes = LazyCell::new(homes);
         while holders.len() < COPIES {
             let shares_zone = |it: &Member| holders.iter().any(|other| other.node.zone == it.node.zone);
             let free = self.candidates().filter(|it| holders.iter().all(|other| other.id != it.id));
-            let Some(new) = free.min_by_key(|it| (shares_zone(it), !it.steady, self.held.get(&it.id))) else { break };
+            let demerit = |it: &&Member| {
+                let as_home = homes.iter().position(|home| *home == it.id).unwrap_or(usize::MAX);
+                let other_shards = self.of_table.iter().filter(|holder| **holder == it.id).count();
+                (shares_zone(it), !it.steady, other_shards, as_home, self.held.get(&it.id))
+            };
+            let Some(new) = free.min_by_key(demerit) else { break };
+            self.of_table.push(new.id);
             *self.held.entry(new.id).or_default() += 1;
             holders.push(new);
         }
@@ -160,6 +190,11 @@ mod tests {
 
     /// Servers are numbered from 0, and each letter is the zone of one.
     fn chosen(zones: &str, states: &[(u32, Liveness)], former: &[u32]) -> Vec<u32> {
+        chosen_among(zones, states, former, &[], &[])
+    }
+
+    /// The `busy` servers hold other shards of the table.
+    fn chosen_among(zones: &str, states: &[(u32, Liveness)], former: &[u32], homes: &[u32], busy: &[u32]) -> Vec<u32> {
         let member = |(id, zone): (u32, char)| Member {
             id: NodeId(id),
             node: Node { name: id.to_string(), role: Role::Server, address: String::new(), zone: zone.into() }.into(),
@@ -174,7 +209,9 @@ mod tests {
             deep_storage: Default::default(),
         };
         let members: Vec<_> = (0..).zip(zones.chars()).map(member).collect();
-        let holders = Servers::new(&Catalog::default(), &members).choose(former.iter().copied().map(NodeId).collect());
+        let nodes = |ids: &[u32]| ids.iter().copied().map(NodeId).collect();
+        let mut servers = Servers { of_table: nodes(busy), ..Servers::new(&Catalog::default(), &members) };
+        let holders = servers.choose(nodes(former), || nodes(homes));
         holders.iter().map(|it| it.0).collect()
     }
 
@@ -189,5 +226,28 @@ mod tests {
         assert_eq!(chosen("abab", &[(1, Lost)], &[0, 1]), [0, 3]);
         assert_eq!(chosen("abab", &[(0, Away), (1, Away)], &[0, 1]), [0, 3]);
         assert_eq!(chosen("ab", &[(0, Away), (1, Away)], &[0, 1]), [0, 1]);
+    }
+
+    #[test]
+    fn holders_are_the_homes_of_their_shard_unless_those_hold_another() {
+        assert_eq!(chosen_among("ababab", &[], &[], &[4, 2, 3], &[]), [4, 3]);
+        assert_eq!(chosen_among("ababab", &[], &[], &[4, 2, 3], &[4, 3]), [2, 1]);
+    }
+
+    #[test]
+    fn the_shards_follow_the_rate_the_servers_and_the_files() {
+        let shards = |now, rate, seconds: Millis, servers, of_files| {
+            LivePolicy::default().shards(now, (rate, seconds * 1_000), servers, of_files)
+        };
+        assert_eq!([9, 11].map(|seconds| shards(1, 600_000, seconds, 120, 1)), [1, 16]);
+        assert_eq!([2, 3, 8, 120].map(|servers| shards(1, 10_000_000, 11, servers, 1)), [1, 2, 4, 32]);
+        assert_eq!(
+            [50_000, 60_000].map(|rate| shards(1, rate, 11, 120, 32)),
+            [1, 32],
+            "a thin stream would seal tiny files"
+        );
+        assert_eq!(shards(16, 600_000, 300, 4, 1), 16, "servers have been lost");
+        assert_eq!([210_000, 190_000, 20_000].map(|rate| shards(16, rate, 61, 120, 1)), [16, 8, 1]);
+        assert_eq!(shards(16, 0, 59, 120, 1), 16);
     }
 }

@@ -157,7 +157,7 @@ impl TableSealer<'_> {
         piece: LivePiece,
         turn: usize,
     ) -> Result<Vec<SegmentMeta>, CallError> {
-        let holders = table.live().into_iter().flat_map(|live| &live.holders[usize::from(piece.shard.0)]);
+        let holders = table.live().into_iter().flat_map(|live| live.holders_of(piece.shard));
         let mut holders: Vec<_> = holders.filter(|it| it.since <= piece.ticks.start).map(|it| it.node).collect();
         let first = turn % holders.len().max(1);
         holders.rotate_left(first);

@@ -300,7 +300,7 @@ fn has_tombstones(table: &Table, segment: &SegmentEntry) -> bool {
 }
 
 fn is_seal(segment: &SegmentEntry) -> bool {
-    matches!(segment.origin, Origin::Stream { .. } | Origin::LiveShard)
+    matches!(segment.origin, Origin::Stream { .. } | Origin::LiveShard { .. })
 }
 
 impl UpkeepTask {

@@ -76,7 +76,11 @@ pub(super) fn due(
     let time_limit = MAX_WAIT.min(table.spec.chunk.0);
     let is_new = |segment: &SegmentEntry| is_seal(segment) && (now - segment.file.spans.hull().to).abs() < time_limit;
     if policy.compaction {
-        raw.retain(|segment| !is_new(segment) || policy.is_full(segment));
+        // But a shard's next seal is long in coming, and meanwhile every query of all tenants would read this one raw.
+        let is_due = |segment: &SegmentEntry| {
+            matches!(segment.origin, baton_catalog::Origin::LiveShard { .. }) && segment.rows() >= policy.summary_rows
+        };
+        raw.retain(|segment| !is_new(segment) || policy.is_full(segment) || is_due(segment));
     }
     let is_recent = |segment: &&SegmentEntry| {
         (now - segment.file.spans.hull().to).abs() < MERGED_SEALS_WAIT.min(2 * table.spec.chunk.0)

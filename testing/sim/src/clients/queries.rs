@@ -419,6 +419,7 @@ pub async fn ask(cluster: Arc<Cluster>, shape: Shape, sample: Option<Sample>, wi
             ("cache corrected:", "cached partials from which erased rows were subtracted"),
             ("corrected:", "answers from which erased rows were subtracted"),
             ("live:", "answers that used live shards"),
+            ("digest:", "answers that used a digest"),
             ("live shards given up:", "answers whose live shards had no holder"),
             ("sieve:", "answers that used a sieve"),
         ] {

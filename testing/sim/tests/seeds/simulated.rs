@@ -70,9 +70,10 @@ const MUST_HAPPEN_IN_CLOSED_DAYS: [&str; 5] = [
 
 const SAMPLE_SEEDS: u64 = 200;
 
-const MUST_HAPPEN_TO_SAMPLES: [&str; 5] = [
+const MUST_HAPPEN_TO_SAMPLES: [&str; 6] = [
     "masked sample leaves in answers",
     "sample leaves in answers",
+    "answers that used a digest",
     "answers from a sample that the broker chose",
     "answers that used a sample of raw files",
     "answers that used a sample of summaries",
@@ -332,6 +333,9 @@ fn the_promises_hold_while_ticks_are_sliced() {
         "ops: several live shards begun",
         "ops: live holders changed",
         "ops: ticks forgotten",
+        "ops: seals by shard",
+        "ops: seals ordered up to a border",
+        "ops: seals left to ingesters",
     ];
     for first in [0, FIRST_SHAPED_SEED + FIRST_DEDUPE_SEED + FIRST_TENANT_SEED].map(|it| it + FURTHER_SEEDS) {
         assert_promises_hold(first..first + 60, &must_happen, 5);
@@ -376,4 +380,9 @@ fn with_live_shards_a_broker_receives_no_stream() {
 #[test]
 fn refreshes_outlast_the_holders_of_live_shards() {
     SCRIPT_SEEDS.for_each(live_scripts::holders_fail);
+}
+
+#[test]
+fn live_shards_seal_themselves_and_an_opening_asks_no_ingester() {
+    SCRIPT_SEEDS.for_each(live_scripts::shards_seal_themselves);
 }
