@@ -24,6 +24,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [freshness](freshness.md) | Telling a stalled table from a quiet one: who vouches for an answer, and what that costs |
 | [kafka-quotas](kafka-quotas.md) | Reading, and verifying the log, under a quota |
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
+| [placing-by-shard](placing-by-shard.md) | Cutting files by the tenant's hash, and keeping each shard on few servers, against spreading them with extra copies |
 | [ticks](ticks.md) | One numbered commit for all of an ingester's partitions, slices by tenant, and what a range of ticks means |
 | [tail-pressure](tail-pressure.md) | Which rows are sealed when that memory is short |
 | [requests](requests.md) | Hundreds of thin tables: packs of checkpoints, merges in the tail, and shared Kafka clients |

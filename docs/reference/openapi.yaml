@@ -292,7 +292,7 @@ paths:
       responses:
         "200":
           description: Its id, and the most that one of its files may take in memory
-          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer, max_file_bytes: *integer, format: *integer, note: *string}}}}
+          content: {application/json: {schema: {type: object, properties: {load: *string, version: *integer, max_file_bytes: *integer, format: *integer, division: {type: object}, note: *string}}}}
         default: *error
   /v1/tables/{table}/loads/{load}:
     parameters: &load [*table, {name: load, in: path, required: true, schema: *string}]

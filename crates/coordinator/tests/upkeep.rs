@@ -186,7 +186,7 @@ impl World {
             }
             for task in due {
                 self.tasks.push((task.kind, task.is_paced, task.interval.to));
-                let Some(RunJob { job, limits, spec, samples, .. }) = task.job(&table) else {
+                let Some(RunJob { job, limits, spec, samples, division, .. }) = task.job(&table) else {
                     self.conclude(&task, Vec::new());
                     continue;
                 };
@@ -194,6 +194,19 @@ impl World {
                     Job::Fold { .. } => unreachable!("these tables have no key"),
                     Job::Cluster { .. } => unreachable!("these tables have no clustered copy"),
                     Job::OnlySamples | Job::SealShard(_) => Vec::new(),
+                    Job::Compact { .. } if let Some(division) = division => {
+                        let count = u64::from(division.shards());
+                        let rows = |i| task.rows * (i + 1) / count - task.rows * i / count;
+                        let layout = || FileLayout { id: spec.layout().id(), ..FileLayout::default() };
+                        let file = |i| SegmentMeta {
+                            tenants: Some(division.range(i as u16)),
+                            ..self.file(
+                                task.interval.into(),
+                                Content::Rows { rows: rows(i), key: None, layout: layout() },
+                            )
+                        };
+                        (0..count).map(file).collect()
+                    }
                     Job::Compact { cut: Cut::Key, .. } => {
                         // As on a server, each shard has nine tenths of a file, and rows from all the time.
                         let count =
@@ -834,4 +847,72 @@ fn sketches_of_quantiles_from_before_the_upgrade_are_passed_over_and_renewed() {
         world.settle(LATER);
         assert!(!reads_raw_rows(&world, median(Precision::Fine)));
     }
+}
+
+impl World {
+    /// Its column `n` is the tenant, and one of its two summaries groups by that.
+    fn of_tenants(servers: usize) -> Self {
+        let mut world = Self { policy: UpkeepPolicy { servers, ..UpkeepPolicy::default() }, ..Self::new() };
+        let mut spec = TableSpec { tenant: Some("n".into()), ..TableSpec::clone(&world.table().spec) };
+        spec.summaries.push(serde_json::from_str(r#"{"by": ["n"], "aggregates": ["COUNT(*)"]}"#).unwrap());
+        world.commit([Op::Table(TABLE, TableOp::Update(Arc::new(spec)))]);
+        world
+    }
+
+    /// The segments that one tenant's count of all time reads.
+    fn read_by_a_tenant(&self, answers: impl Fn(&Summary) -> bool) -> Vec<SegmentEntry> {
+        let own = Filter::In(Expr::Column(Column { name: "n".into(), kind: ColumnType::Long }), vec![Value::Long(7)]);
+        let table = self.table();
+        table.plan(&Scan::count(own), &Intervals::all(), answers).segments.iter().map(|it| it.segment.clone()).collect()
+    }
+}
+
+#[test]
+fn late_events_are_cut_by_shard_only_once_they_are_many() {
+    let mut world = World::of_tenants(32);
+    let mut most_files = 0;
+    for now in (START..START + 3 * HOUR).step_by(MINUTE as usize) {
+        (0..4).for_each(|it| world.hand_off(Partition(it), Interval::new(now - MINUTE, now), 500_000));
+        (0..4).for_each(|it| world.hand_off(Partition(it), Interval::new(now - 7 * DAY, now - HOUR), 5_000));
+        world.settle(now);
+        most_files = most_files.max(world.table().timeline.iter().filter(|it| !it.is_summary()).count());
+    }
+    let table = world.table();
+    assert_eq!(table.timeline.rows(), world.rows);
+    assert!(most_files <= 16 * 35, "{most_files} files for {} rows", world.rows);
+    assert!(table.timeline.iter().all(|it| it.rewrites() <= 5 && it.rows() >= 3_900));
+    let read = world.read_by_a_tenant(|_| false);
+    let rows: u64 = read.iter().map(SegmentEntry::rows).sum();
+    assert!(rows < world.rows / 12 && rows > world.rows / 17, "{rows} of {} rows", world.rows);
+    assert!(world.tasks.iter().all(|(kind, ..)| *kind != "shard"));
+}
+
+#[test]
+fn a_history_is_cut_once_there_are_servers_enough_and_gets_summaries_across_its_shards() {
+    let mut world = World::of_tenants(7);
+    for day in (START..START + 90 * DAY).step_by(DAY as usize) {
+        world.hand_off(Partition(0), Interval::new(day, day + DAY), 2_000_000);
+        world.settle(day + DAY);
+    }
+    let now = START + 200 * DAY;
+    world.settle(now);
+    assert!(world.table().timeline.iter().all(|it| it.file.tenants.is_none()));
+
+    world.tasks.clear();
+    world.policy.servers = 32;
+    world.settle(now);
+    assert!(world.tasks.iter().any(|(kind, is_paced, _)| *kind == "divide" && *is_paced));
+    let (table, by_tenant) = (world.table(), |it: &Summary| !it.keys().is_empty());
+    for read in [world.read_by_a_tenant(by_tenant), world.read_by_a_tenant(|_| false)] {
+        let shards = BTreeSet::from_iter(read.iter().map(|it| it.file.tenants.map(|range| (range.bits, range.index))));
+        assert!(shards.len() == 1 && shards.first().unwrap().is_some_and(|(bits, _)| bits == 4), "{shards:?}");
+    }
+    let of_all = table.plan(&Scan::count(Filter::TRUE), &Intervals::all(), |it| !by_tenant(it));
+    assert!(of_all.len() <= 8, "{} pieces for four months", of_all.len());
+
+    // One more halving is not worth a rewrite.
+    world.tasks.clear();
+    world.policy.servers = 64;
+    world.settle(now);
+    assert_eq!(world.tasks, []);
 }

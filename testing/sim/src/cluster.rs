@@ -26,7 +26,24 @@ use tokio::time::sleep;
 pub const DEEP: &str = "deep-storage";
 const LOG: &str = "log";
 const INGESTERS: [&str; 3] = ["ingester-0", "ingester-1", "ingester-2"];
-const SERVERS: [&str; 4] = ["server-0", "server-1", "server-2", "server-3"];
+const SERVERS: [&str; 16] = [
+    "server-0",
+    "server-1",
+    "server-2",
+    "server-3",
+    "server-4",
+    "server-5",
+    "server-6",
+    "server-7",
+    "server-8",
+    "server-9",
+    "server-10",
+    "server-11",
+    "server-12",
+    "server-13",
+    "server-14",
+    "server-15",
+];
 const COORDINATORS: [&str; 3] = ["coordinator-0", "coordinator-1", "coordinator-2"];
 const BROKERS: [&str; 12] = [
     "broker-0",

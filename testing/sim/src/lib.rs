@@ -16,6 +16,7 @@ pub mod overload_scripts;
 pub mod pins;
 mod scenario;
 pub mod scripts;
+pub mod shard_scripts;
 mod swapped_log;
 pub mod tick_scripts;
 mod world;
@@ -24,7 +25,7 @@ pub use deadly::nodes_killed_by_a_deadly_scan;
 pub use scenario::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,
     FIRST_SAMPLE_SEED, FIRST_SHAPED_SEED, FIRST_TENANT_SEED, FIRST_WIDE_SEED, JOIN_SEEDS, KEYED_SEEDS, QUORUM_SEEDS,
-    REROUTING_SEEDS,
+    REROUTING_SEEDS, SHARD_SEEDS,
 };
 pub use swapped_log::appends_lost_with_the_logs_disk;
 pub use world::{Latency, Whereabouts};
@@ -125,6 +126,8 @@ pub fn run(seed: u64) -> Outcome {
     let scenario = Scenario { dashboards: DASHBOARD_SEEDS.contains(&(seed % 10_000)), ..scenario };
     let scenario = Scenario { joins: JOIN_SEEDS.contains(&(seed % 5_000)), ..scenario };
     let scenario = Scenario { comparisons: COMPARISON_SEEDS.contains(&(seed % 10_000)), ..scenario };
+    let has_shards = SHARD_SEEDS.contains(&(seed % FIRST_ROLL_UP_SEED));
+    let scenario = if has_shards { scenario.with_many_servers(&dice) } else { scenario };
     let partitions = if seed % 10_000 >= FIRST_WIDE_SEED { scenario::WIDE_PARTITIONS } else { scenario.partitions };
     let scenario = Scenario { partitions, ..scenario };
     let is_compacted = seed.is_multiple_of(if has_key { 2 } else { SEEDS_FOR_ONE_COMPACTED });

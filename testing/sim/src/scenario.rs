@@ -135,6 +135,9 @@ pub const FIRST_TENANT_SEED: u64 = 25_000;
 /// In each million of seeds, those from this one up to [`FIRST_BUSY_SEED`] have outages of the catalog's sequence.
 pub const FIRST_OUTAGE_SEED: u64 = 800_000;
 
+/// In each million of seeds, these have tenants and so many servers that files are cut by shard.
+pub const SHARD_SEEDS: Range<u64> = 700_000..800_000;
+
 /// In each five thousand seeds, these have joins.
 pub const JOIN_SEEDS: Range<u64> = 2_000..2_500;
 
@@ -258,6 +261,15 @@ impl Scenario {
     pub fn with_key(mut self, dice: &Dice) -> Self {
         self.changes.retain(|change| [Change::Delete, Change::Drain, Change::OtherTable].contains(change));
         Self { busy: dice.chance(0.3), ..self }
+    }
+
+    /// With three replicas, only the largest of these clusters still has shards.
+    pub fn with_many_servers(self, dice: &Dice) -> Self {
+        Self { servers: dice.one_of([8, 9, 16]), has_tenants: true, ..self }
+    }
+
+    pub fn has_many_servers(&self) -> bool {
+        self.servers >= 8
     }
 
     pub fn with_compacted_topic(mut self) -> Self {

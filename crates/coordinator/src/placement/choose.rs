@@ -51,7 +51,7 @@ impl Placement {
     ) -> Option<NodeId> {
         let can_hold = self.can_hold(others, may);
         if let Some(shard) = file.tenants {
-            return self.choose_home(shard, file.file.bytes, self.servers.iter().filter(can_hold));
+            return self.choose_home(shard, file.file.bytes, others, self.servers.iter().filter(can_hold));
         }
         let walk = shuffled(self.servers.len(), file.file.id.nonce ^ others.len() as u64).map(|it| &self.servers[it]);
         let mut sample: Vec<_> = walk.filter(can_hold).take(SAMPLE).collect();

@@ -15,16 +15,16 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 // These are shares of the servers' mean load. The gaps between them keep one kind of move from undoing another.
 
-/// A server with less is given files.
+/// A new server is given files until it has this much. Others are not: they get the overflow of the next shards that need a home.
 const UNDERLOADED: f64 = 0.6;
 /// No file is gathered from a server that would be left with less.
 const LEFT_BY_GATHERING: f64 = 0.7;
 /// A home takes its shard's files up to this.
-const ROOM: f64 = 1.2;
+const ROOM: f64 = 1.1;
 /// The same for small files. They are young, and so are read by every refresh and soon merged.
-const ROOM_FOR_SMALL: f64 = 1.3;
+const ROOM_FOR_SMALL: f64 = 1.15;
 /// A server with more gives files up.
-const OVERLOADED: f64 = 1.4;
+const OVERLOADED: f64 = 1.3;
 /// A file is small up to this.
 const SMALL_FILE: f64 = 1.0 / 16.0;
 /// A server that has less of a shard gives that to the shard's larger homes, once they have room for all of it.
@@ -84,7 +84,7 @@ impl Homes {
 /// Why a server should give up some of a shard.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
-    /// An underloaded server has some of that shard already, or else none of it.
+    /// A new server has some of that shard already, or else none of it.
     Fill {
         is_new_home: bool,
     },
@@ -119,20 +119,36 @@ impl Placement {
         candidates.min_by_key(|it| (it.load() as f64 > room, scatter(table.0, it))).map(|it| it.id)
     }
 
-    /// The one of the `candidates` that should get a copy of a file of this shard.
+    /// Whether a copy on a server would leave a file of the shard, whose `others` are elsewhere, with one copy on each side.
+    ///
+    /// One side is a zone, or half of the servers if there is only one. Either side's homes then have all files, so a query asks
+    /// half of them. If any two homes could share a file, it would have to ask all but one.
+    fn takes_free_side<'a>(&'a self, shard: TenantRange, others: &[NodeId]) -> impl Fn(&Server) -> bool + use<'a> {
+        // A shard's halves keep its sides.
+        let (turn, zones) = (usize::from(shard.widened_to(2).index), self.usable_zones.len());
+        let zone = self.usable_zones.iter().nth(turn % zones.max(1)).filter(|_| zones > 1);
+        let is_first = move |it: &Server| zone.map_or(it.id.0 as usize % 2 == turn % 2, |zone| it.zone == *zone);
+        let has_first = others.iter().filter_map(|id| self.server(*id)).any(is_first);
+        move |it| is_first(it) != has_first
+    }
+
+    /// The one of the `candidates` that should get a copy of a file of this shard, beside those on `others`.
     pub(super) fn choose_home<'a>(
         &self,
         shard: TenantRange,
         bytes: u64,
+        others: &[NodeId],
         candidates: impl Iterator<Item = &'a Server>,
     ) -> Option<NodeId> {
         let (homes, mean) = (self.homes.of(shard), self.mean_load());
         let is_small = bytes as f64 <= SMALL_FILE * mean;
         let room = ((if is_small { ROOM_FOR_SMALL } else { ROOM } * mean) as u64).max(FIRST_FILES * bytes);
         let live = if is_small { self.live_holders(shard) } else { Vec::new() };
+        let takes_free_side = self.takes_free_side(shard, others);
         let merit = |it: &Server| {
-            let as_home = (it.load() <= room).then(|| (live.contains(&it.id), homes.get(&it.id)));
-            (as_home.unwrap_or_default(), Reverse(it.load()), scatter(shard.index.into(), it))
+            let with_room =
+                (it.load() <= room).then(|| (takes_free_side(it), live.contains(&it.id), homes.get(&it.id)));
+            (with_room, Reverse(it.load()), scatter(shard.index.into(), it))
         };
         candidates.max_by_key(|it| merit(it)).map(|it| it.id)
     }
@@ -155,6 +171,7 @@ impl Placement {
         // While a server is away or has only just come back, nobody knows what the mean will be.
         let is_steady = self.servers.iter().all(|it| !it.counts_as_replica() || it.steady);
         let (mean, mut looks, mut takers) = (self.mean_load(), 0, BTreeSet::new());
+        self.servers.iter_mut().for_each(|it| it.is_newcomer &= (it.load() as f64) < UNDERLOADED * mean);
         for (reason, _, _, shard, donor) in if is_steady { self.portions_to_move(mean) } else { Vec::new() } {
             looks += self.holding(donor).segments as usize;
             let Some((key, to)) = self.next_to_move(reason, shard, donor, mean) else { continue };
@@ -174,11 +191,10 @@ impl Placement {
     /// The portions of which a file may have to move, each with its server's load and its bytes, the most urgent first.
     fn portions_to_move(&self, mean: f64) -> Vec<(Reason, Reverse<u64>, u64, TenantRange, NodeId)> {
         let load = |id: &NodeId| self.server(*id).filter(|it| it.is_available()).map(Server::load);
-        let is_underloaded = |load: u64| (load as f64) < UNDERLOADED * mean;
-        let fills = self.servers.iter().any(|it| it.is_available() && is_underloaded(it.load()));
+        let fills = self.servers.iter().any(|it| it.is_available() && it.is_newcomer);
         let mut found = Vec::new();
         for (&shard, portions) in &self.homes.portions {
-            let is_new_home = !portions.keys().filter_map(load).any(is_underloaded);
+            let is_new_home = !portions.keys().filter_map(|id| self.server(*id)).any(|it| it.is_newcomer);
             for (&donor, &bytes) in portions {
                 let Some(own) = load(&donor) else { continue };
                 let larger = portions.iter().filter(|(id, other)| (**other, **id) > (bytes, donor));
@@ -212,20 +228,28 @@ impl Placement {
             let (_, segment) = self.segment(*key)?;
             let (bytes, own) = (segment.file.file.bytes as f64, donor.load() as f64);
             let portion = |server: &Server| (portions.get(&server.id), server.id);
+            let staying: Vec<_> = segment.holders.iter().copied().filter(|it| *it != donor.id).collect();
+            let takes_free_side = self.takes_free_side(shard, &staying);
             let gains = |taker: &Server| {
                 let load = taker.load() as f64;
                 let narrows = load + 1.5 * bytes < own;
                 match reason {
-                    Reason::Fill { .. } => narrows && own > mean && load < UNDERLOADED * mean,
+                    Reason::Fill { .. } => {
+                        takes_free_side(taker)
+                            && narrows
+                            && own > mean
+                            && taker.is_newcomer
+                            && load < UNDERLOADED * mean
+                    }
                     Reason::Relieve => narrows && own - bytes > OVERLOADED * mean && load + bytes <= ROOM * mean,
                     Reason::Gather => {
-                        portion(taker) > portion(donor)
+                        takes_free_side(taker)
+                            && portion(taker) > portion(donor)
                             && load + bytes <= ROOM * mean
                             && own - bytes >= LEFT_BY_GATHERING * mean
                     }
                 }
             };
-            let staying: Vec<_> = segment.holders.iter().copied().filter(|it| *it != donor.id).collect();
             Some((*key, self.choose(&segment.file, &staying, |it| it.id != donor.id && gains(it))?))
         })
     }

@@ -58,7 +58,9 @@ pub(super) fn due(context: &UpkeepContext, host: &SegmentEntry, may_be_merged: b
         let mut below = table.timeline.children(Some(host.id()), Interval::ALL).filter(|child| child.is_summary());
         below.all(|child| table.has_tried(child, *id) && !is_stale(table, child))
     };
-    let ready: Vec<_> = missing.filter(|it| !it.definition.is_copy()).map(|it| it.id).filter(is_ready).collect();
+    let is_wanted = context.wanted_above(context.children_of(host));
+    let ready: Vec<_> =
+        missing.filter(|it| !it.definition.is_copy() && is_wanted(it)).map(|it| it.id).filter(is_ready).collect();
     if !ready.is_empty() {
         return Some(task("add summary", Work::Attach(ready)));
     }

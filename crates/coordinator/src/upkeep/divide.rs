@@ -67,7 +67,8 @@ pub(super) fn dissolutions(context: &UpkeepContext, siblings: &[&SegmentEntry]) 
             match (child.is_summary(), context.is_undivided(child)) {
                 (true, true) => return false,
                 (false, true) => undivided_rows += policy.fill(child),
-                (_, false) => has_divided = true,
+                (false, false) => has_divided = true,
+                (true, false) => {}
             }
         }
         has_divided && undivided_rows < policy.file.rows_worth_cutting(division.shards().into())

@@ -3,6 +3,7 @@
 //! Both kinds of work gather siblings that share a [`MergeScope`] by size tier, so a row is rewritten only a few times, and a
 //! trickle of late events neither waits for the large files nor disturbs them.
 
+mod across;
 mod attach;
 mod compact;
 mod divide;
@@ -105,6 +106,14 @@ impl UpkeepPolicy {
         let grown = |limit: u64| (limit as f64 * growth) as u64;
         let file = FileLimits { rows: grown(self.file.rows), bytes: grown(self.file.bytes) };
         Self { file: file.within(self.job_bytes), ..self.clone() }
+    }
+
+    /// This policy for the files of one shard, or of all. A scan of all tenants reads the unsummarised rows of every shard, so each
+    /// may have fewer.
+    fn within_shard(self, shard: Option<TenantRange>) -> Self {
+        /// More would give each of many shards samples of a few rows.
+        const MAX_HALVINGS: u8 = 3;
+        Self { summary_rows: self.summary_rows >> shard.map_or(0, |shard| shard.bits.min(MAX_HALVINGS)), ..self }
     }
 
     /// Whether rows may be divided by ranges of this column. That leaves a user's rows together if they have one value in it.
@@ -269,8 +278,15 @@ pub fn due(
             groups.entry((scope, shard, table.sampled_one_in(segment))).or_default().push(segment);
         }
     }
-    for ((scope, shard, _), segments) in groups {
-        let policy = &policy.grown_for(table, &segments);
+    // The scopes in which any job is running or due, and the shards' summaries in each scope.
+    let mut unsettled: BTreeSet<_> = working.iter().map(|(scope, _)| *scope).collect();
+    let mut of_shards = BTreeMap::<(MergeScope, u32), Vec<&SegmentEntry>>::new();
+    for ((scope, shard, one_in), segments) in groups {
+        if shard.is_some() {
+            let summaries = segments.iter().filter(|it| it.is_summary() && !context.is_undivided(it));
+            of_shards.entry((scope, one_in)).or_default().extend(summaries);
+        }
+        let policy = &policy.grown_for(table, &segments).within_shard(shard.filter(|_| !scope.is_open()));
         let context = UpkeepContext { policy, ..context };
         let mut own = compact::due(&context, scope, &segments);
         own.extend(divide::dissolutions(&context, &segments));
@@ -289,8 +305,11 @@ pub fn due(
         for segment in rest.into_iter().filter(|segment| !taken.contains(&segment.id())) {
             own.extend(attach::due(&context, segment, settling || scope.is_open() && !policy.is_full(segment)));
         }
+        unsettled.extend((!own.is_empty()).then_some(scope));
         tasks.extend(own);
     }
+    let settled = of_shards.into_iter().filter(|((scope, _), _)| !unsettled.contains(scope));
+    tasks.extend(settled.filter_map(|((scope, _), summaries)| across::due(&context, scope, &summaries)));
     tasks.sort_by_key(|task| (task.is_paced, Reverse(task.interval.to.min(now))));
     tasks
 }

@@ -15,7 +15,7 @@ const FAN_IN: usize = 4;
 /// The most summaries that one job merges.
 const MAX_MERGED: usize = 64;
 /// One summary is built from at most this many files' worth of raw rows.
-const FILES_PER_JOB: u64 = 16;
+pub(super) const FILES_PER_JOB: u64 = 16;
 /// Where merges never pause, this many files' worth of rows are summarised regardless.
 const MAX_FILES_WAITING: u64 = 4;
 /// A seal waits this long, or for a chunk, for enough others to be merged with before it is summarised.
@@ -34,18 +34,7 @@ pub(super) fn due(
 ) -> Vec<UpkeepTask> {
     let UpkeepContext { table, now, policy, .. } = *context;
     let grouped = || table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy());
-    let task = |kind, segments: &[&SegmentEntry], absorb: bool| {
-        let absorbs =
-            segments.iter().filter(|segment| absorb && segment.is_summary()).map(|segment| segment.id()).collect();
-        // A summary that the segments do not have yet is attached later, at the pace of such work.
-        let is_known =
-            |id: &SummaryId| segments.iter().all(|segment| !segment.is_summary() || table.has_tried(segment, *id));
-        let summaries = grouped().map(|summary| summary.id).filter(is_known).collect();
-        let samples = sample::of_new_summary(context, segments);
-        // An absorbed summary's attachments go with it.
-        let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, segments) };
-        UpkeepTask { samples, replaced_samples, ..context.task(kind, segments, Work::Summarise { summaries, absorbs }) }
-    };
+    let task = |kind, segments: &[&SegmentEntry], absorb: bool| task(context, kind, segments, absorb);
     let (summaries, mut raw): (Vec<&SegmentEntry>, Vec<&SegmentEntry>) =
         siblings.iter().partition(|segment| segment.is_summary());
     let is_outdated =
@@ -113,6 +102,28 @@ pub(super) fn due(
         tasks.extend(groups.map(|group| task("merge summaries", &group, true)));
     }
     tasks
+}
+
+/// The task that puts a summary above the segments. If it is to `absorb` them, it takes the place of those that are summaries.
+pub(super) fn task(
+    context: &UpkeepContext,
+    kind: &'static str,
+    segments: &[&SegmentEntry],
+    absorb: bool,
+) -> UpkeepTask {
+    let table = context.table;
+    let absorbs =
+        segments.iter().filter(|segment| absorb && segment.is_summary()).map(|segment| segment.id()).collect();
+    // A summary that the segments do not have yet is attached later, at the pace of such work.
+    let is_known =
+        |id: &SummaryId| segments.iter().all(|segment| !segment.is_summary() || table.has_tried(segment, *id));
+    let is_wanted = context.wanted_above(segments.iter().copied());
+    let grouped = table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy() && is_wanted(summary));
+    let summaries = grouped.map(|summary| summary.id).filter(is_known).collect();
+    let samples = sample::of_new_summary(context, segments);
+    // An absorbed summary's attachments go with it.
+    let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, segments) };
+    UpkeepTask { samples, replaced_samples, ..context.task(kind, segments, Work::Summarise { summaries, absorbs }) }
 }
 
 /// Cuts summaries, which are in order of time, into the longest groups that each fit one file.

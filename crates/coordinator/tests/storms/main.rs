@@ -1,6 +1,7 @@
 //! Placement under the failures that cause storms. `examples/storms.rs` runs the same at full size.
 
 mod scenarios;
+mod shards;
 mod world;
 
 use baton_coordinator::Pace;

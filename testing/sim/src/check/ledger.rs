@@ -173,6 +173,7 @@ impl Ledger {
         let (old, new) = (&before.expiry, &after.expiry);
         for (what, happened) in [
             ("ops: expiries", has_segments(old.visible_from, new.visible_from)),
+            ("tables divided by shard", !before.timeline.is_divided() && after.timeline.is_divided()),
             ("expiries made final", has_segments(old.kept_from, new.kept_from)),
             ("expiries undone", has_segments(new.visible_from.max(old.kept_from), old.visible_from)),
             ("deleted time reopened", new.kept_from < old.kept_from),

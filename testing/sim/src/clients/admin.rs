@@ -65,6 +65,9 @@ pub async fn create_table(cluster: &Cluster) {
         spec.dedupe = Some(cluster.any_dedupe());
         spec.tenant = dice.chance(0.3).then(|| "key".into()).or(spec.tenant);
     }
+    if scenario.has_many_servers() && !scenario.dedupes && dice.chance(0.6) {
+        spec.tenant = Some("key".into());
+    }
     let spec = Arc::new(spec);
     while cluster.ledger.catalog().tables.is_empty() {
         sleep(ms(200)).await;

@@ -1,5 +1,6 @@
 mod overload;
 mod pins;
+mod shards;
 
 use baton_sim::{
     COMPARISON_SEEDS, DASHBOARD_SEEDS, FIRST_BUSY_SEED, FIRST_DEDUPE_SEED, FIRST_OUTAGE_SEED, FIRST_ROLL_UP_SEED,

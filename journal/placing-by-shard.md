@@ -1,0 +1,56 @@
+# Placing files by shard
+
+**On 120 servers a tenant's query asked 44 to 112 of them, because every file had all tenants and lay anywhere. Now a large table's files are cut by the tenant's hash, and each shard lies on few servers.**
+[The manual](../docs/concepts/shards.md) has the rules, and [where-the-time-goes](where-the-time-goes.md) the run that showed the problem.
+
+## Cutting
+
+A file may record one range of the 4,096 buckets into which tenants are hashed. The hash's seed is the table's id, so it outlasts any change of the number of shards, and live shards use the same one.
+Only raw files are labelled by their writers, and those compute the label from the values that they have written. The broker does so for an upload. The catalog gives every other file the range around its inputs.
+
+| Question | Chosen | Others, none of which was built |
+|---|---|---|
+| By what? | A hash, whose borders depend on no row | Ranges of values, as tables without tenants still have. Their borders differ with each job, so no server could be a tenant's for a year. They also lie at hidden values |
+| Who records the number of shards? | Nobody. It follows from the servers and the rows, and each file says what it has | A commit that changes it. Every writer would need fencing, for a fact that no answer depends on |
+| And when it doubles? | Files stay until they are two halvings too wide | Cutting all at once rewrites a table because one server has come, and again whenever the count hovers there |
+| How many? | A copy of an average shard fills one or two servers: 32 on 120 | With 64, most tenants would ask one server, but there would be twice the small files and seals. With 16 they would ask four, and the stream would fall on 32 servers |
+| Late events? | They gather in files of all tenants until each shard would get 4,000 rows. Those files fill one server after the other | Cutting each seal's strays gives 32 files of 150 rows a second. Cutting in stages gives each stage servers of its own to ask |
+| Loads? | The client cuts each buffer of 8 million rows, and the servers merge a month's pieces | Cutting on servers moves every byte three more times before the first tenant gains. Gathering whole months in the client needs gigabytes more, and a second encoding on its few cores |
+
+**A first try lost the summaries of thin shards.** With 16 million rows in a year and eight shards, no shard's month reached the 200,000 rows that get a summary. An estimate then read 125 raw files, where it had read 13 pieces.
+So a shard of a closed time needs only an eighth of that. And a summary that does not group by tenant has the same cells in each shard, so it may shrink in none. Each closed month therefore gets one summary above all its shards', with those summaries and the samples.
+Doing that for closed hours and days too would keep each shard's summaries from merging, since nothing merges below a parent.
+
+## Placing
+
+No list of homes is kept. A file goes to the server that has most of its shard and still has room, and otherwise to the emptiest. Hashing shards to servers was rejected on paper: with 64 copies on 120 servers, some get three and most none, and the largest shard fits no server.
+
+`crates/coordinator/tests/storms/shards.rs` runs the real placement for 120 servers and 32 shards, of which the largest has 11% of the bytes and the median one 2.5%. It counts the servers that have all of a shard's files between them.
+
+| Rule, in the order of the tries | Servers of the median shard | The same, after 30 more have joined |
+|---|--:|--:|
+| Homes fill to 1.3 times the mean, and any server below 0.6 is given files | Over 2 (not recorded) | 4 |
+| Each file also has one copy on each of two *sides* | 7, in one zone | 5 |
+| **Homes fill to 1.15, and only new servers are given files** | **2** | **3** |
+
+**A wrong guess:** the sides were taken to be the cure, and by themselves gained nothing. The cause was that two limits could not both hold. With 80 homes at 1.3 of the mean, the other 40 servers have 0.4, so filling them never ended, and each move gave some shard one more server.
+The sides stayed, by this reasoning: if any two of a shard's four homes can share a file, a query must ask three, and with sides two. Their gain was not measured apart.
+
+With the last rule, servers have 0.38 to 1.18 of the mean, in one, two or three zones. After a loss, 45 servers took part, and 2.5 times the lost bytes moved: repair uses whoever is free, and the files are then gathered. The median stayed 2.
+The largest shard is read from 10 to 12 servers.
+
+A broker leaves out each holder whose pieces the remaining ones have too, beginning with those that have few. Always taking the smallest set would send all of a tenant's queries to one copy.
+
+## Checks
+
+The simulation's seeds from 700,000 on have 8 to 16 servers and a tenant column that comes and goes, under all faults, deletions, replacements and row filters. `scripts/plant-bugs` has three bugs for them.
+`testing/sim/src/shard_scripts.rs` counts an opening's requests before and after a loss, and `crates/coordinator/tests/upkeep.rs` bounds the files and rewrites that late events cause.
+
+## What is left
+
+- **A query of all tenants asks a server of every shard** for the current month, and for the live rows. Only closed months have summaries and samples across shards.
+- **A large load is written twice,** since its pieces are merged. Loads that run on the servers are written three times, since they are not born cut.
+- **Bytes are balanced, and queries are not.** A small tenant that asks very often loads its few homes, and gets no extra copies.
+- A shard's homes share all its time, so a window of one day asks as many servers as a year. Keeping the newest on the first home would take steady moves.
+- While an older table's month is being cut, its summaries are dropped before the shards' own are built.
+- Tuning does not notice by the files alone that a summary by tenant has shrunk nowhere, since it looks only at the roots. Its measurements still do.
