@@ -32,7 +32,8 @@ They stay so long only for backups, which copy the snapshots first and need the 
 | Keep them for ten minutes at most | The bytes would still follow the rate of commits, and a smaller quota would fill |
 | A setting for the quota | Whoever forgets it has the fault |
 | Snapshot when etcd is half full, and trim at the next look | Our first draft. A backup could then lose its commits within 5 s |
-| **Snapshot whenever etcd has grown by a quarter of its quota, and trim to the snapshot before** | Chosen. Commits take at most half the quota, and a backup has the time of one quarter |
+| The next, with a quarter | It filled a quota of 16 MiB. etcd copies the pages that it compacts, and so grew from 10.5 to 15.5 MB during a trim |
+| **Snapshot whenever etcd has grown by a sixth of its quota, and trim to the snapshot before** | Chosen. Commits take a third of the quota, and a backup has the time of one sixth |
 
-A step is at most 512 MiB, which at the 0.49 MB/s of those partitions is 18 minutes. With the default grace, the usual trim comes first. The quota is read from etcd's metrics, since its API tells it only from 3.6 on.
+With the default quota, a step is 12 minutes of those partitions' 0.49 MB/s. It is never more than 512 MiB. With the default grace, the usual trim comes first. The quota is read from etcd's metrics, since its API tells it only from 3.6 on.
 If a proxy hides those, the grace alone decides, as before. `ops_long_grace_fills_etcd` fills a quota of 16 MiB twice over.

@@ -39,6 +39,8 @@ pub struct Catalog {
     /// [`Self::user_bytes`], once it has been asked for.
     #[serde(skip)]
     pub(crate) measured_user_bytes: OnceLock<usize>,
+    #[serde(skip)]
+    pub(crate) measured_tables: crate::size::MeasuredTables,
     /// The partition counts of the last few dropped tables that used the built-in log, which may still have their
     /// events.
     #[serde(deserialize_with = "crate::codec::map")]

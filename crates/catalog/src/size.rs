@@ -5,6 +5,11 @@
 
 use crate::{Catalog, Load, Op, Refusal, RelationOp, Table, TableOp, UserOp, commit::require};
 use baton_types::{TableId, format::memory_bytes};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 const MIB: usize = 1 << 20;
 /// The limit on each [`Part`] of one table. A list of 100,000 ids takes about 3 MiB.
@@ -90,9 +95,26 @@ impl Part {
     }
 }
 
+/// The bytes of each table, and the version of it that was measured. All versions of a catalog share this. An [`Arc`] that has
+/// a [`Weak`] moves before it is changed, so the same address means the same table.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct MeasuredTables(Arc<Mutex<BTreeMap<TableId, Measured>>>);
+
+type Measured = (Weak<Table>, usize);
+
 fn total_bytes(catalog: &Catalog) -> usize {
-    let of_tables = catalog.tables.values().flat_map(|table| Part::ALL.map(|part| part.bytes(table)));
-    of_tables.sum::<usize>() + catalog.user_bytes()
+    let mut measured = catalog.measured_tables.0.lock();
+    if measured.len() > 2 * catalog.tables.len() {
+        measured.retain(|id, _| catalog.tables.contains_key(id));
+    }
+    let bytes = |table: &Arc<Table>| {
+        let (version, bytes) = measured.entry(table.id).or_default();
+        if version.as_ptr() != Arc::as_ptr(table) {
+            (*version, *bytes) = (Arc::downgrade(table), Part::ALL.iter().map(|part| part.bytes(table)).sum());
+        }
+        *bytes
+    };
+    catalog.tables.values().map(bytes).sum::<usize>() + catalog.user_bytes()
 }
 
 /// Refuses `op` if it has taken the catalog past a limit, on the way from `before` to `after`.

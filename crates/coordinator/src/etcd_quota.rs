@@ -17,8 +17,9 @@ const MOST_STEP_BYTES: u64 = 512 << 20;
 /// The status warns from this share of the quota on, in percent.
 const WARN_PERCENT: u64 = 75;
 
+/// While etcd compacts its history, it can hold one more step, since it copies the pages that it changes.
 fn step(usage: Usage) -> u64 {
-    MOST_STEP_BYTES.min(usage.quota / 4)
+    MOST_STEP_BYTES.min(usage.quota / 6)
 }
 
 pub(crate) async fn watch(term: Arc<Term>) {
@@ -41,7 +42,7 @@ pub(crate) async fn watch(term: Arc<Term>) {
         }
         if grown >= step(usage) {
             match timeout(SNAPSHOT_TIMEOUT, snapshot_and_trim(&term, covered)).await {
-                Ok(Ok(version)) => (covered, grown) = (version, grown % step(usage).max(1)),
+                Ok(Ok(version)) => (covered, grown, last_used) = (version, grown % step(usage).max(1), Some(u64::MAX)),
                 failed => tracing::warn!(?failed, "cannot make room in etcd"),
             }
         }

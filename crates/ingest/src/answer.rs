@@ -67,6 +67,7 @@ impl Responder {
         answer: &mut ScanAnswer,
         deadline: &mut Option<Instant>,
     ) -> Vec<Input> {
+        crate::bundle::note_scan(&self.context, pieces[0].1, pieces.len());
         let index = self.context.bundles.read().get(&pieces[0].1.table).cloned().unwrap_or_default();
         let mut declined = BTreeSet::new();
         loop {

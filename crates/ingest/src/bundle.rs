@@ -1,10 +1,17 @@
 //! Keeps the batches of the tails in bundles, which [`baton_holder::tail`] explains, and keeps an index of those.
+//!
+//! A bundle encodes its rows once more, so it is made only while scans pay for that. A follower is seldom asked, and nor is a
+//! leader while live shards have the same rows. See journal/ingestion-costs.md.
 
 use crate::{context::Context, held::HeldTail, pack::Packer, partition::PartitionState};
+use baton_catalog::TailPiece;
 use baton_holder::tail::{BundleIndex, BundleMember, BundlePolicy, TailBatch};
 use baton_types::Millis;
 use futures::{StreamExt, stream};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 use tokio::{sync::Mutex, time::sleep};
 
 /// How many times in each checkpoint interval new batches are looked for, so that they are bundled soon after they come.
@@ -16,6 +23,10 @@ const POLLS_PER_REVIEW: u32 = 5;
 const PARTS_KEPT_LAGS: u32 = 2;
 /// How many groups of partitions are bundled at once. Each takes a thread from queries.
 const BUNDLED_AT_ONCE: usize = 2;
+/// Opening a batch that is in no bundle costs a scan about as much as bundling so many rows.
+const ROWS_PER_OPENING: usize = 40;
+/// A group may bundle so many rows more than its scans have paid for, and they pay for at most so many in advance.
+const MOST_CREDIT_ROWS: i64 = 1_000_000;
 
 /// Partitions whose batches may share a bundle: those of a table that have the same leader, since queries ask for those together.
 type Group = Vec<Arc<PartitionState>>;
@@ -40,8 +51,8 @@ pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
             // A round that is committed before its bundle is ready would otherwise be bundled twice.
             drop(bundling_unsaved.lock().await);
             let (is_review, mut groups) = (poll == 0, groups(context));
-            groups
-                .retain(|group| is_review || group.iter().any(|state| state.held.borrow().has_unbundled_checkpoint()));
+            let has_work = |group: &Group| group.iter().any(|state| state.held.borrow().has_unbundled_checkpoint());
+            groups.retain(|group| is_review || has_work(group) && has_credit(group));
             stream::iter(groups).for_each_concurrent(BUNDLED_AT_ONCE, |it| bundle_saved(context, it)).await;
             if is_review {
                 index_bundles(context);
@@ -49,6 +60,21 @@ pub async fn run(context: Arc<Context>, packer: Arc<Packer>) {
         }
     };
     tokio::join!(biased; unsaved, saved);
+}
+
+/// Credits what bundles spare a scan of these `pieces` of one table, whether or not they are in any. The first stands for all.
+pub fn note_scan(context: &Context, first: &TailPiece, pieces: usize) {
+    if let Some(state) = context.partitions.read().get(&(first.table, first.partition)) {
+        let batches = state.held.borrow().select(&first.offsets).map_or(0, <[_]>::len);
+        state.bundling_credit.fetch_add((pieces * batches * ROWS_PER_OPENING) as i64, Relaxed);
+    }
+}
+
+/// Whether the group may make another bundle. This gathers its credit in its first partition.
+fn has_credit(group: &Group) -> bool {
+    let credit: i64 = group.iter().map(|state| state.bundling_credit.swap(0, Relaxed)).sum();
+    group[0].bundling_credit.fetch_add(credit.min(MOST_CREDIT_ROWS), Relaxed);
+    credit > -MOST_CREDIT_ROWS
 }
 
 fn groups(context: &Context) -> Vec<Group> {
@@ -90,9 +116,10 @@ async fn take_step(context: &Context, group: &Group, round_size: usize, members:
     let budget = &context.memory.budgets.checkpoints;
     let policy = BundlePolicy::new(context.config.checkpoint_interval, context.config.merge_after, budget);
     let mut bundling = policy.next_step(round_size, members, context.clock().steady);
-    if !bundling.gather.is_empty() && !context.memory.usage().has_room_for_copies() {
+    if !has_credit(group) || !bundling.gather.is_empty() && !context.memory.usage().has_room_for_copies() {
         bundling.gather.clear();
     }
+    group[0].bundling_credit.fetch_sub(bundling.gather.iter().map(|it| it.batch.rows as i64).sum(), Relaxed);
     // No task waits for a batch to change its bundle, so none is woken.
     let place = |member: &Member, place| {
         member.owner.held.send_if_modified(|held: &mut HeldTail| {

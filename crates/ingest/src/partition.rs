@@ -12,7 +12,7 @@ use baton_wire::{Ingestion, PartitionReport};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicI64},
     time::Duration,
 };
 use tokio::{
@@ -49,6 +49,8 @@ pub struct PartitionState {
     pub to_check: watch::Sender<BTreeSet<FileId>>,
     /// Notified when the leader hears from the log after a break, in which its history may have changed.
     pub log_unwatched: Notify,
+    /// The rows whose bundling scans have paid for, less those that were bundled. Only the sum over a group of partitions counts.
+    pub bundling_credit: AtomicI64,
     /// Cancelled when the partition is taken away.
     pub closed: CancellationToken,
 }
@@ -143,6 +145,7 @@ impl PartitionState {
             seal_until: watch::Sender::default(),
             to_check,
             log_unwatched: Notify::new(),
+            bundling_credit: AtomicI64::default(),
             closed: CancellationToken::new(),
         }
     }

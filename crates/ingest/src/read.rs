@@ -1,4 +1,6 @@
 //! Reads a partition's events from the log, and encodes them as checkpoints that are ready to be saved.
+//!
+//! Each checkpoint is gathered, parsed and encoded. A partition with a backlog does those steps for three checkpoints at once.
 
 use crate::{
     config::RETRY_PAUSE,
@@ -12,9 +14,9 @@ use crate::{
     landmarks::LandmarkKeeper,
     memory::{Charge, Headroom},
     pace::{self, Pace, STEPS_PER_INTERVAL},
-    pack::Packer,
+    pack::{Expected, Packer},
     partition::PartitionState,
-    phases::Phase,
+    phases::{Phase, Stopwatch},
     policy,
     source::{Cursor, FETCH_TIMEOUT, LogSource},
     write::{self, ENCODING_COPIES, Parser, UnstoredRecords},
@@ -33,10 +35,13 @@ use baton_types::{
 };
 use baton_wire::Ingestion;
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use std::{collections::VecDeque, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 use tokio::{
-    sync::{Mutex, Semaphore, mpsc},
+    sync::{Mutex, Semaphore, mpsc, oneshot},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
@@ -116,6 +121,38 @@ enum Due {
     Paced,
 }
 
+/// The fetches for the next checkpoint, and where the cursor was after them.
+struct Gathered<'a> {
+    fetches: VecDeque<Fetched>,
+    charge: Charge<'a>,
+    due: Result<Due, LogError>,
+    began: Instant,
+    log_end: Offset,
+    is_at_limit: bool,
+    /// Whether they are as many as a checkpoint takes, and the log has more.
+    is_backlog: bool,
+    stopwatch: Stopwatch,
+}
+
+/// What a turn gives: the checkpoint's file and the digest of its rows, if it was the last.
+type Encoded = Result<Option<(Option<(SegmentMeta, Segment)>, RowDigest)>, baton_segment::Error>;
+
+/// A checkpoint that has been parsed, and whose rows a thread is encoding.
+struct Parsed<'a> {
+    /// It lacks its file and its digest.
+    unsaved: UnsavedCheckpoint<'a>,
+    encoding: BoxFuture<'static, Encoded>,
+}
+
+/// A checkpoint on its way to the saver.
+struct InLine<'a> {
+    parsed: Parsed<'a>,
+    stopwatch: Stopwatch,
+    expected: Option<Expected<'a>>,
+    /// It is dropped once the saver has the checkpoint.
+    _until_handed_over: oneshot::Sender<()>,
+}
+
 /// Makes the checkpoints of all the partitions that this node leads.
 pub struct Checkpointer {
     context: Arc<Context>,
@@ -146,6 +183,31 @@ impl Checkpointer {
         tail: &Tail,
         made: &mpsc::Sender<UnsavedCheckpoint<'a>>,
     ) -> Result<Infallible, ReadError> {
+        let (line, mut in_line) = mpsc::channel(1);
+        let handing_over = async {
+            while let Some(next) = in_line.recv().await {
+                let InLine { parsed, mut stopwatch, expected, _until_handed_over } = next;
+                let unsaved = parsed.finish().await?;
+                drop(expected);
+                let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
+                state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
+                stopwatch.lap(Phase::Encoding);
+                _ = made.send(unsaved).await;
+            }
+            Ok::<_, ReadError>(())
+        };
+        let parsing = async { Ok(self.parse_all(state, tail, line, || made.capacity() > 0).await) };
+        tokio::try_join!(biased; parsing, handing_over)?.0
+    }
+
+    /// Gathers and parses checkpoints, and puts them in `line`. `ready` says whether the saver could take one.
+    async fn parse_all<'a>(
+        &'a self,
+        state: &PartitionState,
+        tail: &Tail,
+        line: mpsc::Sender<InLine<'a>>,
+        ready: impl Fn() -> bool + Copy + Send + Sync,
+    ) -> Result<Infallible, ReadError> {
         self.id_reader.hold(state, tail.ids.as_deref()).await?;
         let spec = state.held.borrow().spec.clone();
         let mut cursor = self.source.cursor_until(state, tail, tail.saved, &spec, tail.held_at);
@@ -156,57 +218,69 @@ impl Checkpointer {
         let mut valueless_to = tail.saved;
         let mut sampled_findings = None;
         let mut pace = Pace::HeldUp;
+        let mut ahead = None;
         loop {
-            let mut fetches = VecDeque::new();
-            let mut charge = self.context.memory.charge();
-            let ready = || made.capacity() > 0;
-            let began = Instant::now();
-            let gathered = self.gather(state, &mut cursor, &mut fetches, &mut charge, &mut pace, ready).await;
+            let Gathered { mut fetches, mut charge, due, began, log_end, is_at_limit, is_backlog, mut stopwatch } =
+                match ahead.take() {
+                    Some(gathered) => gathered,
+                    None => self.gather(state, &mut cursor, &mut pace, ready).await,
+                };
             if let Some(clock) = clock.as_mut().filter(|_| !fetches.is_empty()) {
-                clock.note_end(cursor.end, began);
+                clock.note_end(log_end, began);
             }
-            let is_paced = matches!(gathered, Ok(Due::Paced));
+            let is_paced = matches!(due, Ok(Due::Paced));
             if is_paced {
                 sleep_until(self.next_step(STEPS_PER_INTERVAL)).await;
             }
-            let mut stopwatch = std::mem::take(&mut cursor.stopwatch);
             stopwatch.lap(Phase::Reading);
-            landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
-            if spec.has_key() && keys_shown == KeysShown::default() && fetches.iter().any(|it| !it.valueless.is_empty())
-            {
-                keys_shown = self.first_shown(state, tail, &log, fetches.clone(), &mut valueless_to).await;
-            }
-            if sampled_findings.is_none()
-                && let Some(deleting) = fetches.iter().find(|it| !it.valueless.is_empty())
-                && keys_shown.findings.is_none_or(|it| it.fit_all.is_none())
-            {
-                sampled_findings = Some(self.sample_key_findings(state, &log, deleting).await?);
-            }
-            let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
-            while !fetches.is_empty() {
-                let mut gate = None;
-                if let Some(clock) = &mut clock {
-                    let times = clock.times_of(&fetches, self.context.env.now());
-                    let their_ids =
-                        |key| self.parse_ahead(state, &log, &schemas, fetches.clone(), Some(key)).map(|it| it.0);
-                    gate = Some((self.id_reader.deduplicator(state, times, &fetches, their_ids).await?, clock));
+            // If the saver is behind, or many partitions are, overlapping would only take memory.
+            let overlaps = is_backlog && ready() && self.parsers.available_permits() > PARSERS / 2;
+            let parsing = async {
+                landmarks.add(&*self.source.log, fetches.make_contiguous()).await;
+                if spec.has_key()
+                    && keys_shown == KeysShown::default()
+                    && fetches.iter().any(|it| !it.valueless.is_empty())
+                {
+                    keys_shown = self.first_shown(state, tail, &log, fetches.clone(), &mut valueless_to).await;
                 }
-                let expected = self.packer.expect();
-                keys_shown.of_topic = sampled_findings.unwrap_or_default();
-                let mut unsaved =
-                    self.checkpoint(state, &log, (&schemas, keys_shown), gate, &mut fetches, &mut charge).await?;
-                keys_shown = unsaved.key_formats.shown_after();
-                state.status.lock().unclear_key = None;
-                drop(expected);
-                unsaved.landmarks = landmarks.change_before(unsaved.offsets.end);
-                let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
-                state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
-                stopwatch.lap(Phase::Encoding);
-                _ = made.send(unsaved).await;
-            }
-            pace = pace.after_checkpoint(is_paced, Instant::now());
-            gathered?;
-            if cursor.is_at_limit() {
+                if sampled_findings.is_none()
+                    && let Some(deleting) = fetches.iter().find(|it| !it.valueless.is_empty())
+                    && keys_shown.findings.is_none_or(|it| it.fit_all.is_none())
+                {
+                    sampled_findings = Some(self.sample_key_findings(state, &log, deleting).await?);
+                }
+                let schemas = self.wait_for_schemas(state, &spec, &log, fetches.make_contiguous(), keys_shown).await;
+                while !fetches.is_empty() {
+                    let mut gate = None;
+                    if let Some(clock) = &mut clock {
+                        let times = clock.times_of(&fetches, self.context.env.now());
+                        let their_ids =
+                            |key| self.parse_ahead(state, &log, &schemas, fetches.clone(), Some(key)).map(|it| it.0);
+                        gate = Some((self.id_reader.deduplicator(state, times, &fetches, their_ids).await?, clock));
+                    }
+                    // Packs would always wait for a partition that has another checkpoint under way.
+                    let expected = (!overlaps).then(|| self.packer.expect());
+                    keys_shown.of_topic = sampled_findings.unwrap_or_default();
+                    let mut parsed =
+                        self.checkpoint(state, &log, (&schemas, keys_shown), gate, &mut fetches, &mut charge).await?;
+                    keys_shown = parsed.unsaved.key_formats.shown_after();
+                    state.status.lock().unclear_key = None;
+                    parsed.unsaved.landmarks = landmarks.change_before(parsed.unsaved.offsets.end);
+                    let (_until_handed_over, handed_over) = oneshot::channel();
+                    let stopwatch = std::mem::replace(&mut stopwatch, Stopwatch::start());
+                    _ = line.send(InLine { parsed, stopwatch, expected, _until_handed_over }).await;
+                    if !overlaps {
+                        _ = handed_over.await;
+                    }
+                }
+                Ok::<_, ReadError>(())
+            };
+            let mut next_pace = Pace::Free;
+            let next = overlaps.then(|| self.gather(state, &mut cursor, &mut next_pace, ready).boxed());
+            ((), ahead) = tokio::try_join!(biased; parsing, async { Ok(OptionFuture::from(next).await) })?;
+            pace = if overlaps { next_pace } else { pace.after_checkpoint(is_paced, Instant::now()) };
+            due?;
+            if is_at_limit {
                 return Err(ReadError::Held);
             }
         }
@@ -309,8 +383,24 @@ impl Checkpointer {
         self.context.env.compute(parse).await
     }
 
-    /// Adds to `fetches` until a checkpoint is due: it is large, memory is full, or a tick has come and the saver is `ready`.
     async fn gather(
+        &self,
+        state: &PartitionState,
+        cursor: &mut Cursor,
+        pace: &mut Pace,
+        ready: impl Fn() -> bool,
+    ) -> Gathered<'_> {
+        let (mut fetches, mut charge, began) = (VecDeque::new(), self.context.memory.charge(), Instant::now());
+        let due = self.fetch_until_due(state, cursor, &mut fetches, &mut charge, pace, ready).await;
+        let is_full = matches!(due, Ok(Due::Now)) && charge.bytes() >= self.context.config.checkpoint_bytes;
+        let (log_end, is_at_limit, stopwatch) =
+            (cursor.end, cursor.is_at_limit(), std::mem::take(&mut cursor.stopwatch));
+        let is_backlog = is_full && cursor.position < log_end && !is_at_limit;
+        Gathered { fetches, charge, due, began, log_end, is_at_limit, is_backlog, stopwatch }
+    }
+
+    /// Adds to `fetches` until a checkpoint is due: it is large, memory is full, or a tick has come and the saver is `ready`.
+    async fn fetch_until_due(
         &self,
         state: &PartitionState,
         cursor: &mut Cursor,
@@ -465,6 +555,7 @@ impl Checkpointer {
         fetches: &[Fetched],
         keys_shown: KeysShown,
     ) -> Schemas {
+        let mut has_failed = false;
         loop {
             let mut fetching = pin!(self.source.schemas(spec, log, fetches, keys_shown));
             let fetched = match timeout(SLOW_SCHEMAS_AFTER, &mut fetching).await {
@@ -472,7 +563,12 @@ impl Checkpointer {
                 Err(_) => {
                     let why = "it waits for the schema registry, which is slow or is asked for many schemas; records \
                         that lack the registry's prefix can each seem to name another";
-                    state.status.lock().cannot_read(why.into());
+                    // Another leader would have to begin again, so this is no fault while the registry answers.
+                    let reading = if has_failed { Ingestion::Slowed } else { Ingestion::Full };
+                    {
+                        let mut status = state.status.lock();
+                        (status.reading, status.log_end) = (Some(reading(why.into())), None);
+                    }
                     fetching.await
                 }
             };
@@ -480,11 +576,12 @@ impl Checkpointer {
                 Ok(schemas) => return schemas,
                 Err(error) => state.status.lock().cannot_read(error.to_string()),
             }
+            has_failed = true;
             sleep(REGISTRY_RETRY_PAUSE).await;
         }
     }
 
-    /// Makes a checkpoint of the first of the `fetches`, and of as many more as fit. The others stay in `fetches`, and
+    /// Parses a checkpoint of the first of the `fetches`, and of as many more as fit. The others stay in `fetches`, and
     /// `charge` is reduced to their size.
     async fn checkpoint<'a>(
         &'a self,
@@ -494,7 +591,7 @@ impl Checkpointer {
         gate: Option<(Deduplicator, &mut PartitionClock)>,
         fetches: &mut VecDeque<Fetched>,
         charge: &mut Charge<'a>,
-    ) -> Result<UnsavedCheckpoint<'a>, ReadError> {
+    ) -> Result<Parsed<'a>, ReadError> {
         let partition = state.partition;
         let spec = state.held.borrow().spec.clone();
         let accepted_from = state.held.borrow().accepted_from;
@@ -512,12 +609,13 @@ impl Checkpointer {
         let most_bytes = if may_grow { expected_bytes.max(self.context.config.checkpoint_bytes) } else { usize::MAX };
         let (gate, clock) = gate.unzip();
         let (fetched_bytes, mut draft) = (charge.bytes(), Draft::new(&spec, partition, std::mem::take(fetches), gate));
-        let (file, digest, ids, left_bytes) = loop {
+        let (encoding, ids, left_bytes) = loop {
             let asked = Instant::now();
             let memory = budgets.checkpoints.reserve(reserved_bytes).await;
             let thread = self.parsers.clone().acquire_owned().await;
             let (spec, log, schemas, budgets) = (spec.clone(), log.clone(), schemas.clone(), budgets.clone());
-            let turn = self.context.env.compute(move || {
+            let (parsed, until_parsed) = oneshot::channel();
+            let turn = self.context.env.compute(move || -> Encoded {
                 Phase::Queued.record(asked.elapsed());
                 let _until_the_turn_ends = (memory, thread);
                 let mut headroom = Headroom::new(&budgets, reserved_bytes);
@@ -534,23 +632,27 @@ impl Checkpointer {
                     }
                 });
                 if !is_whole {
-                    return Ok::<_, baton_segment::Error>((draft, None));
+                    _ = parsed.send((draft, None));
+                    return Ok(None);
                 }
                 let rows = std::mem::replace(&mut draft.rows, Rows::with_fields(Vec::new()));
+                let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
+                let ids = draft.gate.take().map(Deduplicator::finish);
+                _ = parsed.send((draft, Some((ids, left_bytes))));
                 let described = |segment: Segment| {
                     Ok::<_, baton_segment::Error>((segment.describe_new(FileId::default())?, segment))
                 };
                 let mut segments = write::encode(&spec, &rows, WriteKind::Checkpoint)?;
                 assert!(segments.len() <= 1, "a checkpoint's events outgrew one file");
                 let file = segments.pop().map(described).transpose()?;
-                let left_bytes: usize = draft.left.iter().map(|fetched| charged_bytes(fetched, &spec)).sum();
-                let ids = draft.gate.take().map(Deduplicator::finish);
-                Ok((draft, Some((file, RowDigest(rows.digest()), ids, left_bytes))))
+                Ok(Some((file, RowDigest(rows.digest()))))
             });
-            let encoded;
-            (draft, encoded) = turn.await?;
-            match encoded {
-                Some(encoded) => break encoded,
+            let Ok((returned, whole)) = until_parsed.await else {
+                return Err(turn.await.expect_err("only a failure keeps the draft").into());
+            };
+            draft = returned;
+            match whole {
+                Some((ids, left_bytes)) => break (turn, ids, left_bytes),
                 None => charge.set(fetched_bytes + draft.rows.memory()),
             }
         };
@@ -571,25 +673,35 @@ impl Checkpointer {
         };
         let unstored = parser.map(|parser| parser.unstored).unwrap_or_default();
         *fetches = left;
+        let mut own_charge = self.context.memory.charge();
+        own_charge.set(charge.bytes().saturating_sub(left_bytes));
         charge.set(left_bytes);
-        let mut charge = self.context.memory.charge();
-        let ids = ids.zip(clock).map(|(ids, clock)| ids.timed_by(clock, offsets.end));
-        let id_bytes = ids.as_ref().map_or(0, |(_, bytes)| bytes.len());
-        charge.set(file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize) + id_bytes + unstored.memory());
-        Ok(UnsavedCheckpoint {
+        let unsaved = UnsavedCheckpoint {
+            ids: ids.zip(clock).map(|(ids, clock)| ids.timed_by(clock, offsets.end)),
             offsets,
             log,
             bookmarks,
             columns,
             accepted_from,
-            file,
-            digest,
+            file: None,
+            digest: RowDigest::default(),
             landmarks: None,
-            ids,
             key_formats,
             unstored,
-            charge,
-        })
+            charge: own_charge,
+        };
+        Ok(Parsed { unsaved, encoding })
+    }
+}
+
+impl<'a> Parsed<'a> {
+    async fn finish(self) -> Result<UnsavedCheckpoint<'a>, baton_segment::Error> {
+        let Self { mut unsaved, encoding } = self;
+        (unsaved.file, unsaved.digest) = encoding.await?.expect("the last turn encodes the rows");
+        let file_bytes = unsaved.file.as_ref().map_or(0, |(file, _)| file.decoded_bytes as usize);
+        let id_bytes = unsaved.ids.as_ref().map_or(0, |(_, bytes)| bytes.len());
+        unsaved.charge.set(file_bytes + id_bytes + unsaved.unstored.memory());
+        Ok(unsaved)
     }
 }
 

@@ -77,10 +77,11 @@ pub fn usual_decimals(sample: &[i64]) -> Option<u8> {
 
 /// Whether a few of these unscaled keys need many more decimals than the others. Scaling them all alike would then
 /// widen every block, so it is better to leave those few as their blocks' exceptions.
-pub fn has_rare_digits(keys: &[i64]) -> bool {
+/// They are the values of so many `rows`, and `key_at` gives some key for each of those.
+pub fn has_rare_digits(keys: &[i64], rows: usize, key_at: impl Fn(usize) -> i64) -> bool {
     const SAMPLES: usize = 64;
     const SPARE_DECIMALS: u8 = 2;
-    let sample: Vec<_> = keys.iter().copied().step_by(keys.len().div_ceil(SAMPLES)).collect();
+    let sample: Vec<_> = (0..rows).step_by(rows.div_ceil(SAMPLES)).map(key_at).collect();
     let most = usual_decimals(&sample).map(|usual| usual + SPARE_DECIMALS).filter(|&most| most < MAX_DECIMALS);
     most.is_some_and(|most| keys.iter().any(|&key| scaled(key, most).is_none() && scaled(key, MAX_DECIMALS).is_some()))
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """With a long `--garbage-grace`, old commits fill etcd's quota, and all ingestion stops.
 
-Promise: docs/guides/catalog.md, commits "take at most half of its quota", and the status warns once etcd is three quarters full.
+Promise: docs/guides/catalog.md, commits "take at most a third of its quota", and the status warns once etcd is three quarters full.
 Cause: commits were trimmed only after the grace (`trim` in coordinator/src/retention.rs).
 Right: twice the quota can be committed within the grace. If others fill etcd, the status says so before it is full.
 """
@@ -24,7 +24,8 @@ def main():
         for n in range(TABLES):
             status, reply = c.call("/v1/tables", {"name": "t", "columns": COLUMNS, "replicas": 1})
             need(status == 200 or n > 0, f"the first table was refused: {reply}")
-            promised(status == 200 and c.call("/v1/tables/t", method="DELETE")[0] == 200, f"table {n} of {TABLES} failed: {reply}")
+            if status != 200 or c.call("/v1/tables/t", method="DELETE")[0] != 200:
+                return promised(False, f"table {n} of {TABLES} failed: {reply}")
             time.sleep(0.4)
 
         def is_warned():

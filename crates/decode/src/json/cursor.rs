@@ -155,6 +155,31 @@ impl Cursor<'_> {
         Ok(value.filter(|_| self.at == end && end - start <= 19))
     }
 
+    /// Reads a number with a fraction, no exponent and at most 15 digits. Those digits and the power of ten are exact as
+    /// doubles, so their quotient is the nearest double. After `None` the cursor is of no use.
+    #[inline(always)]
+    pub fn short_fraction(&mut self) -> Option<f64> {
+        const MOST_DIGITS: usize = 15;
+        const POWERS: [u64; MOST_DIGITS] = {
+            let (mut powers, mut n) = ([1; MOST_DIGITS], 1);
+            while n < MOST_DIGITS {
+                powers[n] = 10 * powers[n - 1];
+                n += 1;
+            }
+            powers
+        };
+        let negative = self.take_here(b'-');
+        let (start, first) = (self.at, self.byte());
+        let (whole, point) = (self.digits().ok()?, self.at);
+        let fraction = self.take_here(b'.').then(|| self.digits().ok())??;
+        if first == b'0' && point - start > 1 || self.at - start > MOST_DIGITS + 1 || self.byte() | 0x20 == b'e' {
+            return None;
+        }
+        let power = POWERS[self.at - point - 1];
+        let size = (whole * power + fraction) as f64 / power as f64;
+        Some(if negative { -size } else { size })
+    }
+
     /// Moves to the next quote, backslash or control character, or to the end.
     #[inline(always)]
     fn skip_plain(&mut self) {
@@ -288,5 +313,30 @@ impl Cursor<'_> {
             more = self.more(end)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_short_fraction_is_the_double_that_the_standard_library_reads() {
+        let read = |text: &str| Cursor { record: format!("{text},       ").as_bytes(), at: 0 }.short_fraction();
+        for n in 0..200_000u64 {
+            let digits = (n.wrapping_mul(0x9e37_79b9_7f4a_7c15) % 10u64.pow(2 + n as u32 % 14)).to_string();
+            let (whole, fraction) = digits.split_at(n as usize / 14 % digits.len());
+            let text =
+                format!("{}{}.{fraction}", ["", "-"][n as usize % 2], if whole.is_empty() { "0" } else { whole });
+            let is_short = text.bytes().filter(u8::is_ascii_digit).count() <= 15;
+            assert_eq!(
+                read(&text).map(f64::to_bits),
+                is_short.then(|| text.parse::<f64>().unwrap().to_bits()),
+                "{text}"
+            );
+        }
+        for other in ["1", "01.5", "1.", "-.5", "1.5e3", "1.5E3", "1e3", "-", "0.0000000000000001"] {
+            assert_eq!(read(other), None, "{other}");
+        }
     }
 }

@@ -41,7 +41,7 @@ impl PaddedRecord {
         }
     }
 
-    /// Reads members from `at` on, for as long as they match their leads and are *plain*: whole numbers or strings without
+    /// Reads members from `at` on, for as long as they match their leads and are *plain*: short numbers or strings without
     /// escapes, which are unwanted or become one cell as they are. Returns how many there were, and where the last ends.
     ///
     /// It is apart from the parser's other cases, so that all its state stays in registers.
@@ -80,6 +80,9 @@ fn plain_member(
         }
         (b'-' | b'0'..=b'9', Some((input, kind @ (ColumnType::Long | ColumnType::Timestamp)))) => {
             cells.push((input.into(), as_it_is(kind, Value::Long(cursor.number().ok()??))?));
+        }
+        (b'-' | b'0'..=b'9', Some((input, ColumnType::Double))) => {
+            cells.push((input.into(), Cell::Double(cursor.short_fraction()?)));
         }
         (b'"', None) if !lead.place.is_wanted() => {
             cursor.plain_string()?;

@@ -36,6 +36,8 @@ use tokio::{
 
 /// How often a reader that keeps up collects what has arrived. Collecting in bulk is what makes a record cheap.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How soon a reader that is far behind collects again, if it has emptied the queue. The queue fills in a few of these.
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// How often a reader looks for records while none arrive.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The pause after a fetch has failed.
@@ -418,8 +420,15 @@ impl ReaderTask {
                 return Err(error);
             }
         };
-        if !is_idle {
-            self.poll_interval = if more { Duration::ZERO } else { POLL_INTERVAL };
+        let held = session.consumer.held();
+        let held = held.start..held.end.max(session.end);
+        let is_far_behind = held.end.0.saturating_sub(arrived.next.0) > MAX_SHARED_BACKLOG;
+        if !is_idle && more {
+            self.poll_interval = Duration::ZERO;
+        } else if is_far_behind && self.last_arrival.elapsed() < IDLE_POLL_INTERVAL {
+            self.poll_interval = BACKLOG_POLL_INTERVAL;
+        } else if !is_idle {
+            self.poll_interval = POLL_INTERVAL;
         }
 
         if let Some(bookmark) = arrived.bookmark.as_mut().filter(|_| session.evidence == Evidence::None) {
@@ -428,8 +437,7 @@ impl ReaderTask {
             bookmark.follows_unverified = bookmark.leader_epoch != last_epoch;
         }
 
-        let held = session.consumer.held();
-        let fetched = self.hand_on(&topic, arrived, held.start..held.end.max(session.end), session.evidence);
+        let fetched = self.hand_on(&topic, arrived, held, session.evidence);
         let log = topic.identity;
         // The leader had more at the last check, and none of it has come since.
         let is_stuck = is_check_due && self.at.next < session.end && !self.at.topic.is_throttled(self.at.partition);

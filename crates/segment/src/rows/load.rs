@@ -8,10 +8,17 @@ use crate::{BLOCK, Block, Column, Error, Kind, Lane, Result};
 use baton_types::{Interval, TIME};
 use std::{borrow::Cow, ops::Range};
 
+/// A column is *sparse* if at most one of so many rows has a value. It is then loaded and encoded by its values alone.
+const ROWS_PER_SPARSE_VALUE: usize = 4;
+/// So many blocks of the first source show whether a column is sparse. Either way it gives the same bytes.
+const SAMPLED_BLOCKS: usize = 8;
+
 /// One column's value in every row. The rows from other segments come first, and then those that were pushed as events
 /// or batches.
 pub(crate) struct Loaded<'a> {
     pub keys: Keys,
+    /// Set if the column is sparse, and `keys` has only these rows, which ascend. None of them is null.
+    pub only_rows: Option<Vec<u32>>,
     bytes: Cow<'a, [u8]>,
     /// For each code from 1, where its value is in `bytes`.
     places: Vec<Range<usize>>,
@@ -35,12 +42,16 @@ impl<'a> Loaded<'a> {
             Cow::Borrowed(words) => words.bytes().into(),
             Cow::Owned(words) => words.into_bytes().into(),
         };
-        Self { keys: Keys::Codes(codes), bytes, places }
+        Self { keys: Keys::Codes(codes), only_rows: None, bytes, places }
     }
 
     pub fn of_numbers(keys: impl Iterator<Item = Option<i64>>) -> Self {
         let (keys, valid) = keys.map(|key| (key.unwrap_or(0), key.is_some())).unzip();
-        Self { keys: Keys::Numbers { keys, valid: Some(valid) }, bytes: Cow::default(), places: Vec::new() }
+        Self::of_keys(Keys::Numbers { keys, valid: Some(valid) })
+    }
+
+    fn of_keys(keys: Keys) -> Self {
+        Self { keys, only_rows: None, bytes: Cow::default(), places: Vec::new() }
     }
 
     pub fn distinct(&self) -> usize {
@@ -55,12 +66,32 @@ impl<'a> Loaded<'a> {
 
 impl Rows {
     pub(crate) fn load(&self, field: usize) -> Result<Loaded<'_>> {
-        match &self.cells[field] {
-            Cells::Numbers { keys, valid } => {
-                Ok(Loaded { keys: self.load_numbers(field, keys, valid)?, bytes: Cow::default(), places: Vec::new() })
+        self.load_unless_null(field, false)
+    }
+
+    /// As [`Self::load`], but if it `may_skip_nulls` and the column is sparse, it loads [`Loaded::only_rows`].
+    pub(crate) fn load_unless_null(&self, field: usize, may_skip_nulls: bool) -> Result<Loaded<'_>> {
+        let mut sources = self.source_sections.iter().map(|it| Ok((it, self.source_column(it, field)?))).peekable();
+        let is_sparse = may_skip_nulls
+            && self.fields[field].name != LABEL
+            && match sources.peek() {
+                None => self.cells[field].len() * ROWS_PER_SPARSE_VALUE <= self.own_rows,
+                Some(Ok((_, Some(column)))) => seems_sparse(column),
+                Some(_) => self.first_column(field)?.is_none_or(|column| seems_sparse(&column)),
+            };
+        let mut only_rows = is_sparse.then(Vec::new);
+        let loaded = match (&self.cells[field], &mut only_rows) {
+            (Cells::Numbers { keys, valid }, None) => Loaded::of_keys(self.load_numbers(field, sources, keys, valid)?),
+            (Cells::Numbers { keys, valid }, Some(rows)) => {
+                Loaded::of_keys(self.load_sparse_numbers(field, sources, keys, valid, rows)?)
             }
-            Cells::Coded { codes, words } => self.load_codes(field, codes, words),
-        }
+            (Cells::Coded { codes, words }, rows) => self.load_codes(field, sources, codes, words, rows.as_mut())?,
+        };
+        Ok(Loaded { only_rows, ..loaded })
+    }
+
+    fn first_column(&self, field: usize) -> Result<Option<Column>> {
+        self.source_sections.iter().find_map(|source| self.source_column(source, field).transpose()).transpose()
     }
 
     /// Whether no row has a value for the field. It saves loading the thousands of unused columns of a wide table.
@@ -81,14 +112,21 @@ impl Rows {
         }
     }
 
-    fn load_numbers(&self, field: usize, own_keys: &[i64], own_valid: &[bool]) -> Result<Keys> {
+    fn load_numbers<'a>(
+        &self,
+        field: usize,
+        sources: impl Sources<'a>,
+        own_keys: &[i64],
+        own_valid: &[bool],
+    ) -> Result<Keys> {
         // `valid` ends with the last rows that may be null, so most columns never fill it.
         let (mut keys, mut valid) = (Vec::with_capacity(self.len()), Vec::new());
         let mut buffer = [0; BLOCK];
         let (is_label, mut next_label) = (self.fields[field].name == LABEL, 0);
-        for source in &self.source_sections {
+        for source in sources {
+            let (source, column) = source?;
             let (start, end) = (keys.len(), keys.len() + source.rows());
-            if let Some(column) = self.source_column(source, field)? {
+            if let Some(column) = column {
                 source.for_each_block(&column, |block, rows| {
                     if block.has_nulls() {
                         let mask = block.valid();
@@ -127,20 +165,88 @@ impl Rows {
         Ok(Keys::Numbers { keys, valid: Some(valid) })
     }
 
-    fn load_codes<'a>(&self, field: usize, own_codes: &[u32], own_words: &'a Words) -> Result<Loaded<'a>> {
-        let mut spread = Vec::with_capacity(self.own_rows);
-        self.gaps[field].spread(own_codes, &mut spread);
-        spread.resize(self.own_rows, 0);
+    /// Loads the values of a sparse column, and appends their `rows`.
+    fn load_sparse_numbers<'a>(
+        &self,
+        field: usize,
+        sources: impl Sources<'a>,
+        own_keys: &[i64],
+        own_valid: &[bool],
+        rows: &mut Vec<u32>,
+    ) -> Result<Keys> {
+        let (mut keys, mut first_row) = (Vec::new(), 0);
+        for source in sources {
+            let ((source, column), start) = (source?, keys.len());
+            if let Some(column) = column {
+                source.push_values(&column, first_row, rows, |values| keys.extend_from_slice(values));
+                if column.kind() == Kind::Double {
+                    column.unscale(&mut keys[start..]);
+                }
+            }
+            first_row += source.rows();
+        }
+        self.gaps[field].for_each_cell(own_keys.len(), |cell, row| {
+            if own_valid[cell] {
+                keys.push(own_keys[cell]);
+                rows.push((first_row + row) as u32);
+            }
+        });
+        Ok(Keys::Numbers { keys, valid: None })
+    }
+
+    /// With `only_rows`, it leaves out the nulls, and appends the other rows to that.
+    fn load_codes<'a, 'b>(
+        &self,
+        field: usize,
+        sources: impl Sources<'b>,
+        own_codes: &[u32],
+        own_words: &'a Words,
+        mut only_rows: Option<&mut Vec<u32>>,
+    ) -> Result<Loaded<'a>> {
+        let (mut spread, mut own_rows) = (Vec::new(), Vec::new());
+        if only_rows.is_some() {
+            self.gaps[field].for_each_cell(own_codes.len(), |cell, row| {
+                if own_codes[cell] != 0 {
+                    spread.push(own_codes[cell]);
+                    own_rows.push((self.source_rows + row) as u32);
+                }
+            });
+        } else {
+            spread.reserve_exact(self.own_rows);
+            self.gaps[field].spread(own_codes, &mut spread);
+            spread.resize(self.own_rows, 0);
+        }
         let own = Loaded::of_words(Cow::Borrowed(own_words), spread);
         if self.source_sections.is_empty() {
+            only_rows.into_iter().for_each(|rows| rows.append(&mut own_rows));
             return Ok(own);
         }
         // Each source's rows first get codes in its own run of values. `parts` has the rows and values up to each one's end.
-        let (mut codes, mut runs, mut parts) = (Vec::with_capacity(self.len()), SortedRuns::new(), vec![(0, 0)]);
-        for source in &self.source_sections {
-            self.load_run(source, field, &mut codes, &mut runs)?;
+        let mut codes = Vec::with_capacity(if only_rows.is_some() { 0 } else { self.len() });
+        let (mut runs, mut parts, mut first_row) = (SortedRuns::new(), vec![(0, 0)], 0);
+        for source in sources {
+            let ((source, column), start) = (source?, codes.len());
+            match (&column, &mut only_rows) {
+                (None, None) => codes.resize(start + source.rows(), 0),
+                (None, Some(_)) => {}
+                (Some(column), None) => {
+                    let mut buffer = [0; BLOCK];
+                    source.for_each_block(column, |block, rows| {
+                        block.unpack_u32(0, &mut buffer);
+                        extend(&mut codes, &buffer[..block.rows()], rows);
+                    });
+                }
+                (Some(column), Some(rows)) => {
+                    source.push_values(column, first_row, rows, |it| codes.extend(it.iter().map(|code| *code as u32)));
+                }
+            }
+            if let Some(column) = column {
+                self.load_run(source, &column, &mut codes[start..], &mut runs)?;
+            }
             parts.push((codes.len(), runs.len()));
+            first_row += source.rows();
         }
+        only_rows.into_iter().for_each(|rows| rows.append(&mut own_rows));
         let Keys::Codes(own_codes) = &own.keys else { unreachable!("it was made of words") };
         codes.extend_from_slice(own_codes);
         (1..=own.distinct() as u32).for_each(|code| runs.extend(own.word(code), &[own.word(code).len() as i64]));
@@ -153,28 +259,19 @@ impl Rows {
             ranks[0] = 0;
             codes[start..end].iter_mut().for_each(|code| *code = ranks[*code as usize]);
         }
-        Ok(Loaded { keys: Keys::Codes(codes), bytes: bytes.into(), places })
+        Ok(Loaded { keys: Keys::Codes(codes), only_rows: None, bytes: bytes.into(), places })
     }
 
-    /// Adds the values that a source's rows have as one run, and appends each row's code within that run.
+    /// Adds the values that a source's rows have as one run, and makes their `codes` those within that run.
     fn load_run(
         &self,
         source: &SourceSection,
-        field: usize,
-        codes: &mut Vec<u32>,
+        column: &Column,
+        codes: &mut [u32],
         runs: &mut SortedRuns,
     ) -> Result<()> {
-        let start = codes.len();
-        let Some(column) = self.source_column(source, field)? else {
-            codes.resize(start + source.rows(), 0);
-            return Ok(());
-        };
-        let (dictionary, mut buffer) = (column.dictionary(), [0; BLOCK]);
-        source.for_each_block(&column, |block, rows| {
-            block.unpack_u32(0, &mut buffer);
-            extend(codes, &buffer[..block.rows()], rows);
-        });
-        let renumbered = source.selection.as_ref().and_then(|_| renumbering(&codes[start..], dictionary.len()));
+        let dictionary = column.dictionary();
+        let renumbered = source.selection.as_ref().and_then(|_| renumbering(codes, dictionary.len()));
         let mut used: Vec<i64> = match renumbered {
             None if let Some((bytes, ends)) = dictionary.as_gathered() => {
                 self.check_output(runs.value_bytes() + bytes.len())?;
@@ -183,7 +280,7 @@ impl Rows {
             }
             None => dictionary.codes().map(i64::from).collect(),
             Some(Renumbering { used, numbers }) => {
-                codes[start..].iter_mut().for_each(|code| *code = numbers[*code as usize]);
+                codes.iter_mut().for_each(|code| *code = numbers[*code as usize]);
                 used.into_iter().map(i64::from).collect()
             }
         };
@@ -209,6 +306,18 @@ impl Rows {
             column => Ok(column),
         }
     }
+}
+
+/// Each source, with its column if it has one.
+trait Sources<'a>: Iterator<Item = Result<(&'a SourceSection, Option<Column>)>> {}
+
+impl<'a, T: Iterator<Item = Result<(&'a SourceSection, Option<Column>)>>> Sources<'a> for T {}
+
+fn seems_sparse(column: &Column) -> bool {
+    let sample =
+        || (0..column.blocks()).step_by(column.blocks().div_ceil(SAMPLED_BLOCKS).max(1)).map(|i| column.block(i));
+    let values = || sample().map(|block| block.valid().count()).sum::<usize>();
+    column.has_nulls() && values() * ROWS_PER_SPARSE_VALUE <= sample().map(|block| block.rows()).sum()
 }
 
 /// New codes without gaps, for those that occur.
@@ -237,6 +346,31 @@ pub(crate) fn renumbering<T: Lane>(codes: &[T], distinct: usize) -> Option<Renum
 impl SourceSection {
     fn rows(&self) -> usize {
         self.selection.as_ref().map_or(self.segment.sections()[self.section].rows(), Vec::len)
+    }
+
+    /// Gives `push` the keys that are not null, and appends their rows, which count from `first_row` among the selected ones.
+    fn push_values(&self, column: &Column, mut first_row: usize, rows: &mut Vec<u32>, mut push: impl FnMut(&[i64])) {
+        let (mut listed, mut keys) = ([0; BLOCK], [0; BLOCK]);
+        self.for_each_block(column, |block, selected| {
+            let (valid, start) = (block.valid(), rows.len());
+            match selected {
+                None => rows.extend(valid.list(&mut listed).iter().map(|&row| first_row as u32 + u32::from(row))),
+                Some(selected) => {
+                    let with_values =
+                        selected.iter().zip(first_row..).filter(|(row, _)| valid.contains(**row as usize % BLOCK));
+                    for ((row, number), in_block) in with_values.zip(&mut listed) {
+                        *in_block = (*row as usize % BLOCK) as u16;
+                        rows.push(number as u32);
+                    }
+                }
+            }
+            let values = rows.len() - start;
+            if values > 0 {
+                block.gather(&listed[..values], &mut keys[..values]);
+                push(&keys[..values]);
+            }
+            first_row += selected.map_or(block.rows(), <[u32]>::len);
+        });
     }
 
     /// Visits each block that has selected rows. It passes those rows too, or `None` if the whole section is selected.

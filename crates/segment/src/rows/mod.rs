@@ -74,6 +74,15 @@ struct Gaps {
 }
 
 impl Gaps {
+    /// Gives `visit` the position of each of so many `cells`, and its row.
+    fn for_each_cell(&self, cells: usize, mut visit: impl FnMut(usize, usize)) {
+        let (mut first, mut skipped) = (0, 0);
+        for (before, rows) in self.runs.iter().copied().chain([(cells as u32, 0)]) {
+            (first..before as usize).for_each(|cell| visit(cell, cell + skipped));
+            (first, skipped) = (before as usize, skipped + rows as usize);
+        }
+    }
+
     /// Appends `cells` to `to`, with nulls for the rows between them.
     fn spread<T: Copy + Default>(&self, cells: &[T], to: &mut Vec<T>) {
         let mut copied = 0;

@@ -1,7 +1,7 @@
 //! Rows that are given one at a time, value by value.
 
 use super::{Cells, Rows};
-use crate::{Result, Split, double};
+use crate::{Mask, Result, Split, double};
 use baton_types::{Column, Offset, Value};
 use std::ops::Range;
 
@@ -36,7 +36,7 @@ struct BufferedColumn {
 
 impl RowBuffer {
     /// The most rows that it holds.
-    pub const ROWS: usize = 128;
+    pub const ROWS: usize = u128::BITS as usize;
 
     pub fn for_rows(rows: &Rows) -> Self {
         Self { columns: vec![None; rows.fields.len()], filled: Vec::new(), origins: Vec::new() }
@@ -92,15 +92,14 @@ impl Rows {
     pub fn append(&mut self, buffer: &mut RowBuffer, texts: &[u8]) {
         for field in buffer.filled.drain(..) {
             let column = buffer.columns[field].as_mut().expect("it has had a value");
-            let (has_value, mut first) = (&mut column.has_value[..buffer.origins.len()], 0);
-            while let Some(skipped) = has_value[first..].iter().position(|&has| has) {
-                first += skipped;
-                let has_no_gap = first == 0 && has_value.iter().fold(true, |all, has| all & has);
-                let length = if has_no_gap {
-                    has_value.len()
-                } else {
-                    has_value[first..].iter().take_while(|has| **has).count()
-                };
+            let has_value = &mut column.has_value[..buffer.origins.len()];
+            let [low, high, ..] = Mask::of(has_value, |has| has).0;
+            let (mut ahead, mut first) = (u128::from(high) << u64::BITS | u128::from(low), 0);
+            while ahead != 0 {
+                let skipped = ahead.trailing_zeros();
+                let length = (ahead >> skipped).trailing_ones() as usize;
+                ahead = ahead.unbounded_shr(skipped + length as u32);
+                first += skipped as usize;
                 let run = &column.keys[first..first + length];
                 match self.cells_from(field, first) {
                     Cells::Coded { codes, words } => {

@@ -37,7 +37,8 @@ pub fn column(
                 let some = keys[valid.iter().position(|&valid| valid)?];
                 keys.iter_mut().zip(valid).for_each(|(key, &valid)| *key = select_unpredictable(valid, *key, some));
             }
-            if field.kind == Kind::Double && !(compression == Compression::Full && double::has_rare_digits(&keys)) {
+            let has_rare_digits = || double::has_rare_digits(&keys, keys.len(), |row| keys[row]);
+            if field.kind == Kind::Double && !(compression == Compression::Full && has_rare_digits()) {
                 decimals = double::scale(&mut keys);
             }
             if has_filters && field.kind == Kind::Long {
@@ -55,11 +56,7 @@ pub fn column(
             if values.is_empty() {
                 return None;
             }
-            let mut expanded_bytes = 0;
-            let write =
-                |to: &mut _| expanded_bytes = dictionary::write(&values, field.kind, rows.len(), compression, to);
-            let dictionary = Some(file.extent(write));
-            file.expanded_bytes += expanded_bytes;
+            let (dictionary, expanded_bytes) = write_dictionary(field, &values, rows.len(), compression, file);
             if has_filters {
                 let of_codes: Vec<_> = values.iter().map(|value| Fingerprint::of_bytes(value)).collect();
                 let value = |row: usize| (keys[row] as usize).checked_sub(1).map(|position| of_codes[position]);
@@ -69,6 +66,20 @@ pub fn column(
             Some(ColumnEntry { dictionary, expanded_bytes, block_filters, ..entry })
         }
     }
+}
+
+/// Appends the dictionary of a column of so many `rows`. Also returns its [`ColumnEntry::expanded_bytes`].
+pub(super) fn write_dictionary(
+    field: &Field,
+    values: &[&[u8]],
+    rows: usize,
+    compression: Compression,
+    file: &mut SegmentBuilder,
+) -> (Option<Extent>, u64) {
+    let mut expanded_bytes = 0;
+    let extent = file.extent(|to| expanded_bytes = dictionary::write(values, field.kind, rows, compression, to));
+    file.expanded_bytes += expanded_bytes;
+    (Some(extent), expanded_bytes)
 }
 
 /// Appends all of a column but its dictionary. `valid` is `None` if no row is null, or if the column is coded.
@@ -86,17 +97,23 @@ pub fn keys<T: Lane>(
     let blocks = file.extent(|to| {
         if constant.is_none() {
             let writer = BlockWriter::new(compression, field.kind == Kind::Double && decimals.is_none());
-            let fill =
-                |rows: Range<usize>, block: &mut Vec<i64>| block.extend(keys[rows].iter().map(|&key| key.into()));
-            head_checksum = write_blocks(writer, keys.len(), fill, valid.as_deref(), to);
+            let fill = |rows: Range<usize>, block: &mut Vec<i64>| {
+                block.extend(keys[rows.clone()].iter().map(|&key| key.into()));
+                valid.as_ref().map(|valid| Mask::of(&valid[rows], |valid| valid))
+            };
+            head_checksum = write_blocks(writer, keys.len(), fill, to);
         }
     });
     let indexed = indexed && constant.is_none() && keys.len() >= index::LEAST_ROWS;
     let index = indexed.then(|| file.extent(|to| index::write(&keys, valid.as_deref(), to)));
-    let may_be_ids = field.kind == Kind::Long && compression == Compression::Full;
-    let bloom_filter = may_be_ids
-        .then(|| write_bloom_filter(keys.into_iter().map(T::into).collect(), valid.as_deref(), file))
-        .flatten();
+    let values = || {
+        let keys = keys.into_iter().map(T::into);
+        match &valid {
+            None => keys.collect(),
+            Some(valid) => keys.zip(valid).filter_map(|(key, &valid)| valid.then_some(key)).collect(),
+        }
+    };
+    let bloom_filter = write_bloom_filter(field, values, compression, file);
     let Field { name, kind } = field.clone();
     ColumnEntry {
         name,
@@ -116,9 +133,12 @@ pub fn keys<T: Lane>(
 /// Appends a column of draws for `rows` rows to the file. It holds only one block of them at a time, since a tiny
 /// segment can have millions of rows.
 pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut SegmentBuilder) -> ColumnEntry {
-    let fill = |rows: Range<usize>, block: &mut Vec<i64>| block.extend(rows.map(|row| drawer.draw(row as u64)));
+    let fill = |rows: Range<usize>, block: &mut Vec<i64>| {
+        block.extend(rows.map(|row| drawer.draw(row as u64)));
+        None
+    };
     let (writer, mut head_checksum) = (BlockWriter::new(Compression::Full, false), None);
-    let blocks = file.extent(|to| head_checksum = write_blocks(writer, rows, fill, None, to));
+    let blocks = file.extent(|to| head_checksum = write_blocks(writer, rows, fill, to));
     ColumnEntry {
         name: DRAW.to_owned(),
         kind: Kind::Long,
@@ -134,10 +154,14 @@ pub fn draws(drawer: DrawGenerator, rows: usize, file: &mut SegmentBuilder) -> C
     }
 }
 
-fn write_bloom_filter(mut keys: Vec<i64>, valid: Option<&[bool]>, file: &mut SegmentBuilder) -> Option<Extent> {
-    if let Some(valid) = valid {
-        keys = keys.into_iter().zip(valid).filter_map(|(key, &valid)| valid.then_some(key)).collect();
-    }
+/// Appends a Bloom filter of a column's `values`, if they may be ids.
+pub(super) fn write_bloom_filter(
+    field: &Field,
+    values: impl FnOnce() -> Vec<i64>,
+    compression: Compression,
+    file: &mut SegmentBuilder,
+) -> Option<Extent> {
+    let keys = (field.kind == Kind::Long && compression == Compression::Full).then(values)?;
     bloom::is_worthwhile(&keys).then(|| file.extent(|to| bloom::write(&keys, to)))
 }
 
@@ -155,12 +179,11 @@ pub fn renumber<T: Lane + From<u32>>(codes: &mut [T], distinct: usize) -> Vec<u3
 }
 
 /// Appends a column's directory and blocks. Returns the checksum of the head, if the column is long enough to have
-/// pages. `fill` appends the keys of some rows.
-fn write_blocks(
+/// pages. `fill` appends the keys of each block's rows in turn, and returns those that are valid, if some may not be.
+pub(super) fn write_blocks(
     mut writer: BlockWriter,
     rows: usize,
-    fill: impl Fn(Range<usize>, &mut Vec<i64>),
-    valid: Option<&[bool]>,
+    mut fill: impl FnMut(Range<usize>, &mut Vec<i64>) -> Option<Mask>,
     to: &mut Vec<u8>,
 ) -> Option<u64> {
     let (start, blocks) = (to.len(), rows.div_ceil(BLOCK));
@@ -171,9 +194,8 @@ fn write_blocks(
     let keys = &mut Vec::new();
     for i in 0..blocks {
         keys.clear();
-        fill(i * BLOCK..rows.min((i + 1) * BLOCK), keys);
+        let valid = fill(i * BLOCK..rows.min((i + 1) * BLOCK), keys);
         let at = (to.len() - start) as u32;
-        let valid = valid.map(|valid| Mask::of(&valid[i * BLOCK..][..keys.len()], |valid| valid));
         let entry = writer.write(keys, valid.filter(|valid| *valid != Mask::first(keys.len())).as_ref(), to);
         BlockEntry { at, ..entry }.write(&mut to[start + i * BlockEntry::BYTES..][..BlockEntry::BYTES]);
         let page = i / format::PAGE_BLOCKS;

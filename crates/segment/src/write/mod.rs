@@ -9,6 +9,7 @@ mod index;
 pub(crate) mod paths;
 mod shards;
 pub(crate) mod sort;
+mod sparse;
 mod split;
 
 pub use split::{Split, bucket_rows};
@@ -90,8 +91,9 @@ impl Rows {
             by_tenant: self.by_tenant,
         };
         let mut sections: Vec<_> = cuts.iter().map(section).collect();
+        let mut places = None;
         for (i, field) in fields {
-            let mut loaded = self.load(i)?;
+            let mut loaded = self.load_unless_null(i, !self.indexes.contains(&field.name))?;
             if let (Some(level), TIME, Keys::Numbers { keys, .. }) = (time_level, field.name.as_str(), &mut loaded.keys)
             {
                 cluster::round_down(keys, level);
@@ -101,15 +103,14 @@ impl Rows {
                 (true, false) => Indexing::Index,
                 (true, true) => Indexing::ForTenants,
             };
+            let sorted = loaded.only_rows.as_ref().map(|rows| {
+                sparse::SortedValues::new(&loaded, rows, places.get_or_insert_with(|| sparse::places_in(order)))
+            });
             for ((cut, file), section) in cuts.iter().zip(&mut *files).zip(&mut sections) {
-                section.columns.extend(encode::column(
-                    field,
-                    &loaded,
-                    &order[cut.clone()],
-                    indexing,
-                    self.compression,
-                    file,
-                ));
+                section.columns.extend(match &sorted {
+                    Some(sorted) => sorted.write(field, cut, self.compression, file),
+                    None => encode::column(field, &loaded, &order[cut.clone()], indexing, self.compression, file),
+                });
             }
             self.check_output(files.iter().map(SegmentBuilder::decoded_bytes).sum::<u64>() as usize)?;
         }
