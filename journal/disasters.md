@@ -36,7 +36,7 @@ Servers and ingesters do not read etcd. Such a node leaves a *doubt* among the n
 If both twins are lost at once, the nodes still exit. Nothing tells that from a restore.
 
 **The listings.** Every node listed the notes of a bucket each 5 s, which is 62 million listings a month on 120 nodes, or $310. Now the coordinators list, and the others ask them. A node lists only while no coordinator
-answers, which is also the only time that a newcomer needs its word. A mark now stops the coordinators first and the others up to 5 s later. Publishing the coordinators' listing as a file would have cost small clusters more than before.
+answers, which is also the only time that a newcomer needs its word. An idle cluster of eight nodes made 64 such listings in 40 s before, and 8 now. A mark now stops the coordinators first and the others up to 5 s later. Publishing the coordinators' listing as a file would have cost small clusters more than before.
 
 ## A lost part of deep storage
 
@@ -55,6 +55,9 @@ deep storage lacks it, so that question now starts a listing. Probing random fil
 | **Apply the rule again, over ever more of the records before, until the file's checksum comes out** | Chosen (`ingest/src/lost_ids.rs`). It needs no other file, and the checksum proves the result |
 
 The partition still waits if the log no longer has the records, if a rerouting, a changed `where` or the retention had a part in the verdicts, or if an original lies over 5 million offsets before the file.
+
+The simulation now also loses a third of the replaceable files at once. That happened 24 times in 150 seeds, of which one failed without any damaged file: a repeat was stored after a log had diverged.
+The rate of the uploads was not measured, and they do not slow down when deep storage is busy.
 
 ## A restore after a topic gained partitions
 

@@ -116,7 +116,8 @@ class Loader:
         wait("the table is exported", lambda: table.run("export", f"SELECT * FROM {table.name}", file).returncode == 0)
         replace = functools.partial(table.load_file, ending, file.read_bytes(), "--replace", interval([self.day, self.day + DAY]))
         if replace().returncode != 0:
-            wait("an export is loaded back", lambda: replace("--holds", "rows").returncode == 0)
+            # An attempt whose outcome is unknown may have replaced the rows already.
+            wait("an export is loaded back", lambda: replace("--holds", "rows", "--overwrite").returncode == 0)
         file.unlink()
         wrong = [pair for pair in itertools.zip_longest(self.stored(), before) if pair[0] != pair[1]]
         require(not wrong, "whole-load", f"its export as {ending} was loaded back, which changed {len(wrong)} rows: {wrong[:1]}")
