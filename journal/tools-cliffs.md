@@ -40,7 +40,7 @@ Giving the keys that have changed classes of their own does not help while each 
 
 Its staff's joined panels took 0.3 to 1.7 s of CPU on 6 million events. The labels are reloaded every minute, and their size counted the copies that a replacement can still restore.
 So they were taken for the facts, and the events were sent to the join row by row. The size now leaves those copies out.
-A tenant's labels are also read at the same time as its facts, and no longer after them.
+A tenant's labels are also read at the same time as its facts, and are no longer put into classes only to count their keys.
 
 ## Conditions
 
@@ -65,3 +65,33 @@ Under a row filter [sums of doubles are exact](tenants.md#answers-that-do-not-de
 | **Keep what rounding lost in up to four more columns of doubles** | Chosen (`scan/src/summary/remainders.rs`). Other scans do not read them, and most sections need one |
 
 The catalog says which sections have them. One that is built from a section without them has none, so old summaries do not become exact by being merged. Only tables that name a `tenant` pay for this.
+
+## Measurements
+
+`scripts/time-tools --rows 5000000`, one run of each build on a busy machine, in ms of all nodes' CPU for a refresh. The new build had optimization level 1, so small differences mean nothing.
+
+| Chart | Before | After | Its twin, after |
+|---|---|---|---|
+| Top series with "Others" | 735 | 8.0 | 4.9 |
+| The same, by `IN (SELECT ...)` | 895 | 3.8 | 4.3 |
+| A series limit over a joined dataset | 800 | 14.1 | 6.4 |
+| The same, with "Others" | 1,040 | 9.8 | 5.5 |
+| The same, with the names listed | 597 | 7.8 | 2.9 |
+| A join that is filtered by a changing status | 446 | **65** | 7.1 |
+| `LIKE '%'` | 718 | 3.4 | 5.5 |
+| The hour before `MAX(__time)` | 956 | 3.8 | 3.5 |
+| Exact distinct counts of dense longs, by day | 7.0 | 5.7 | |
+| Exact distinct counts of text, by day | 458 | **707** | |
+| An exact percentile by minute | 19.5 | 17.5 | |
+
+The aim was three times the twin's CPU, or 20 ms for the exact ones. It was missed in these:
+
+- **The changing status** takes nine times its twin's CPU, for the reason [above](#a-dimension-that-keeps-changing).
+- **Exact distinct counts and percentiles** have not changed. They are cached only while their values fit a window. So the table's dense longs and its few latencies are fast, and the trial's 564 and 139 ms remain.
+  Beyond that size the scan is partitioned, and no result is kept. The next step is to keep the finished result of each whole time bucket, and to read only the buckets that have changed. Late events would still have a day's bucket read again.
+- **`JSON_KEYS`** is no faster. Its rows would have to be unnested in the scan.
+
+A chain of 1,000 `OR` terms took 86 ms and then 74 at each repeat. It now takes 26 and 2. One of 4,000 took 808 ms and takes 98, and one of 16,000, which was refused, takes 346.
+
+The production mix ran for six minutes on 5 million events of 100,000 tenants. The staff's joined panels took 0.7 to 110 ms of CPU, and worker processes took 1.3 s in all. None of 693 checked answers was wrong.
+Those panels are still read again whenever a label changes, and a tenant's series limit takes two scans, one after the other.

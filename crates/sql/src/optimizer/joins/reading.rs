@@ -17,7 +17,7 @@ use baton_types::{
 use datafusion::arrow::array::RecordBatch;
 use futures::{
     FutureExt,
-    future::{BoxFuture, join_all, try_join_all},
+    future::{BoxFuture, join_all, try_join_all, try_join3},
 };
 use std::sync::{Arc, OnceLock};
 use tokio::sync::OnceCell;
@@ -139,22 +139,43 @@ impl<'a> Reading<'a> {
     fn plain_result(&self, place: usize) -> BoxFuture<'_, Result<Option<RecordBatch>, QueryError>> {
         let read = move || async move {
             let Some(scan) = self.tenants_scan(place) else { return Ok(None) };
-            for join in self.bound.plan.lookups.joins.iter().filter(|it| it.facts.source == place) {
-                let (dimension, demand, _held) = self.dimension(join).await?;
-                let classified = self.snapshot.key_classes(&dimension, demand).await?;
-                if matches!(classified, Classified::Found((classes, _)) if classes.keys > TENANTS_KEYS) {
-                    return Ok(None);
-                }
-            }
             // The join needs the dimensions next, so their reads share the facts' round trip. An error waits in its cell.
-            let dimensions = join_all(self.filters_of(place).map(|it| self.result(it.from)));
-            match futures::join!(self.snapshot.scan_if_few_groups(scan), dimensions).0 {
+            let dimensions = join_all(self.filters_of(place).map(|it| self.result(it.from))).map(Ok);
+            let has_few_keys = self.has_many_keys(place).map(|many| match many {
+                Ok(false) => Ok(()),
+                Ok(true) => Err(Ok(None)),
+                Err(error) => Err(Err(error)),
+            });
+            let facts = self.snapshot.scan_if_few_groups(scan).map(Ok);
+            let rows = match try_join3(has_few_keys, facts, dimensions).await {
+                Ok(((), rows, _)) => rows,
+                Err(ended) => return ended,
+            };
+            match rows {
                 // A sum may overflow in a group that has no partner.
                 Err(QueryError::TooLarge(_) | QueryError::Invalid(_)) => Ok(None),
                 rows => Ok(rows?.filter(|rows| rows.num_rows() <= TENANTS_GROUPS)),
             }
         };
         self.plain_results[place].get_or_init(read).map(Result::clone).boxed()
+    }
+
+    /// Whether one tenant's facts have a dimension with so many keys that they should be looked up.
+    async fn has_many_keys(&self, facts: usize) -> Result<bool, QueryError> {
+        for join in self.bound.plan.lookups.joins.iter().filter(|it| it.facts.source == facts) {
+            // The rows that give a filter its keys are read in any case. Most tenants have far too few to be worth classes.
+            if self.filters_of(facts).any(|it| it.is_of(join))
+                && self.result(join.dimension.source).await.is_ok_and(|it| it.num_rows() as u64 <= TENANTS_KEYS)
+            {
+                continue;
+            }
+            let (dimension, demand, _held) = self.dimension(join).await?;
+            let classified = self.snapshot.key_classes(&dimension, demand).await?;
+            if matches!(classified, Classified::Found((classes, _)) if classes.keys > TENANTS_KEYS) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The source's scan, if it aggregates one tenant's facts below its joins, and needs none of its key filters as a guard.
