@@ -28,6 +28,9 @@ const SILENCE_PER_DELAY: u32 = 4;
 /// A node that has been silent for this long is reported to the leader, if at least one in so many is.
 const UNREACHED_AFTER: Duration = Duration::from_secs(1);
 const NODES_PER_UNREACHED: usize = 3;
+/// A node is stuck once it has said so this often in a row, with no longer pause between. A busy disk can explain one such answer.
+const STUCK_PROBES: u8 = 2;
+const STUCK_PROBES_HOLD_FOR: Duration = Duration::from_secs(2);
 /// How long a ping waits for its reply. A node is sent one ping at a time.
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause after a failed ping, so that a node which refuses connections is not pinged in a tight loop.
@@ -101,9 +104,9 @@ struct Health {
     /// When the node's latest backoff for being slow began, and its length.
     slow_backoff: Option<(Instant, Duration)>,
     bad_read_through_at: Option<Instant>,
-    /// When it was last asked whether its threads are stuck, and whether its last answer said so.
+    /// When it was last asked whether its threads are stuck, and how many answers in a row have said so.
     probed_at: Option<Instant>,
-    is_stuck: bool,
+    stuck_probes: u8,
 }
 
 impl Peers {
@@ -318,16 +321,23 @@ impl Peer {
 
     /// Whether its threads are stuck. It is asked by `probe` at most once in each `interval`, however many queries want to know.
     pub async fn is_stuck(&self, interval: Duration, probe: impl Future<Output = bool>) -> bool {
-        {
+        let is_due = {
             let mut health = self.health.lock();
-            if health.probed_at.is_some_and(|at| at.elapsed() < interval) {
-                return health.is_stuck;
+            let age = health.probed_at.map_or(Duration::MAX, |at| at.elapsed());
+            if age >= STUCK_PROBES_HOLD_FOR {
+                health.stuck_probes = 0;
             }
-            health.probed_at = Some(Instant::now());
+            if age >= interval {
+                health.probed_at = Some(Instant::now());
+            }
+            age >= interval
+        };
+        if is_due {
+            let is_stuck = probe.await;
+            let mut health = self.health.lock();
+            health.stuck_probes = if is_stuck { health.stuck_probes.saturating_add(1) } else { 0 };
         }
-        let is_stuck = probe.await;
-        self.health.lock().is_stuck = is_stuck;
-        is_stuck
+        self.health.lock().stuck_probes >= STUCK_PROBES
     }
 
     fn note_reply(&self) {

@@ -9,9 +9,11 @@ use tokio::time::{Instant, sleep};
 const CHECKS: usize = 20;
 /// A check is late if it had to wait this long for a thread, or finds queries waiting at the door.
 const LATE_AFTER: Duration = Duration::from_millis(10);
+/// A broker that has just started is slow until its caches are filled, and standing back would keep them empty.
+const WARMING_UP: Duration = Duration::from_secs(30);
 
 pub(crate) async fn keep_measuring(broker: Arc<Broker>) {
-    let mut checks = VecDeque::with_capacity(CHECKS);
+    let (mut checks, started) = (VecDeque::with_capacity(CHECKS), Instant::now());
     loop {
         // A fixed pause would keep in step with the periods of a CPU quota, and never meet its throttling.
         let pause = HEARTBEAT / 2 + HEARTBEAT.mul_f64(broker.env.random() as f64 / u64::MAX as f64);
@@ -21,7 +23,7 @@ pub(crate) async fn keep_measuring(broker: Arc<Broker>) {
             checks.pop_front();
         }
         let (is_late, arrivals) = (due.elapsed() >= LATE_AFTER || broker.has_waiting_queries(), broker.door.arrivals());
-        checks.push_back((is_late, Instant::now(), arrivals));
+        checks.push_back((is_late && started.elapsed() >= WARMING_UP, Instant::now(), arrivals));
         let (_, since, earlier_arrivals) = checks[0];
         *broker.vitals.lock() = Vitals {
             late_percent: (100 * checks.iter().filter(|(is_late, ..)| *is_late).count() / CHECKS) as u32,

@@ -7,9 +7,10 @@ use tokio::time::Instant;
 /// A broker is strained if so many percent of its checks find it late. It is starved if that is so many times its peers' share.
 const STRAINED_PERCENT: u32 = 50;
 const STARVED_FACTOR: u32 = 3;
-/// A broker that gets so many times its peers' queries, and so many a second more, is busy. Its clients would strain any other.
+/// A broker that gets so many times its peers' queries is busy, and its clients would strain any other. Nor do peers with fewer than
+/// so many a second show that they would do better.
 const BUSY_FACTOR: u32 = 2;
-const BUSY_MARGIN: u32 = 10;
+const FEWEST_QUERIES_PER_S: u32 = 10;
 /// Signs count once they have lasted this long. A broker that returns from a cut needs a moment to reach everybody again.
 const CONFIRMED_AFTER: Duration = Duration::from_secs(1);
 /// One in so many brokers may stand back, or else one of two.
@@ -67,7 +68,8 @@ impl Signs {
     }
 
     fn illness(self, peers: Self) -> Option<Illness> {
-        let is_busy = self.queries_per_s > BUSY_FACTOR * peers.queries_per_s + BUSY_MARGIN;
+        let is_busy =
+            self.queries_per_s > BUSY_FACTOR * peers.queries_per_s || peers.queries_per_s < FEWEST_QUERIES_PER_S;
         if self.unreached_percent >= 50 && self.unreached_percent > 2 * peers.unreached_percent {
             Some(Illness::CutOff)
         } else {

@@ -312,7 +312,7 @@ pub fn a_broker_falls_ill(seed: u64, illness: Illness) {
                     status.nodes.into_iter().filter(|it| it.problem.is_some()).map(|it| it.node.name).collect();
                 (seen, named)
             };
-            tokio::join!(biased; watch, loaded.send(10, seconds, None)).0
+            tokio::join!(biased; watch, loaded.send(40, seconds, Some(2))).0
         };
         let (seen, named) = suffer(&brokers[..1], 30).await;
         let stood_back_after = seen.iter().position(|ready| !ready[0]);

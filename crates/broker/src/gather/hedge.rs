@@ -126,10 +126,10 @@ impl<'a> Round<'_, 'a> {
             sleep_until(asked_at + self.overdue_after(target, sub_requests)).await;
             let is_straggler = || asked_at.elapsed() >= *self.reader.longest_request.lock() * STRAGGLER_FACTOR;
             let probe = async || matches!(self.reader.progress(peer).await, Some(Ok(Progress::Stuck)));
-            let is_at_fault = async || match self.is_strained(peer) {
-                // This is rare, so it is kept out of every request's future.
-                true => Box::pin(peer.is_stuck(LONG_SILENCE_TIMEOUT, probe())).await,
-                false => self.is_node_to_blame(target.node),
+            let is_at_fault = async || {
+                // Probing is rare, so it is kept out of every request's future.
+                !self.is_strained(peer) && self.is_node_to_blame(target.node)
+                    || Box::pin(peer.is_stuck(LONG_SILENCE_TIMEOUT, probe())).await
             };
             while !(is_straggler() && is_at_fault().await) {
                 sleep(LONG_SILENCE_TIMEOUT).await;
