@@ -78,9 +78,10 @@ We had guessed that the number of turns was the cause. It was the smaller one.
 
 A burst of 2,000 long misses again starts within 0.5 s, as under the throttle. Once their queue has stood for 250 ms and nobody is shed, their turns are 2 ms.
 
+[Later work](overload-and-sick-nodes.md) holds reads back while the nodes have queues, and lets a burst of openings wait.
+
 ## Still open
 
 - In the model, a flood of refreshes that take 20 ms of the broker's cores each makes others wait 1.2 s.
 - The first second of a flood is the worst, since nothing is shed yet.
-- Misses keep their turn for only 8 ms, so a cold broker still sends 2,000 or more a second to the nodes, whose admission then refuses them.
 - A new user who is shed while others' queries are unusually slow for reasons of their own stays at four queries at a time, until it asks less.

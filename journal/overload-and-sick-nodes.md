@@ -2,3 +2,97 @@
 
 [On 120 servers](where-the-time-goes.md), holders that were merely busy made brokers read deep storage, which ingestion also needs, and the cluster never recovered.
 `testing/sim/src/overload_scripts.rs` reproduces that, and has a script for each kind of sick node.
+
+```sh
+cargo test --release --workspace --test seeds overload:: -- --nocapture    # prints the simulated figures below
+```
+
+## What made it spread
+
+| Loop | Why nothing stopped it |
+|---|---|
+| A slow holder's piece went to the other, and from there to deep storage | "Slow" was 60 ms, whatever the others took. The second holder counted as the last, although the first was still at work |
+| Busy nodes were taken for dead | A ping that waited 60 ms allowed a repeat without any budget. A broker that was itself held up found all nodes silent |
+| Servers sent half of their fetches twice | The delay for that is learnt from successes, 9% at a time, and had no budget |
+| Partitions changed leaders, and those fetched their tails | A follower counted as fine if its probes were answered. Probes carry no bytes |
+| Jobs, moves and extra copies took the store's bandwidth | Backfill was paced by CPU time alone, with ten minutes saved up |
+| Nothing was refused until queries took a second | The door measured the broker's work. A turn ended after 100 ms, or 8 ms for a miss, whatever the nodes did |
+
+## One measurement: the delay at the typical node
+
+For each role and priority, a broker takes the median wait of each node's replies in 100 ms, and the median of those (`broker/src/delays.rs`). A wait is the request's time, less its CPU time and the
+node's quickest reply. Only replies count, so a dead node changes nothing. We considered a quantile over all requests, and did not build it: one sick node of three would raise it, and so hide itself.
+
+- **A hedge** is due only at four times that delay. While the delay is over 20 ms, repeats after a short silence or a refusal need the budget of 4% too. Limits on silence grow with what pings wait.
+- **A piece leaves its holders** only once each has *failed*: it is gone, has been silent for 400 ms, is overdue while its peers are prompt, or says twice that its threads are stuck. That covers deep storage,
+  a summary's children and giving up live shards. The cost is that a slow sole holder is left after a second or two, where it was after 180 ms.
+- **Reads wait on the broker** (`door/nodes.rs`). Each priority and size has a number of turns, which falls by an eighth each 100 ms while its own requests or more urgent ones wait too long, and otherwise grows.
+  The queue is the door's, so tenants take turns and a standing backlog is refused at once. There are never fewer than 8 turns, or 16 and 32 for refreshes, because a delay may have other causes than load.
+- **A backlog of openings** is not shed for up to 3 s, as long as it could be done within 3 s.
+
+A query that waits keeps its version, and ingesters dropped handed-off rows after 3 s. With the simulation's shorter times, that alone sent 172 of 8,664 scans to deep storage. So `--linger` is now 8 s.
+
+Two more things were wrong with gathering. `try_join_all` polls every request at each wake if there are up to 30, and with more it shows a refusal only after all earlier replies. Each request is now woken by itself. That gain was not measured.
+
+## Ingestion first in deep storage
+
+A write *waits* if it takes 400 ms more than twice the node's quickest and the time for its bytes. So a store that is always slow is not overloaded. While a third of the writing ingesters wait, the leader
+raises a *pressure* each second, up to 5. Each step halves the jobs, the rate of moves and the bytes that queries may have in flight, and any pressure stops hedged fetches and extra copies. An ingester whose
+own writes wait takes over no stalled partition. Hedged fetches also have a budget of one in seven.
+
+That reacts only once harm is done. In a later run on the cluster, backfill alone made servers read 1.85 GB/s, and every request then waited 50 to 600 ms. So backfill also has a fixed budget of bytes, about 100 MB/s by default,
+and starts four jobs at a time. The budget has only a unit test.
+
+## Sick nodes
+
+**Brokers** report how often a timer was 10 ms late or their door had a queue, their rate of queries, and the data nodes that they cannot reach. The leader compares them (`coordinator/src/sick_brokers.rs`), which gives one place
+for the rule that most must stay. A sick broker then stands back as [one that returns](returns.md) does, and so only while another says that it serves.
+
+- We did not compare latencies or failures, since those follow from who asks what. A broker with twice its peers' queries is busy, and its clients would strain the next one.
+- The first timer had a fixed 200 ms, and never found a broker that ran for a fifth of the time: it woke in the same part of each period of the quota. The pause is now random.
+- A starved broker seems well as soon as its clients have gone, so its rest doubles with each relapse. In ten minutes it is tried five times.
+- Passing single queries to a peer would need no load balancer and no rests. It needs requests and sessions to be forwarded with their credentials, and was not built.
+
+**An ingester** loses a table's partitions if most of them have a backlog that is 4 s old and under half of what arrives is saved, while two thirds of the others keep up (`partitions/laggards.rs`).
+
+## Measured
+
+The simulation has four servers and three ingesters, each with one queue and 12 ms for a scan, and a store with 15 ms for a request. Every answer is checked. The capacity is what 20 waiting clients get.
+"Before" is one seed at 440f6bb6, which still had mirrors, with an earlier form of the scripts that asked one scan instead of twenty and drew shorter times for keeping old rows. "After" is three seeds.
+**The changes were not measured one by one.**
+
+| At twice the capacity, for 20 s after the first 5 | Before | After |
+|---|--:|--:|
+| Answers' median; p99 | 2.4 s; 9.7 s | 0.40 to 0.43 s; 0.53 to 0.91 s |
+| Answered, as a share of the capacity | 122%, since mirrors began meanwhile | 91 to 100% |
+| Timed out | 105 | 0 |
+| Scans that read deep storage | 1,366 of 10,996 | 0 of about 9,000 |
+| Refusals' p99 | 4 ms | 4 ms; in the first 5 s, 3.7 s |
+| Refreshes' p99 beside that load | 2.1 s | 0.26 to 0.31 s |
+
+With a store that is too slow for everybody, partitions changed leaders before, and now do not. The simulated store never collapsed as the cluster's did, since its requests cost the same however many there are.
+
+| Fault, three seeds | What happens now |
+|---|---|
+| A broker runs for a fifth of the time | It stands back after 4.4 to 4.7 s |
+| A broker reaches no data node | After 2.5 to 2.7 s |
+| An ingester reads a third of what arrives | Events are at most 5.3 to 6.8 s late, and over 3 s late in 8 to 14 of the next 200 seconds |
+
+On real processes, 2,000 dashboards of five panels opened within 2 s, on 20 million rows. The eight cores were shared, at a load of 110 to 130, so the nodes got one or two. The new build had little optimisation. Each figure is one run.
+
+| | Refused before | After |
+|---|--:|--:|
+| Ten shapes that have summaries | 35% | None, with a p99 of 4.8 s |
+| 60 shapes without | 63% | 62% |
+
+On a quieter machine the old build also answered all of the first kind, so this shows a gain only under that load. The second kind needed far more than 5 s of those cores.
+
+## Still open
+
+- **A rolling restart of brokers still empties their caches.** A broker that stops should push its windows to the peers, as `reuse/lending.rs` encodes them, and any broker should borrow on a miss for some minutes after that.
+- **A slow holder of a live shard keeps it.** Brokers avoid it after a hedge, but the coordinator does not replace it.
+- **A new broker** takes nobody for a flooder until it has seen 2 s without a queue, unless that tenant is being shed. No test shows that this ends the refusals of a large tenant after a restart.
+- **The first seconds of an overload** of openings look like a burst, so those queries wait for up to 4 s before they are refused.
+- The fewest turns of all brokers together can fill the nodes' queues. In the simulation that is why refreshes take 0.3 s beside dear queries, and not 0.1 s.
+- If only a few nodes are overloaded, the typical one is prompt, and nothing is held back. Those nodes then refuse by themselves.
+- Openings that come together do not share their reads. The audit has none of these faults, and no sick node has been tried on real processes.

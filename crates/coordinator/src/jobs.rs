@@ -3,7 +3,7 @@
 use crate::{
     Config,
     copies::load_and_commit,
-    cpu_budget::CpuBudget,
+    cpu_budget::{ByteBudget, CpuBudget},
     members::{Liveness, Member},
     placer::Placer,
     suspects::Suspects,
@@ -47,6 +47,10 @@ const MIN_SLOTS: usize = 2;
 const LONG_JOB: Duration = Duration::from_secs(10);
 /// With those that are started beside long ones, a server has at most this many jobs for each of its slots.
 const MAX_JOBS_PER_SLOT: usize = 4;
+/// So many paced jobs of a table start at once, before their budgets are looked at again.
+const PACED_AT_ONCE: usize = 4;
+/// A job's output crosses the network so often: to deep storage, and from there to its two holders.
+const OUTPUT_TRANSFERS: u64 = 3;
 /// How often a running job looks whether its table and its segments are still there.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How many jobs that have ended are kept for operators to see.
@@ -68,6 +72,7 @@ pub(crate) struct Jobs {
     running: BTreeMap<(TableId, FileId), Running>,
     ended: VecDeque<JobStatus>,
     backfill: CpuBudget,
+    backfill_bytes: ByteBudget,
 }
 
 /// Tells one run of a server from all others.
@@ -130,6 +135,8 @@ struct Running {
     /// The files that the job reads.
     reads: BTreeSet<FileId>,
     is_paced: bool,
+    /// What the budget of bytes has been charged for its output, before that is known.
+    estimated_bytes: u64,
     /// Whether it got less memory than usual, because servers have died under it.
     is_shrunk: bool,
     started: Instant,
@@ -266,7 +273,8 @@ impl Jobs {
     /// How many more paced jobs may start, if `room` jobs of any kind could. They leave a slot to the other kinds.
     fn room_for_paced(&mut self, servers: &[Member], room: usize, config: &Config) -> usize {
         let threads = servers.iter().filter(|it| it.is_available()).map(|it| it.threads).sum();
-        if !self.backfill.allows_job(config.backfill, threads, Instant::now()) {
+        let has_bytes = self.backfill_bytes.allows_job(config.backfill, config.pace.total_bytes_per_s, Instant::now());
+        if !(self.backfill.allows_job(config.backfill, threads, Instant::now()) && has_bytes) {
             return 0;
         }
         let has_paced = self.running.values().any(|job| job.is_paced);
@@ -342,7 +350,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         let vacancies = jobs.vacancies(&servers, term.config.job_slots, is_idle);
         let room: usize = vacancies.values().map(|(free, _)| free).sum();
         let vacant: BTreeSet<_> = vacancies.into_keys().collect();
-        let paced_room = jobs.room_for_paced(&servers, room, &term.config);
+        let paced_room = jobs.room_for_paced(&servers, room, &term.config).min(PACED_AT_ONCE);
         let (room, paced_room) = within_pressure((room, paced_room), jobs.running.len(), is_idle, pressure);
         // The catalog is read under the lock. A job unlocks its segments only after its commit, so each is either busy or replaced.
         let catalog = term.catalog();
@@ -410,6 +418,12 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         if let Some(job) = job.as_mut().filter(|_| is_shrunk) {
             job.memory_bytes = server.job_bytes / SHRINK_PER_DEATH.pow(shrinks);
         }
+        let estimated_bytes: u64 =
+            reads.iter().filter_map(|id| table.timeline.get(*id)).map(|it| it.file.file.bytes).sum();
+        if task.is_paced {
+            let fetched_bytes = estimated_bytes - held.get(&server.id).unwrap_or(&0);
+            jobs.backfill_bytes.charge((fetched_bytes + estimated_bytes) as f64);
+        }
         let status = JobStatus {
             table: id,
             kind: task.kind.into(),
@@ -428,6 +442,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
                 read_at: version,
                 reads,
                 is_paced: task.is_paced,
+                estimated_bytes,
                 is_shrunk,
                 started: Instant::now(),
                 status,
@@ -514,6 +529,11 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
                 scheduler.jobs.lock().backfill.charge(cpu);
             }
             outputs = done?.files;
+            if task.is_paced {
+                let (mut jobs, bytes) = (scheduler.jobs.lock(), outputs.iter().map(|it| it.file.bytes).sum::<u64>());
+                let estimate = jobs.running[&(table, first)].estimated_bytes;
+                jobs.backfill_bytes.charge((OUTPUT_TRANSFERS * bytes) as f64 - estimate as f64);
+            }
         }
         let (ops, files) = task.conclude(outputs);
         let former = term.catalog().tables.get(&table).and_then(|table| task.holders_relieved(table));

@@ -53,9 +53,11 @@ pub(crate) async fn run(repair: Arc<Repair>) {
     loop {
         let servers = term.members(Role::Server);
         let now = Instant::now();
+        let total_bytes_per_s = term.config.pace.total_bytes_per_s >> term.health.lock().store.level;
         let (moves, mut releases, turn, behind) = {
             let mut placement = repair.placer.placement();
             placement.set_servers(&servers);
+            placement.pace.total_bytes_per_s = total_bytes_per_s;
             let current = |server: &&Member| server.liveness == Liveness::Up && placement.is_complete(server.id);
             repair.caught_up.add(servers.iter().filter(current).map(|it| (it.id, it.incarnation)));
             (placement.moves(now), placement.releases(now), repair.placer.next_turn(), placement.is_behind())

@@ -1,4 +1,4 @@
-//! Gives ingestion precedence in deep storage. While its writes wait, the *pressure* rises, and each step halves what jobs and
+//! Gives ingestion precedence in deep storage. While its writes wait, the *pressure* rises, and each step halves what jobs, moves and
 //! queries may ask of the store. This module does no I/O. See journal/overload-and-sick-nodes.md.
 
 use std::time::Duration;

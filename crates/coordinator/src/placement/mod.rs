@@ -151,7 +151,8 @@ pub struct Holding {
 /// or waits in a server's `damping`.
 pub struct Placement {
     catalog: Arc<Catalog>,
-    pace: Pace,
+    /// Its total is lowered while deep storage is under pressure.
+    pub(crate) pace: Pace,
     release_delay: Duration,
     /// The servers, in the order of their ids. Those that the catalog has forgotten are `Lost`.
     servers: Vec<Server>,
