@@ -26,7 +26,7 @@ const FORGETTINGS_PER_RETENTION: Millis = 10;
 pub struct LivePolicy {
     /// How long ticks are remembered and held. A window that is refreshed less often reads the tails.
     pub retention: Duration,
-    /// The most rows a second that one shard should take. One core holds and seals so many with a tenth of its time.
+    /// The most rows a second that one shard should take. So many take each holder about a tenth of a core.
     pub rows_per_second: u64,
 }
 

@@ -25,7 +25,11 @@ const PATIENCE_ONE_IN: u32 = 4;
 const LEAST_PATIENCE: Duration = Duration::from_secs(5);
 /// After so many failures in a row, ingesters are left to their own rules. A seal at each border would make small files.
 const FAILURES_BEFORE_PAUSE: u32 = 3;
-/// That pause lasts one interval at first, and doubles at most so often.
+/// Each failure that follows on another halves the interval, at most so often, since holders or ingesters may lack memory.
+const MAX_HALVINGS: u32 = 2;
+/// A halved interval doubles again after each so many seals.
+const SEALS_PER_DOUBLING: usize = 16;
+/// The pause of [`FAILURES_BEFORE_PAUSE`] lasts one interval at first, and doubles at most so often.
 const MAX_PAUSE_DOUBLINGS: u32 = 3;
 
 /// Seals each table that has several shards. With one, its two holders would do the work that all ingesters share.
@@ -58,15 +62,17 @@ struct TableSealer<'a> {
 impl TableSealer<'_> {
     /// Returns the table once it has gone, or has only one shard.
     async fn run(self) -> TableId {
-        let (mut failures, mut seals, mut border_at) = (0u32, 0, Instant::now());
+        let (mut failures, mut halvings, mut seals, mut border_at) = (0u32, 0u32, 0, Instant::now());
         while let Ok((_, table)) = self.table() {
             let interval = self.interval(&table);
-            let Err(error) = self.seal_when_due(&mut border_at, interval, seals).await else {
+            let Err(error) = self.seal_when_due(&mut border_at, interval / (1 << halvings), seals).await else {
                 (failures, seals) = (0, seals + 1);
+                halvings = halvings.saturating_sub(seals.is_multiple_of(SEALS_PER_DOUBLING).into());
                 continue;
             };
             tracing::info!(table = %self.id, %error, "ingesters seal in place of the live shards");
             counter!("baton_shard_seals_total", "result" => "left to ingesters").increment(1);
+            halvings = MAX_HALVINGS.min(halvings + u32::from(failures > 0));
             failures += 1;
             if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_PAUSE) {
                 self.order(LiveOp::SealFreely).await;
