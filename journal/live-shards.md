@@ -76,8 +76,8 @@ Without prefetching, a refresh meets slow files itself, so live shards may make 
 
 ## What is left
 
-- **With late events, first openings and margins still ask all ingesters,** since every tail then has rows of old time, and a live piece is never added to segments. Without mirrors that is dearer than it was. It ends when shards seal themselves.
-- **There is no digest.** An estimate reads the tails as before. A panel that names no tenant reads all rows since its last refresh, in all shards.
+- [Sealing by shard](sealing-by-shard.md) has since spared the openings of fast tables their ingesters, and given estimates a digest. With one shard and late events, first openings and margins still ask all ingesters.
+- A panel that names no tenant reads all rows since its last refresh, in all shards.
 - When a window's anchor moves, or a query is overtaken by a later one for the same window, it reads a part again while its client waits.
 - A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
 - A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.

@@ -106,6 +106,6 @@ the CPU to within a fifth, and the waits only as showing no large difference.
 - **A row is encoded three times** before it is visible: as a checkpoint, in a bundle and in a slice. The first two go when slices become the stored form.
 - **Shards have equal ranges of buckets,** and their number follows the events alone. A tenant with a tenth of the events makes its shard hot, and many queries on a slow table get no more holders.
 - **A holder that starts again keeps its place in the catalog,** so brokers go on asking it for ticks that it has lost, until their windows have moved on.
-- **There is no digest yet.** It will be one more shard.
+- [Sealing by shard](sealing-by-shard.md) has since added the second option above, a digest, and another rule for the number of shards.
 - **The writer of single checkpoints** stays for clusters whose upgrade is not finished, and only `scripts/audit-upgrade` and the tests of upgrades still run it.
 - The clock of expiry also has an op called `Tick`, which should be renamed.

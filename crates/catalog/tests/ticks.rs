@@ -335,6 +335,20 @@ fn a_seal_by_shard_needs_all_rows_and_leaves_later_ticks() {
 }
 
 #[test]
+fn shards_seal_no_ticks_among_which_a_replacement_has_begun() {
+    use Action::*;
+    let mut world = World::new();
+    [Border, Tick(vec![2], 2), Replace(2), Tick(vec![2], 2), Write].into_iter().for_each(|it| world.act(it));
+    assert!(matches!(world.commit(TableOp::SealShards(world.written.clone().unwrap())), Err(Refusal::Stale(_))));
+    [Border, HandOff(0), HandOff(0), Tick(vec![2], 2), Write, Seal, Replace(2)]
+        .into_iter()
+        .for_each(|it| world.act(it));
+    assert_eq!(world.table().tails[0].cut, Offset(3), "the ticks after its fence are sealed while it is open");
+    assert_eq!(world.in_segments(&Intervals::all()).len(), 2);
+    world.check();
+}
+
+#[test]
 fn a_deletion_in_the_commit_of_a_seal_hides_its_rows() {
     let mut world = world_with_written_seal();
     let seal = Op::Table(TABLE, TableOp::SealShards(world.written.clone().unwrap()));

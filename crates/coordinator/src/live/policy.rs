@@ -5,7 +5,7 @@ use crate::members::{Liveness, Member};
 use baton_catalog::{Catalog, LiveOp, Table};
 use baton_types::{
     Millis, NodeId, ShardKey, TableId,
-    live::{Shard, Sharding, ShardingId, TickNumber},
+    live::{Shard, Sharding, ShardingId, TickNumber, TickRange},
 };
 use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 
@@ -13,11 +13,11 @@ use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 const COPIES: usize = 2;
 /// Every tick has a slice for each shard, so more than these would make slices too small to be worth their requests.
 const MAX_SHARDS: u64 = 64;
-/// Shards become more once the rate is known for this share of the retention. Until then too few holders take the stream.
-const GROWS_AFTER_ONE_IN: Millis = 30;
+/// The rate is measured over this share of the retention. Until it is known, too few holders may take the stream.
+const MEASURED_OVER_ONE_IN: Millis = 30;
 /// A new number of shards makes every window read its new rows from ingesters once. So they become fewer only after this share
-/// of the retention, and only as far as would do for twice the rate.
-const SHRINKS_AFTER_ONE_IN: Millis = 5;
+/// of the retention, and only as far as would do for twice the highest rate.
+const SHRINKS_AFTER_ONE_IN: Millis = 3;
 /// Old ticks are forgotten so many times in each retention.
 const FORGETTINGS_PER_RETENTION: Millis = 10;
 
@@ -83,12 +83,17 @@ impl LivePolicy {
     /// The key and the number of shards that the table should have, if its files are cut into so many.
     fn division(&self, table: &Table, servers: usize, of_files: u16) -> (Option<ShardKey>, u16) {
         let key = table.physical.spec.sort_by.first().and_then(|name| table.shard_key_of(name));
-        let now = table.live().map_or(1, |live| live.sharding.shards);
-        let shards = rate(table).map_or(now, |rate| self.shards(now, rate, servers, of_files));
+        // A large table's stream is likely to be fast from its first second.
+        let now = table.live().map_or(of_files.min(MAX_SHARDS as u16), |live| live.sharding.shards);
+        let TickRange { start, end } = table.remembered_ticks();
+        let ticks = (start.0..end.0).rev().filter_map(|number| table.saved_tick(TickNumber(number)));
+        let period = self.retention.as_millis() as Millis / MEASURED_OVER_ONE_IN;
+        let rate = peak_rate(ticks.map(|tick| (tick.at, tick.rows())), period);
+        let shards = rate.map_or(now, |rate| self.shards(now, rate, servers, of_files));
         key.filter(|_| shards > 1).map_or((None, 1), |key| (Some(key), shards))
     }
 
-    /// How many shards should follow on those that there are `now`, if the rate has been this for so long.
+    /// How many shards should follow on those that there are `now`, if the rate has been at most this for so long.
     fn shards(&self, now: u16, (rate, known_for): (u64, Millis), servers: usize, of_files: u16) -> u16 {
         let needed =
             |rate: u64, most: u64| match rate.div_ceil(self.rows_per_second.max(1)).min(most).next_power_of_two() {
@@ -98,10 +103,9 @@ impl LivePolicy {
             };
         // More shards than pairs of servers would spread no load. A lost server does not make them fewer.
         let pairs = 1 << servers.div_ceil(COPIES).max(1).ilog2();
-        let is_known = |one_in| known_for > self.retention.as_millis() as Millis / one_in;
-        let most = if is_known(SHRINKS_AFTER_ONE_IN) { needed(rate.saturating_mul(2), MAX_SHARDS) } else { now };
-        let least = if is_known(GROWS_AFTER_ONE_IN) { needed(rate, pairs) } else { 1 };
-        now.min(most).max(least)
+        let may_shrink = known_for > self.retention.as_millis() as Millis / SHRINKS_AFTER_ONE_IN;
+        let most = if may_shrink { needed(rate.saturating_mul(2), MAX_SHARDS) } else { now };
+        now.min(most).max(needed(rate, pairs))
     }
 
     /// The first tick that is not too old, if it is time to forget those before it. A tick from the future is old too, since
@@ -115,12 +119,18 @@ impl LivePolicy {
     }
 }
 
-/// The rows that the table has lately saved in a second, and for how long that has been measured.
-fn rate(table: &Table) -> Option<(u64, Millis)> {
-    let rows = table.remembered_rows();
-    let (first, last) = (table.saved_tick(rows.ticks.start)?, table.saved_tick(TickNumber(rows.ticks.end.0 - 1))?);
-    let elapsed = last.at - first.at;
-    (elapsed > 0).then(|| ((rows.rows() - first.rows()).saturating_mul(1_000) / elapsed as u64, elapsed))
+/// The highest rows a second in any `period` of these ticks, and the time that they span. Each is its time and its rows, newest first.
+fn peak_rate(mut ticks: impl Iterator<Item = (Millis, u64)>, period: Millis) -> Option<(u64, Millis)> {
+    let (newest, mut rows) = ticks.next()?;
+    let (mut end, mut peak) = (newest, None);
+    for (at, its_rows) in ticks {
+        if end - at > period {
+            peak = peak.max(Some(rows.saturating_mul(1_000) / (end - at) as u64));
+            (end, rows) = (at, 0);
+        }
+        rows = rows.saturating_add(its_rows);
+    }
+    Some((peak?, newest - end))
 }
 
 /// The servers, with how many shards each holds.
@@ -239,7 +249,7 @@ mod tests {
         let shards = |now, rate, seconds: Millis, servers, of_files| {
             LivePolicy::default().shards(now, (rate, seconds * 1_000), servers, of_files)
         };
-        assert_eq!([9, 11].map(|seconds| shards(1, 600_000, seconds, 120, 1)), [1, 16]);
+        assert_eq!(shards(1, 600_000, 11, 120, 1), 16);
         assert_eq!([2, 3, 8, 120].map(|servers| shards(1, 10_000_000, 11, servers, 1)), [1, 2, 4, 32]);
         assert_eq!(
             [50_000, 60_000].map(|rate| shards(1, rate, 11, 120, 32)),
@@ -247,7 +257,16 @@ mod tests {
             "a thin stream would seal tiny files"
         );
         assert_eq!(shards(16, 600_000, 300, 4, 1), 16, "servers have been lost");
-        assert_eq!([210_000, 190_000, 20_000].map(|rate| shards(16, rate, 61, 120, 1)), [16, 8, 1]);
-        assert_eq!(shards(16, 0, 59, 120, 1), 16);
+        assert_eq!([210_000, 190_000, 20_000].map(|rate| shards(16, rate, 101, 120, 1)), [16, 8, 1]);
+        assert_eq!(shards(16, 0, 99, 120, 1), 16);
+    }
+
+    #[test]
+    fn a_rise_of_the_rate_shows_at_once_and_a_burst_is_remembered() {
+        let peak = |rows: &[u64]| peak_rate((0..).map(|age: Millis| -1_000 * age).zip(rows.iter().copied()), 9_500);
+        assert_eq!(peak(&[100; 10]), None);
+        assert_eq!(peak(&[100; 31]), Some((100, 30_000)));
+        assert_eq!(peak(&[[10_100].as_slice(), &[100; 300]].concat()), Some((1_100, 300_000)));
+        assert_eq!(peak(&[[100; 200].as_slice(), &[10_100], &[100; 100]].concat()), Some((1_100, 300_000)));
     }
 }
