@@ -33,16 +33,19 @@ PARTITIONS, TENANTS, WITHIN = 8, 40, 40_000
 USERS = {"one": [0], "two": [1, 2, 7], "rare": [39]}
 SETTINGS = [*processes.SETTINGS, "--checkpoint-interval=1s", "--repair-grace=8s", "--garbage-grace=60s", "--snapshot-every=300", "--file-rows=200000",
             "--tuning-interval=10s"]
-LIVE = ["--live-shard-rate=100", "--live-retention=40s"]
+# Four live shards, which seal the tails every 4 s. With eight servers, files of this size are cut into four shards too.
+LIVE, CUT = ["--live-shard-rate=100", "--live-retention=40s"], ["--file-rows=40000"]
 EVIDENCE = ["broker_live_reads_total", "broker_live_fallbacks_total", "server_live_fetches_total", "server_live_evictions_total",
-            "server_live_merges_total", "broker_pin_missed_guesses_total", "ingest_refused_ticks_total", "ingest_late_checkpoints_total"]
+            "server_live_merges_total", "broker_pin_missed_guesses_total", "ingest_refused_ticks_total", "ingest_late_checkpoints_total",
+            "shard_seals_total", "broker_windows_total", "jobs_total"]
+SHARDS_AT_WORK = ['shard_seals_total{result="done"}', 'jobs_total{kind="divide",result="done"}']
 
 
 def parse_options():
     parser = argparse.ArgumentParser()
     for name, default in {"seed": 1, "seconds": 300, "rate": 600, "viewers": 24, "coordinators": 3, "ingesters": 3, "servers": 6, "brokers": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    parser.add_argument("--live-shards", action="store_true", help="several, and the run fails unless queries read them")
+    parser.add_argument("--shards", action="store_true", help="eight servers, and several shards that must seal the tails and divide the files")
     parser.add_argument("--text-tenants", action="store_true", help="the tenant column is a string, not a long")
     parser.add_argument("--storms", action="store_true", help="faults overlap, so queries need not outlive them")
     parser.add_argument("--upgrade-from", metavar="BINARY", help="upgrade from it between the faults, and finish halfway")
@@ -51,7 +54,22 @@ def parse_options():
     parser.set_defaults(baton=BINARY, etcd=True, kafka=True, users=1, conditional_writes=True, partitions=PARTITIONS,
                         kafka_jars=os.path.expanduser("~/.cache/baton/kafka/jars"),
                         **dict.fromkeys(["s3", "rot", "disk_faults", "kafka_faults", "s3_faults", "clocks", "retention", "small_memory"], 0))
-    return parser.parse_args()
+    options = parser.parse_args()
+    options.servers = max(options.servers, 8 * options.shards)
+    return options
+
+
+def lose_etcd(cluster, rng, nodes):
+    """Follows the manual, with an empty etcd at the former addresses. The nodes are started again in any order."""
+    yield from faults.empty_disk(cluster, rng, nodes)
+    argv = [BINARY, "catalog", "recover", "--yes", "--deep-storage", cluster.deep, "--etcd", cluster.addresses("etcd")]
+    time.sleep(rng.uniform(2, 8))
+    ran = subprocess.run(argv, capture_output=True, text=True, env=cluster.env, check=False)
+    need(promised(ran.returncode == 0, f"the catalog is not recovered: {ran.stderr}"), "no catalog")
+    for node in rng.sample(cluster.baton, len(cluster.baton)):
+        node.stop()
+        node.start()
+        time.sleep(rng.random() / 2)
 
 
 class Run:
@@ -270,13 +288,14 @@ class Run:
                   ("cut a broker from the coordinators", links(broker, of("coordinator")), [], True),
                   ("cut the leader from the standbys", links(lead, standby), [], True), ("cut Kafka off", faults.isolate, of("kafka"), True),
                   ("damage a server's files", faults.damage_disk, server, True), ("damage all servers' files", faults.damage_disk, of("server"), True),
-                  ("drain a server", faults.drain, server, True), ("some_links", faults.some_links, rng.sample(self.cluster.baton, 3), False)]
+                  ("drain a server", faults.drain, server, True), ("lose etcd for good", lose_etcd, of("etcd"), False),
+                  ("some_links", faults.some_links, rng.sample(self.cluster.baton, 3), False)]
         return {name: card for name, *card in cards if re.search(self.options.only or "", name)}
 
     def note_metrics(self, nodes):
         for node in nodes:
             text = web.call(node.host, "/metrics", timeout=3)[1].get("message", "")
-            for name, value in re.findall(rf"^baton_({'|'.join(EVIDENCE)}) (\d+)", text, re.MULTILINE):
+            for name, value in re.findall(rf"^baton_((?:{'|'.join(EVIDENCE)})(?:{{.*}})?) (\d+)", text, re.MULTILINE):
                 self.metrics[node.process.pid, name] = int(value)
 
     def cause(self, rng, cards, seconds):
@@ -287,7 +306,8 @@ class Run:
             next(courses[-1])
             time.sleep(rng.random() * (len(cards) > 1))
         time.sleep(seconds)
-        for course in rng.sample(courses, len(courses)):
+        # A recovery restarts all nodes, and the end of a drain needs a catalog. So those wait for the other faults to end.
+        for course in sorted(rng.sample(courses, len(courses)), key=lambda it: {"lose_etcd": 1, "drain": 2}.get(it.__name__, 0)):
             next(course, None)
         end = time.time()
         self.until_healthy()
@@ -299,7 +319,7 @@ class Run:
         def replace(cluster, rng, nodes):
             for _ in faults.kill(cluster, rng, nodes):
                 yield
-                nodes[0].argv = [BINARY, *nodes[0].argv[1:], *LIVE * self.options.live_shards]
+                nodes[0].argv = [BINARY, *nodes[0].argv[1:], *LIVE * self.options.shards]
 
         for node in rng.sample(self.cluster.baton, len(self.cluster.baton)):
             self.cause(rng, [("upgrade a node", (replace, [node], True))], 0)
@@ -356,7 +376,7 @@ def main():
     options, os.environ[network.INSIDE] = parse_options(), "1"
     options.dir = pathlib.Path(tempfile.mkdtemp(prefix="baton-live-path-"))
     print("record in", options.dir, flush=True)
-    cluster = processes.Cluster(options, SETTINGS + LIVE * (options.live_shards and not options.upgrade_from))
+    cluster = processes.Cluster(options, SETTINGS + CUT * options.shards + LIVE * (options.shards and not options.upgrade_from))
     try:
         with cluster:
             web.admin_token, check = cluster.admin_token, Run(cluster)
@@ -375,7 +395,8 @@ def main():
     for node in cluster.baton:
         is_right &= promised("panicked" not in node.log.read_text(), f"{node.name} has panicked")
     need(finds_planted_wrongs(check.record), "the judge misses planted wrongs")
-    need(check.record["counts"]["metric broker_live_reads_total"] or not options.live_shards, "no query has read live shards")
+    for metric in ["broker_live_reads_total", *SHARDS_AT_WORK * options.shards]:
+        need(check.record["counts"][f"metric {metric}"], f"the run has not reached {metric}")
     shutil.rmtree(options.dir if is_right and not os.environ.get("KEEP") else options.dir / "disks")
 
 
