@@ -1,5 +1,7 @@
 # Sharing the work of refreshes
 
+Families have since been replaced by [live shards](live-shards.md#the-default-and-what-went-with-it).
+
 **A refresh now reads no row, but the aim of 100 µs in all roles was missed.** [docs/concepts/caching.md](../docs/concepts/caching.md) describes what was built.
 
 ## The problem

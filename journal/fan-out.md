@@ -1,5 +1,7 @@
 # Making machines add capacity
 
+Mirrors have since been replaced by [live shards](live-shards.md#the-default-and-what-went-with-it).
+
 **A refresh now asks no node, and an analyst about five, on 120 servers as on 8. The aims for the rate were missed all the same.** From 8 servers to 120, the rate that was
 answered without a refusal grew ten times, to 90,000 mixed queries/s, though a lower step had some. The rate at which *every* broker kept dashboards within 100 ms grew only from 7,000 to 15,000, where we aimed
 at ten times and at 30,000. [docs/concepts/fan-out.md](../docs/concepts/fan-out.md) describes what was built, in fdcc0ca. [dashboard-tails.md](dashboard-tails.md) has the causes, and a later run that met both aims.

@@ -6,7 +6,7 @@ A tenant's refresh under a row filter asked every ingester, and its broker walke
 on one ingester, and 6.8 ms with 1,000 on four. Only a mirror kept it level, and for that each broker copied the whole stream: 29 MB/s each at 600,000 events a second.
 
 [Ticks](ticks.md) give the newest rows one number and divide them by tenant. This entry is about how servers hold them, and how brokers read them without mirrors,
-families, a history of commits, background refreshes or prefetching, all of which are to be deleted.
+families, a history of commits, background refreshes or prefetching, which [have been deleted](#the-default-and-what-went-with-it).
 
 ## What was built, and what else was considered
 
@@ -74,11 +74,76 @@ At 52d47476, seed 538001 missed a deadline of 2 s, 15 s after its faults. It has
 probably for its window's lock, and then read small files. That looks like [the late answers](fresh-seeds.md#late-answers-and-events) of other such seeds, but it was not proved, and nothing was changed for it.
 Without prefetching, a refresh meets slow files itself, so live shards may make it likelier. At 82eea38f all 144 seeds of that test pass, which proves no fix, since any change gives a seed another run.
 
+## The default, and what went with it
+
+On 120 servers, 980 windows a second were partly read again, and nobody knew why ([the run](where-the-time-goes.md)). So every query for a window now counts its dearest
+[reason](../docs/concepts/caching.md#what-a-refresh-has-read). The production mix then ran on one machine: 12 servers, two ingesters and two brokers of one thread each, 3 million events of history,
+5,000 events and 150 queries a second, and `--live-shard-rate 1500`. These are the last 142 of 210 s, at f880f991, in one run with 227 checked answers and none wrong.
+
+| Reason | Windows, of 24,336 queries | What they are |
+|---|--:|---|
+| `live` | 18,705 | One scan of live shards |
+| `cached` | 7,324 | Mostly a join's labels, which had not changed |
+| `opening` | 3,280 | New viewers, ad hoc queries, and series limits whose winners changed |
+| `revised` | 1,973 | The labels, after each of their replacements. That is one small request, and a tenant's facts stay cached |
+| `margin` | 1,931 | About one for each opened window |
+| `start` | 587 | Plain margins |
+| `anchor` | 334 | |
+| `parts` | 175 | The panel with an exact distinct count |
+| `forgotten`, `dropped`, `end`, `overtaken` | 131, 41, 18, 1 | |
+
+The counts are measured, and the last column is inferred from the mix. **Of the facts' refreshes, 85% made one scan.** The build before, with live shards on, repaired 2,450 windows in the same run,
+and this one 2,370. So on a healthy cluster **five sixths of the "windows read again" are the labels,** which the metric had not told from the facts. That was not among the guesses.
+
+Reading the code gave two causes that need an overloaded cluster, and so did not show here.
+
+- **An overtaken query read its whole window again.** Only a family's member kept earlier states, and with live shards there were none. Slow queries overtake each other more, which makes them slower.
+  Now a window that two queries move within 2 s, or that has once been overtaken, keeps two earlier states of all its parts. Starting the query again on the newer version was considered. It would not help a query with an earlier end.
+- **A margin lasted only as long as its ticks,** since each edge was made from it anew and caught up from its version. It was also read before the rest, in a round trip of its own, and only up to 512 cells.
+  Now it is a part like the others. It lasts up to an hour, has up to 4,096 cells, and is read in the same round.
+
+For that the joint scan needs milliseconds in the margin, and nothing but the part elsewhere. Its key is now a `CASE` on the time, where it was the minute. On 425,000 rows of a file, with full optimisation and as the least of five runs:
+
+| ns a row, by | No further key | The minute | The `CASE` |
+|---|--:|--:|--:|
+| Nothing | 1.1 | 3.7 | 2.8 |
+| Country | 2.6 | 23.0 | 5.5 |
+| Device and system | 3.9 | 10.5 | 5.0 |
+
+An opening no longer splits its window if the last tick has late events in the older part, which would not outlive them anyway. That is two scans in place of three, and was not timed.
+
+**One wrong answer came of this, in the simulation.** Once shards sealed themselves, an edge in a rolled-up day could have live pieces and nothing else. It went into the joint scan, which dropped the plan's error, so the answer
+lacked those rows. Seeds 1005069 and 2025084 showed it before any release.
+
+**Mirrors, families, watchers, the history of commits, background refreshes and prefetching are gone.** f880f991 deletes them. A table without live shards catches up from the catalog's own changes and the tails.
+
+### A missed guess
+
+A quarter of the guesses missed on that cluster, and those queries dropped what they were reading. Now such a query finishes the windows that it has begun, unless the newer version has revised their time, and keeps its `NOW()`.
+The next run finds them cached, and asks only for the new ticks. That takes as many round trips as before, and reads nothing twice. A scan that uses no cache is still dropped, and one whose partial is too large to keep is read twice.
+Taking the polled version in place of the broker's newest was worked out on paper: it spares a sixth of the misses, and was not built.
+
+### Deletions
+
+A deletion used to void windows and summaries by its time, unless its rows could be subtracted. That needs every column of the scan to be in some summary, which few of the mix's panels have. Now a scan passes over a deletion
+whose condition lists other values of a column. A small deletion's rows are also kept with their tenant, so erasing a person costs only the tenants that have rows of that person. `live_deletion_costs_other_tenants` checks both. Neither was timed.
+
+### Where a broker's time goes
+
+A profile of the two brokers in that mix, at 440f6bb6 with full optimisation and live shards, is flat. They took 1.7 ms a query, with the appends. The kernel has 25%, the allocator 8%, the runtime 8% and copying 4%.
+The windows' own code has 1.3%, partials 2.2% and gathering 1.5%, and no function of Baton's has 1%. At 75 queries a second a broker mostly pays for waking up. No local change would reach the aims, and none was made.
+
 ## What is left
 
 - [Sealing by shard](sealing-by-shard.md) has since spared the openings of fast tables their ingesters, and given estimates a digest. With one shard and late events, first openings and margins still ask all ingesters.
 - A panel that names no tenant reads all rows since its last refresh, in all shards.
-- When a window's anchor moves, or a query is overtaken by a later one for the same window, it reads a part again while its client waits.
+- **A tenth of the refreshes still read files,** nearly all for their first margin. Reading that with the opening would take one scan in place of two, but nothing then says how many cells it will have.
+  A blind margin of five minutes would leave 3.7 scans of files in a viewer's life of ten refreshes, where there are 3.8, so it was not built. One message with all of a window's scans would gain more.
+- **A panel with over about 45 rows a second, and an unrounded start, reads files in every refresh.** The rows that leave must come from somewhere, and only the files have their milliseconds.
+  At the target's density that is the thousand largest tenants, who have over half of the viewers. It then costs what their files' placement makes it cost.
+- **A large deletion still costs every panel that it may change a reading of raw rows,** and the aim for a publisher with 1% of the rows is missed. Summaries would need their erased rows in a file of their own.
+- **An admin's refresh is dearer than with families,** and the aims of 0.6 ms and 120 µs are missed.
+- The ingesters' index of bundles stays, since tables with one shard still read their tails for old time.
 - A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
 - A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.
 - Long queries and partitioned group-bys read no live piece, since they cannot plan again.

@@ -87,7 +87,7 @@ once it has been acknowledged or answered from. The outage in which only the lea
 ## Left to try
 
 - A guess is wrong whenever a commit arrives during the round, though mostly nobody had been shown it when the query arrived. If members told the version that they *have* from the one that has been *claimed*, and the leader
-  claimed a round trip after its push, few would be wrong. A commit that leaves a query's tables and rights alone need not restart it either.
+  claimed a round trip after its push, few would be wrong. A query that starts again [keeps what it has read](live-shards.md#a-missed-guess).
 - A restarted coordinator counts only once it has read etcd, so an outage of etcd survives one restart and not two.
 
 ## The rest of a refresh's CPU time
