@@ -1,8 +1,12 @@
 //! The cells of some time give what the scan itself gives for that time.
 
-use crate::{check, draw::Draw, files, for_each_seed, reference::long, run_apart};
+use crate::{check, draw::Draw, files, for_each_seed, reference::long, row_filters::restricted, run_apart};
 use baton_scan::{Partial, scan_of_cells};
-use baton_types::{Grain, Interval, TIME, scan::Expr, time::SECOND};
+use baton_types::{
+    Column, ColumnType, Grain, Interval, TIME, Value,
+    scan::{Expr, Filter, Scan},
+    time::SECOND,
+};
 use std::{
     slice::from_ref,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -10,13 +14,21 @@ use std::{
 
 #[test]
 fn cells_agree_with_the_reference() {
-    let checked = AtomicUsize::new(0);
+    let checked = [(); 3].map(|()| AtomicUsize::new(0));
     for_each_seed(|seed| {
         let mut draw = Draw::new(seed);
         let spec = draw.table();
         let files = files(&mut draw, &spec);
         for round in 0..60 {
             let scan = if round % 2 == 0 { draw.scan_of_plain_columns() } else { draw.scan(&[]) };
+            let names = draw.pick(&[&["t0"][..], &["t1", "t2", "t5"], &["nobody"]]);
+            let tenant = Expr::Column(Column { name: "tenant".into(), kind: ColumnType::String });
+            let tenants = Filter::In(tenant, names.iter().map(|name| Value::String((*name).into())).collect());
+            let scan = match round % 3 {
+                0 => scan,
+                1 => Scan { filter: scan.filter.and(tenants), ..scan },
+                _ => restricted(&tenants, scan),
+            };
             let step = draw.pick(&[1, SECOND]);
             let mut can_fail = false;
             scan.walk(&mut |expr| can_fail |= expr.as_column().is_none() && expr.can_fail());
@@ -36,8 +48,8 @@ fn cells_agree_with_the_reference() {
                 rows.extend(its_rows.iter().filter(|row| time.contains(long(row, TIME))));
             }
             check(seed, &scan, &rows, Ok(partial));
-            checked.fetch_add(1, Relaxed);
+            checked[round % 3].fetch_add(1, Relaxed);
         }
     });
-    assert!(checked.load(Relaxed) > 0);
+    assert!(checked.iter().all(|count| count.load(Relaxed) > 0), "{checked:?}");
 }
