@@ -18,8 +18,9 @@ Only raw files are labelled by their writers, and those compute the label from t
 | Loads? | The client cuts each buffer of 8 million rows, and the servers merge a month's pieces | Cutting on servers moves every byte three more times before the first tenant gains. Gathering whole months in the client needs gigabytes more, and a second encoding on its few cores |
 
 **A first try lost the summaries of thin shards.** With 16 million rows in a year and eight shards, no shard's month reached the 200,000 rows that get a summary. An estimate then read 125 raw files, where it had read 13 pieces.
-So a shard of a closed time needs only an eighth of that. And a summary that does not group by tenant has the same cells in each shard, so it may shrink in none. Each closed month therefore gets one summary above all its shards', with those summaries and the samples.
-Doing that for closed hours and days too would keep each shard's summaries from merging, since nothing merges below a parent.
+So a shard of a past month needs only an eighth of that. And a summary that does not group by tenant has the same cells in each shard, so it may shrink in none. Each past month therefore gets one summary above all its shards', with those summaries and the samples.
+Doing that for closed hours and days too would keep each shard's summaries from merging, since nothing merges below a parent. Both rules first applied as soon as a month had closed.
+Late events then got summaries of 25,000 rows, and stayed in small files: a test's count rose from under 560 to 713. So they wait for another week.
 
 ## Placing
 
@@ -36,10 +37,18 @@ No list of homes is kept. A file goes to the server that has most of its shard a
 **A wrong guess:** the sides were taken to be the cure, and by themselves gained nothing. The cause was that two limits could not both hold. With 80 homes at 1.3 of the mean, the other 40 servers have 0.4, so filling them never ended, and each move gave some shard one more server.
 The sides stayed, by this reasoning: if any two of a shard's four homes can share a file, a query must ask three, and with sides two. Their gain was not measured apart.
 
-With the last rule, servers have 0.38 to 1.18 of the mean, in one, two or three zones. After a loss, 45 servers took part, and 2.5 times the lost bytes moved: repair uses whoever is free, and the files are then gathered. The median stayed 2.
-The largest shard is read from 10 to 12 servers.
+With the last rule, servers have 0.40 to 1.18 of the mean, in one, two or three zones, and the largest shard is read from 7 or 8 servers. After a loss, 1.8 times the lost bytes move, since repair uses whoever is free, and the files are then gathered. The median stays 2.
+That was 3.1 times at first. Two changes to gathering, made on a guess, did nothing. A list of the moves showed that the loss had made all servers below half of the mean count as new, so now only those below a fifth do.
 
 A broker leaves out each holder whose pieces the remaining ones have too, beginning with those that have few. Always taking the smallest set would send all of a tenant's queries to one copy.
+
+## Bytes between servers
+
+The first rule above ran on 120 servers. By the end of a load of 25 GB, they had read 143 GB from deep storage. The sum that fits, by arithmetic and not from a trace: 50 GB for the load's two copies, as much for its merged files,
+and the rest for balancing, which moved 28 GB and reads each file once more before it lets the old copy go. Once tuning began, they read eight bytes for each that they wrote. That is what a sample's job does if it fetches its raw file,
+and most did: a shard's jobs fall due together, its homes had one slot each, and the scheduler gave the other jobs to any free server.
+
+So a shard's job now waits for a server that has its inputs, and moves that are not urgent take 10 MB/s in all. **Neither has been measured on many machines.**
 
 ## Checks
 
@@ -48,7 +57,7 @@ The simulation's seeds from 700,000 on have 8 to 16 servers and a tenant column 
 
 ## What is left
 
-- **A query of all tenants asks a server of every shard** for the current month, and for the live rows. Only closed months have summaries and samples across shards.
+- **A query of all tenants asks a server of every shard** for the current month, and for the live rows. Only past months have summaries and samples across shards.
 - **A large load is written twice,** since its pieces are merged. Loads that run on the servers are written three times, since they are not born cut.
 - **Bytes are balanced, and queries are not.** A small tenant that asks very often loads its few homes, and gets no extra copies.
 - A shard's homes share all its time, so a window of one day asks as many servers as a year. Keeping the newest on the first home would take steady moves.

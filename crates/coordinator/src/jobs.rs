@@ -383,6 +383,7 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
         row_filters: term.catalog().row_filters(&table.spec.name).cloned().collect(),
         ..term.config.policy.fitted_to(&servers)
     };
+    let available: BTreeSet<_> = servers.iter().filter(|it| it.is_available()).map(|it| it.id).collect();
     let planning = term.env.compute(move || {
         let mut busy = busy;
         let mut tasks = Vec::new();
@@ -391,8 +392,9 @@ async fn plan(scheduler: &Arc<Scheduler>, id: TableId) -> Option<()> {
             busy.extend(due.iter().flat_map(|task| &task.locks));
             tasks.extend(due);
         }
-        let (deferred, mut tasks): (Vec<_>, Vec<_>) = tasks.into_iter().partition(|task| task.is_deferred);
+        let (mut deferred, mut tasks): (Vec<_>, Vec<_>) = tasks.into_iter().partition(|task| task.is_deferred);
         tasks.sort_by_cached_key(|task| task.start_order(&planned_from, &vacant));
+        deferred.extend(upkeep::take_waiting(&mut tasks, &planned_from, &available, vacant));
         let allowed = tasks.partition_point(|task| !task.is_paced) + paced_room;
         let mut waiting = tasks.split_off(room.min(allowed).min(tasks.len()));
         waiting.extend(deferred);

@@ -15,6 +15,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 // These are shares of the servers' mean load. The gaps between them keep one kind of move from undoing another.
 
+/// A server counts as new if it has less when the servers change. Those with only some shards' overflow have more.
+const NEW: f64 = 0.2;
 /// A new server is given files until it has this much. Others are not: they get the overflow of the next shards that need a home.
 const UNDERLOADED: f64 = 0.6;
 /// No file is gathered from a server that would be left with less.
@@ -34,6 +36,9 @@ const SMALL_PORTION: f64 = 0.25;
 const FIRST_FILES: u64 = 4;
 /// The pause after a search that has found nothing to move.
 const SEARCH_EVERY: Duration = Duration::from_secs(2);
+/// Unless a server is new or full, all moves together take this many bytes a second, or the mean load in [`TRICKLE_SECONDS`].
+const TRICKLE_BYTES_PER_S: f64 = 10e6;
+const TRICKLE_SECONDS: f64 = 10_000.0;
 /// One search ends after so many looks at a server's segments.
 const LOOKS_AT_ONCE: usize = 100_000;
 
@@ -44,6 +49,10 @@ pub(super) struct Homes {
     /// Whether some file may have to move.
     pub is_unsettled: bool,
     next_search: Option<Instant>,
+    /// The new servers that are still to be given files.
+    filling: BTreeSet<NodeId>,
+    /// When the moves so far that were not urgent will have been paid for.
+    trickle_paid: Option<Instant>,
 }
 
 impl Homes {
@@ -105,6 +114,7 @@ impl Placement {
     /// Whether the file is of all tenants, and waits for enough others to be cut with. Every query of its time reads it.
     pub(super) fn awaits_division(&self, table: TableId, file: &SegmentMeta) -> bool {
         file.tenants.is_none()
+            && file.rows() > 0
             && self.catalog.tables.get(&table).is_some_and(|table| table.timeline.is_divided())
             && file.file.bytes as f64 <= SMALL_FILE * self.mean_load()
     }
@@ -171,14 +181,26 @@ impl Placement {
         // While a server is away or has only just come back, nobody knows what the mean will be.
         let is_steady = self.servers.iter().all(|it| !it.counts_as_replica() || it.steady);
         let (mean, mut looks, mut takers) = (self.mean_load(), 0, BTreeSet::new());
-        self.servers.iter_mut().for_each(|it| it.is_newcomer &= (it.load() as f64) < UNDERLOADED * mean);
+        let is_filling = |it: &&Server| match self.homes.filling.contains(&it.id) {
+            true => (it.load() as f64) < UNDERLOADED * mean,
+            false => it.is_newcomer && (it.load() as f64) < NEW * mean,
+        };
+        self.homes.filling =
+            self.servers.iter().filter(|it| it.is_available()).filter(is_filling).map(|it| it.id).collect();
         for (reason, _, _, shard, donor) in if is_steady { self.portions_to_move(mean) } else { Vec::new() } {
             looks += self.holding(donor).segments as usize;
             let Some((key, to)) = self.next_to_move(reason, shard, donor, mean) else { continue };
             // A server that is being filled gets one shard after the other.
             let must_wait = !takers.insert(to) && reason == Reason::Fill { is_new_home: true };
+            let is_urgent = matches!(reason, Reason::Fill { .. }) || self.is_full(donor);
+            let must_wait = must_wait || !is_urgent && self.homes.trickle_paid.is_some_and(|at| self.now < at);
             if !must_wait && self.has_budget() && self.server(to).is_some_and(|it| self.can_take_move(it)) {
-                moves.push(self.start(key, Cause::Balance, Some(to), Some(donor)));
+                let started = self.start(key, Cause::Balance, Some(to), Some(donor));
+                if !is_urgent {
+                    let seconds = started.file.bytes as f64 / TRICKLE_BYTES_PER_S.max(mean / TRICKLE_SECONDS);
+                    self.homes.trickle_paid = Some(self.now + Duration::from_secs_f64(seconds));
+                }
+                moves.push(started);
             }
             if looks > LOOKS_AT_ONCE {
                 break;
@@ -191,10 +213,10 @@ impl Placement {
     /// The portions of which a file may have to move, each with its server's load and its bytes, the most urgent first.
     fn portions_to_move(&self, mean: f64) -> Vec<(Reason, Reverse<u64>, u64, TenantRange, NodeId)> {
         let load = |id: &NodeId| self.server(*id).filter(|it| it.is_available()).map(Server::load);
-        let fills = self.servers.iter().any(|it| it.is_available() && it.is_newcomer);
+        let fills = !self.homes.filling.is_empty();
         let mut found = Vec::new();
         for (&shard, portions) in &self.homes.portions {
-            let is_new_home = !portions.keys().filter_map(|id| self.server(*id)).any(|it| it.is_newcomer);
+            let is_new_home = !portions.keys().any(|id| self.homes.filling.contains(id));
             for (&donor, &bytes) in portions {
                 let Some(own) = load(&donor) else { continue };
                 let larger = portions.iter().filter(|(id, other)| (**other, **id) > (bytes, donor));
@@ -205,7 +227,10 @@ impl Placement {
                     (own as f64 > OVERLOADED * mean).then_some(Reason::Relieve),
                     (is_small && bytes as f64 <= room.sum()).then_some(Reason::Gather),
                 ];
-                found.extend(reasons.into_iter().flatten().map(|reason| (reason, Reverse(own), bytes, shard, donor)));
+                // The smallest portions are gathered first, or files would go to a server that is to give them up in its turn.
+                let urgency = |reason| Reverse(if reason == Reason::Gather { 0 } else { own });
+                found
+                    .extend(reasons.into_iter().flatten().map(|reason| (reason, urgency(reason), bytes, shard, donor)));
             }
         }
         found.sort_unstable();
@@ -238,7 +263,7 @@ impl Placement {
                         takes_free_side(taker)
                             && narrows
                             && own > mean
-                            && taker.is_newcomer
+                            && self.homes.filling.contains(&taker.id)
                             && load < UNDERLOADED * mean
                     }
                     Reason::Relieve => narrows && own - bytes > OVERLOADED * mean && load + bytes <= ROOM * mean,

@@ -1,17 +1,17 @@
-//! Puts one summary above all shards' summaries of a closed month. See journal/placing-by-shard.md.
+//! Puts one summary above all shards' summaries of a complete month. See journal/placing-by-shard.md.
 //!
 //! A summary that does not group by tenant has the same cells in every shard, and a thin shard may have too few rows to shrink at
 //! all. So those summaries and the samples are kept across the shards too. A tenant's query passes through to its shard.
 
 use super::{UpkeepContext, UpkeepTask, scope::MergeScope, summarise};
 use baton_catalog::{KeptSummary, SegmentEntry};
-use baton_types::{Interval, Level};
+use baton_types::Interval;
 use std::collections::BTreeSet;
 
 /// The task for the idle summaries of one shard each among the roots of a scope in which nothing else is due.
 pub(super) fn due(context: &UpkeepContext, scope: MergeScope, summaries: &[&SegmentEntry]) -> Option<UpkeepTask> {
     // Summaries below another are merged no more, so this waits for their last scope.
-    let is_last = matches!(scope, MergeScope::Calendar { level: Level::Month, open: false, .. });
+    let is_last = scope.is_complete(context.now) && !matches!(scope, MergeScope::Under(_));
     let shards = BTreeSet::from_iter(summaries.iter().map(|segment| context.shard_of(segment))).len();
     // It may have to read the raw rows. Where those are too many, each shard has enough of its own to shrink.
     let rows: u64 = summaries.iter().map(|segment| segment.rows()).sum();

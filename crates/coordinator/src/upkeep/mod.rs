@@ -4,6 +4,7 @@
 //! trickle of late events neither waits for the large files nor disturbs them.
 
 mod across;
+mod at_hand;
 mod attach;
 mod compact;
 mod divide;
@@ -15,6 +16,7 @@ mod sample;
 mod scope;
 mod summarise;
 
+pub(crate) use at_hand::take_waiting;
 pub(crate) use fold::is_lockable;
 
 use crate::members::{Liveness, Member};
@@ -286,7 +288,7 @@ pub fn due(
             let summaries = segments.iter().filter(|it| it.is_summary() && !context.is_undivided(it));
             of_shards.entry((scope, one_in)).or_default().extend(summaries);
         }
-        let policy = &policy.grown_for(table, &segments).within_shard(shard.filter(|_| !scope.is_open()));
+        let policy = &policy.grown_for(table, &segments).within_shard(shard.filter(|_| scope.is_complete(now)));
         let context = UpkeepContext { policy, ..context };
         let mut own = compact::due(&context, scope, &segments);
         own.extend(divide::dissolutions(&context, &segments));

@@ -1,11 +1,17 @@
 //! A segment's merge scope: the hour, day or month within which it may be merged with others. The scope widens as segments
 //! age, so that old data ends up in files that cover longer times.
 
-use baton_types::{FileId, Interval, Level, Millis, time::MINUTE};
+use baton_types::{
+    FileId, Interval, Level, Millis,
+    time::{DAY, MINUTE},
+};
 
 /// An hour, day or month counts as *open*, which means still filling, from this long before its start until this long
 /// after its end.
 const OPEN_MARGIN: Millis = 15 * MINUTE;
+
+/// A month counts as complete so long after its start. That leaves a week for late events.
+const COMPLETE_AFTER: Millis = 39 * DAY;
 
 /// Segments are merged and summarised together only if they have the same scope.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +41,15 @@ impl MergeScope {
             }
         }
         scope
+    }
+
+    /// Whether this scope will neither widen nor get many more late events.
+    pub fn is_complete(self, now: Millis) -> bool {
+        match self {
+            Self::Calendar { level, from, .. } => level == Level::Month && from + COMPLETE_AFTER <= now,
+            Self::Scattered => false,
+            Self::Under(_) => true,
+        }
     }
 
     /// Whether new segments are likely to arrive in this scope.

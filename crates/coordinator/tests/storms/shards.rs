@@ -81,6 +81,10 @@ fn a_lost_home_is_repaired_by_several_and_little_else_moves() {
     world.settle();
     let takers: std::collections::BTreeSet<_> = world.moved.iter().map(|it| it.to).collect();
     assert!(takers.len() >= 4, "{takers:?}");
+    println!(
+        "{:.2} times the lost bytes have moved",
+        world.moved.iter().map(|it| it.file.bytes).sum::<u64>() as f64 / held as f64
+    );
     // Repair takes whichever servers are free, and most of those files are then gathered.
     assert!(world.take_moved_bytes() <= 3 * held);
     assert_placed_by_shard(&world, 2);
