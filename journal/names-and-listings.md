@@ -36,4 +36,5 @@ They stay so long only for backups, which copy the snapshots first and need the 
 | **Snapshot whenever etcd has grown by a sixth of its quota, and trim to the snapshot before** | Chosen. Commits take a third of the quota, and a backup has the time of one sixth |
 
 With the default quota, a step is 12 minutes of those partitions' 0.49 MB/s. It is never more than 512 MiB. With the default grace, the usual trim comes first. The quota is read from etcd's metrics, since its API tells it only from 3.6 on.
-If a proxy hides those, the grace alone decides, as before. `ops_long_grace_fills_etcd` fills a quota of 16 MiB twice over.
+The warning goes by the pages that etcd has allocated. At first it went by those in use, and scattered free pages let etcd fill without it.
+If a proxy hides the metrics, the grace alone decides, as before. `ops_long_grace_fills_etcd` fills a quota of 16 MiB twice over.

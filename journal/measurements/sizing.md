@@ -127,6 +127,23 @@ Without packs, there would be an object for each checkpoint, which is about 680 
 or $8,800 a month. Each partition still writes one seal for each `chunk`, so a longer `chunk` saves most of the remaining requests.
 Without etcd, brokers and coordinators list the bucket to read the catalog's head, so queries add to the bill.
 
+### Counted: the production mix
+
+This is 40 s of one run of `baton bench feed` at 100,000 events/s, with seven partitions, two ingesters, two servers, live shards and no queries. The test S3 counted the requests, and the nodes' metrics the bytes.
+
+| | |
+|---|--:|
+| PUTs of files, a second | 6.4 |
+| GETs of files, a second | 14.3 |
+| GETs of the owner's record, a second for each node | 1.0 |
+| Bytes an event in Kafka, with LZ4 | 145 |
+| Bytes an event pushed to the two holders of a live shard | 131 |
+| Bytes an event that ingesters write to deep storage; read from it | 151; 182 |
+| Bytes an event that servers write; read | 30; 234 |
+
+The guide scales these to 12 and 200 ingesters of 50,000 events/s each, among 150 and 480 nodes. Two thirds of the slices cross a zone, and so do two thirds of Kafka's bytes without a replica in each zone.
+The reads come to 650 TB a month at 600,000 events/s, beside the scrubs' below. The run was too short for the later merges, so servers' PUTs are too few. The mix's rows are wider than those of 23 bytes.
+
 ### Extrapolated
 
 | A month | The small user, after a year | The target, after 18 months |

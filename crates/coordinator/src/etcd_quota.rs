@@ -30,6 +30,7 @@ pub(crate) async fn watch(term: Arc<Term>) {
         *term.etcd_problem.lock() = usage.and_then(problem);
         let Some(usage) = usage else { continue };
         metrics::gauge!("baton_etcd_used_bytes").set(usage.used as f64);
+        metrics::gauge!("baton_etcd_allocated_bytes").set(usage.allocated as f64);
         metrics::gauge!("baton_etcd_quota_bytes").set(usage.quota as f64);
         match last_used.replace(usage.used) {
             // Of what an earlier leader has left, one step is due to stay.
@@ -58,13 +59,14 @@ async fn snapshot_and_trim(term: &Term, covered: Version) -> Result<Version, Cat
     Ok(version)
 }
 
-fn problem(Usage { used, quota }: Usage) -> Option<String> {
-    (used >= quota / 100 * WARN_PERCENT).then(|| {
+fn problem(Usage { used, allocated, quota }: Usage) -> Option<String> {
+    (allocated >= quota / 100 * WARN_PERCENT).then(|| {
         format!(
-            "etcd holds {} MiB of its quota of {} MiB, at which all ingestion and changes stop; raise its \
-             --quota-backend-bytes, or remove what others keep there",
-            used >> 20,
-            quota >> 20
+            "etcd holds {} MiB of its quota of {} MiB, at which all ingestion and changes stop; `etcdctl defrag --cluster` \
+             frees {} MiB, and otherwise raise its --quota-backend-bytes",
+            allocated >> 20,
+            quota >> 20,
+            allocated.saturating_sub(used) >> 20
         )
     })
 }

@@ -32,8 +32,8 @@ def main():
             return any("of its quota" in it for it in c.call("/v1/status")[1]["problems"])
 
         for n in range(QUOTA // 500_000):
-            if int(call(f"{ETCD}/maintenance/status", {})[1]["dbSizeInUse"]) > 0.77 * QUOTA and until(is_warned, 12):
-                return
+            if int(call(f"{ETCD}/maintenance/status", {})[1]["dbSize"]) > 0.76 * QUOTA:
+                return promised(until(is_warned, 60), "etcd is three quarters full, and the status has not warned")
             key, value = (base64.b64encode(it).decode() for it in (b"other/%d" % n, b"x" * 500_000))
             promised(call(f"{ETCD}/kv/put", {"key": key, "value": value})[0] == 200, "etcd is full, and the status has not warned")
             time.sleep(0.3)

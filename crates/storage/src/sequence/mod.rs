@@ -32,10 +32,12 @@ pub enum Read {
     Trimmed,
 }
 
-/// How full a sequence's store is, in bytes. At its `quota`, it takes no more commits.
+/// How full a sequence's store is, in bytes. Once it has `allocated` its `quota`, it takes no more commits.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Usage {
     pub used: u64,
+    /// That and its free pages, which may be too scattered to use again.
+    pub allocated: u64,
     pub quota: u64,
 }
 

@@ -7,6 +7,7 @@ use tokio_rustls::rustls::ClientConfig;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
 const USED: &str = "etcd_mvcc_db_total_size_in_use_in_bytes ";
+const ALLOCATED: &str = "etcd_mvcc_db_total_size_in_bytes ";
 const QUOTA: &str = "etcd_server_quota_backend_bytes ";
 
 pub struct Meter {
@@ -26,7 +27,7 @@ impl Meter {
         Self { urls: addresses.iter().map(url).collect(), tls, client: OnceLock::new() }
     }
 
-    /// That of the member with the least room, among those that answer. One full member stops them all.
+    /// The worst figures among the members that answer. One full member stops them all.
     pub async fn read(&self) -> Option<Usage> {
         let client = self.client.get_or_init(|| {
             let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
@@ -41,9 +42,17 @@ impl Meter {
             let page = client.as_ref().ok()?.get(url).send().await.ok()?.text().await.ok()?;
             let bytes = |name| page.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok());
             // A negative quota means none.
-            Some(Usage { used: bytes(USED)? as u64, quota: bytes(QUOTA).filter(|quota| *quota > 0.0)? as u64 })
+            Some(Usage {
+                used: bytes(USED)? as u64,
+                allocated: bytes(ALLOCATED)? as u64,
+                quota: bytes(QUOTA).filter(|quota| *quota > 0.0)? as u64,
+            })
         };
         let all = join_all(self.urls.iter().map(of_member)).await;
-        all.into_iter().flatten().min_by_key(|it| it.quota.saturating_sub(it.used))
+        all.into_iter().flatten().reduce(|one, other| Usage {
+            used: one.used.max(other.used),
+            allocated: one.allocated.max(other.allocated),
+            quota: one.quota.min(other.quota),
+        })
     }
 }
