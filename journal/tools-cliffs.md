@@ -89,7 +89,8 @@ The aim was three times the twin's CPU, or 20 ms for the exact ones. It was miss
 - **The changing status** takes nine times its twin's CPU, for the reason [above](#a-dimension-that-keeps-changing).
 - **Exact distinct counts and percentiles** have not changed. They are cached only while their values fit a window. So the table's dense longs and its few latencies are fast, and the trial's 564 and 139 ms remain.
   Beyond that size the scan is partitioned, and no result is kept. The next step is to keep the finished result of each whole time bucket, and to read only the buckets that have changed. Late events would still have a day's bucket read again.
-- **`JSON_KEYS`** is no faster. Its rows would have to be unnested in the scan.
+- **`JSON_KEYS`** is no faster. Counting the names of 2 million objects took 9.2 s, and DuckDB 0.5. Its rows would have to be unnested in the scan.
+- **Late pages** of 10 million rows took 110, 177 and 142 ms at offsets of 50,000, 500,000 and 5 million, where DuckDB took 54, 31 and 114. The last was refused before. The second misses the aim of five times DuckDB's time.
 
 A chain of 1,000 `OR` terms took 86 ms and then 74 at each repeat. It now takes 26 and 2. One of 4,000 took 808 ms and takes 98, and one of 16,000, which was refused, takes 346.
 
