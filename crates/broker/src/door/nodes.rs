@@ -24,6 +24,8 @@ const MOST_NARROW_NODES: usize = 12;
 const TARGETS: [Duration; RANKS] = [ms(25), ms(100), ms(100), ms(100)];
 /// Narrow refreshes are held back only at this many times their target, when all others have given way.
 const NARROW_TOLERANCE: u32 = 2;
+/// While refreshes wait this long they miss their limit, and other lanes may fall to half of their fewest turns.
+const HARMFUL_DELAY: Duration = ms(75);
 /// A lane starts with so many times its fewest turns, and does again after a pause of this length.
 const FIRST_TURNS_FACTOR: usize = 8;
 const PAUSE: Duration = Duration::from_secs(1);
@@ -91,15 +93,18 @@ impl Lane {
             return;
         }
         let first = FIRST_TURNS_FACTOR * self.fewest_turns;
-        let turns = if now - *adjusted_at >= PAUSE { first } else { queue.policy.least_turns };
+        let before = if now - *adjusted_at >= PAUSE { first } else { queue.policy.least_turns };
         // Turns that nobody uses have not been shown to be harmless.
         let proven = 2 * queue.turns_in_use();
         let turns = match self.load(delays, now) {
-            1.0.. => turns.min(proven) * 7 / 8,
-            0.25.. => (turns + 1 + turns / 16).min(proven.max(first)),
-            _ => (turns + turns / 2).min(proven.max(first)),
+            1.0.. => before.min(proven) * 7 / 8,
+            0.25.. => (before + 1 + before / 16).min(proven.max(first)),
+            _ => (before + before / 2).min(proven.max(first)),
         };
-        (queue.policy.least_turns, *adjusted_at) = (turns.max(self.fewest_turns), now);
+        // A lane that has had to go below its fewest turns gets them back by growing.
+        let harms_refreshes = self.rank > 0 && delays.of_scans(0, now) > HARMFUL_DELAY;
+        let fewest = if harms_refreshes { self.fewest_turns / 2 } else { self.fewest_turns.min(before) };
+        (queue.policy.least_turns, *adjusted_at) = (turns.max(fewest), now);
     }
 }
 
