@@ -88,9 +88,13 @@ impl Delays {
         Duration::from_micros(self.series(role, traffic).filter(holds).map_or(0, |series| series.typical.load(Relaxed)))
     }
 
-    /// The same for scans, at servers or at ingesters, whichever is longer.
     pub fn of_scans(&self, rank: usize, now: Instant) -> Duration {
-        let of = |role| self.typical(role, Traffic::Scans(rank), now);
+        self.of(Traffic::Scans(rank), now)
+    }
+
+    /// The typical delay at servers or at ingesters, whichever is longer.
+    pub fn of(&self, traffic: Traffic, now: Instant) -> Duration {
+        let of = |role| self.typical(role, traffic, now);
         of(Role::Server).max(of(Role::Ingester))
     }
 }

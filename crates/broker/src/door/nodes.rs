@@ -9,7 +9,7 @@ use super::{
     queue::{FairQueue, Policy},
 };
 use crate::{
-    delays::{Delays, PERIOD},
+    delays::{Delays, PERIOD, Traffic},
     overload::{self, RANKS},
 };
 use baton_types::{QueryError, scan::Priority};
@@ -24,7 +24,8 @@ const MOST_NARROW_NODES: usize = 12;
 const TARGETS: [Duration; RANKS] = [ms(25), ms(100), ms(100), ms(100)];
 /// Narrow refreshes are held back only at this many times their target, when all others have given way.
 const NARROW_TOLERANCE: u32 = 2;
-/// While refreshes wait this long they miss their limit, and other lanes may fall to half of their fewest turns.
+/// While refreshes wait this long they miss their limit, and other lanes may fall to half of their fewest turns. Pings wait in the
+/// same queues, and show it before any refresh has come.
 const HARMFUL_DELAY: Duration = ms(75);
 /// A lane starts with so many times its fewest turns, and does again after a pause of this length.
 const FIRST_TURNS_FACTOR: usize = 8;
@@ -102,7 +103,8 @@ impl Lane {
             _ => (before + before / 2).min(proven.max(first)),
         };
         // A lane that has had to go below its fewest turns gets them back by growing.
-        let harms_refreshes = self.rank > 0 && delays.of_scans(0, now) > HARMFUL_DELAY;
+        let harms_refreshes =
+            self.rank > 0 && delays.of_scans(0, now).max(delays.of(Traffic::Pings, now)) > HARMFUL_DELAY;
         let fewest = if harms_refreshes { self.fewest_turns / 2 } else { self.fewest_turns.min(before) };
         (queue.policy.least_turns, *adjusted_at) = (turns.max(fewest), now);
     }
