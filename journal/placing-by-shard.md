@@ -42,6 +42,27 @@ That was 3.1 times at first. Two changes to gathering, made on a guess, did noth
 
 A broker leaves out each holder whose pieces the remaining ones have too, beginning with those that have few. Always taking the smallest set would send all of a tenant's queries to one copy.
 
+## Against spreading over all servers
+
+```sh
+scripts/python scripts/tenant-fan-out target/release/baton          # and with --up="--live-shard-rate 4000"
+```
+
+That is 16 servers and 4 ingesters, 16 million rows of a year, 100,000 tenants and no tuning, and then 30,000 events a second of which 1% are late. It counts the nodes of uncached openings of the year: the median, and the most in brackets.
+**Each column ran once,** on an overloaded machine, so no time is given. The first had extra copies allowed, but too few queries to earn any. Every run's events were counted at its end, and no other answer was checked.
+
+| | Spread (440f6bb6) | By shard, one live shard (83553559) | By shard, eight live shards |
+|---|--:|--:|--:|
+| A tenant, after the load | 10 (13) | 2 (2) | 3 (5) |
+| A tenant, two minutes into the stream | 15 (17) | 9 (10) | **3 (6)** |
+| All tenants, after the load | 10 (11) | 9 (9) | 12 (12) |
+| All tenants, in the stream | 15 (16) | 13 (14) | 12 (14) |
+| Pieces of that scan after the load; of a sample's | 16; 13 | 128; 20 | 128; 20 |
+| Segments after the load | 42 | 265 | 259 |
+
+The last two columns had the same settings until the stream began, so their first rows show how much runs differ. **The aim of four nodes is met only where shards seal themselves.** A stream below `--live-shard-rate` has one live shard,
+so its tenants still ask the ingesters, and the servers with young files of all tenants. The price is six times the files, and eight times the pieces for a scan of all rows.
+
 ## Bytes between servers
 
 The first rule above ran on 120 servers. By the end of a load of 25 GB, they had read 143 GB from deep storage. The sum that fits, by arithmetic and not from a trace: 50 GB for the load's two copies, as much for its merged files,
@@ -57,6 +78,8 @@ The simulation's seeds from 700,000 on have 8 to 16 servers and a tenant column 
 
 ## What is left
 
+- **A slow stream misses the aim,** as the table shows. Its tail is not divided.
+- **Nothing has compared queries a second** with and without shards, and loads on a client were slower here: 9 to 14 s against 6, with a build that was less optimised.
 - **A query of all tenants asks a server of every shard** for the current month, and for the live rows. Only past months have summaries and samples across shards.
 - **A large load is written twice,** since its pieces are merged. Loads that run on the servers are written three times, since they are not born cut.
 - **Bytes are balanced, and queries are not.** A small tenant that asks very often loads its few homes, and gets no extra copies.
