@@ -77,6 +77,7 @@ Several parsers would need `dedupe`'s gate to be passed in order, after them. Ch
 ## Creating tables
 
 The last 200 of 2,000 tables took six times as long as the first. The coordinator spent most of its time measuring every table's definition for the limit on the catalog's size. It now remembers each table's size until that changes.
+The first 200 then took 1.9 s and the last 3.6, where they had taken 2.9 and 17.7.
 Ingesters still look at every partition several times a second, so 2,000 idle tables are not free.
 
 ## Aims that are missed, and what is left to try

@@ -41,6 +41,9 @@ at once, and shorter ones in time. A shorter change than a 127th of the log is n
 
 `ops_restart_reads_the_whole_topic_again` counts these bytes. The scripts `known_kafka_rewritten_*` pass unchanged.
 
+We suspected that a takeover of 1,200 quiet partitions had become twice as slow since 0.4.1. It has not. In two alternating runs of `known_many_kafka_partitions_resume_late` at a load average of 50,
+events waited 1.9 and 2.4 s after the kill with 0.4.1, and 1.8 and 1.5 s now. After Kafka's restart they waited 2.4 and 1.2 s, and now 2.4 and 2.9.
+
 ## The replica in the ingester's zone
 
 A node's `--zone` is now its `client.rack`. With two brokers in two racks, an ingester fetched all of 30 MB from its own, where it had fetched all from the other, and events showed within 1.0 s.
