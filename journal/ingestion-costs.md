@@ -68,10 +68,11 @@ The two changes were not measured apart.
 
 | `scripts/time-backlogs`; events a second | Before | After |
 |---|--:|--:|
-| At a load average of about 70 | 280,000 | 718,000 |
+| At a load average of about 40 | 338,000 | 1,031,000 and 991,000 |
+| At about 70 | 280,000 | 718,000 |
 | At about 150 | 271,000 | 470,000 |
 
-The time for an event stayed at 2.0 µs, of which parsing has about 0.8. So one parser bounds a partition at about 1.2 million events a second on an idle machine, and **the aim of 1.5 million is probably missed.**
+In the last two rows, both builds were optimised alike. There the time for an event stayed at 2.0 µs, of which parsing has about 0.8. So one parser bounds a partition at about 1.2 million events a second on an idle machine, and **the aim of 1.5 million is missed.**
 Several parsers would need `dedupe`'s gate to be passed in order, after them. Checkpoints are also saved one at a time, so with a store that takes 150 ms, one of 32 MiB allows 700,000. A larger `--checkpoint-bytes` lifts that.
 
 ## Creating tables
