@@ -11,7 +11,7 @@ use baton_catalog::Role;
 const UNCOUNTED_BYTES: usize = 64 << 20;
 const UNCOUNTED_PERCENT: usize = 2;
 /// Defaults are never lowered to less than this part of their shares. The node then warns that it may not fit.
-const LEAST_SCALE_PERCENT: usize = 40;
+const LEAST_SCALE_PERCENT: usize = 35;
 /// The shares of a broker's `--memory` that have no setting of their own. docs/reference/sql.md lists them all.
 const IN_FLIGHT_PERCENT: usize = 20;
 const SQL_WORKERS_PERCENT: usize = 30;
