@@ -95,6 +95,10 @@ On 120 servers, 980 windows a second were partly read again, and nobody knew why
 The counts are measured, and the last column is inferred from the mix. **Of the facts' refreshes, 85% made one scan.** The build before, with live shards on, repaired 2,450 windows in the same run,
 and this one 2,370. So on a healthy cluster **five sixths of the "windows read again" are the labels,** which the metric had not told from the facts. That was not among the guesses.
 
+A second run, with sealing by shard and the changes below, had 2,849 margins and 82% of single scans. It probably met more of the rounded windows' first slides, which depends on the minute's phase.
+**On 120 servers the same counts named another cause.** With 32 shards and 600 MB for each holder, 13 runs a second were evicted, and 103 windows a second found no holder, beside 117 that did. A hot shard that
+holds less than one refresh interval declines every refresh, and every query of all shards. That is a matter of memory and of [the number of shards](sealing-by-shard.md), which no window can mend.
+
 Reading the code gave two causes that need an overloaded cluster, and so did not show here.
 
 - **An overtaken query read its whole window again.** Only a family's member kept earlier states, and with live shards there were none. Slow queries overtake each other more, which makes them slower.
@@ -142,7 +146,8 @@ The windows' own code has 1.3%, partials 2.2% and gathering 1.5%, and no functio
 - **A panel with over about 45 rows a second, and an unrounded start, reads files in every refresh.** The rows that leave must come from somewhere, and only the files have their milliseconds.
   At the target's density that is the thousand largest tenants, who have over half of the viewers. It then costs what their files' placement makes it cost.
 - **A large deletion still costs every panel that it may change a reading of raw rows,** and the aim for a publisher with 1% of the rows is missed. Summaries would need their erased rows in a file of their own.
-- **An admin's refresh is dearer than with families,** and the aims of 0.6 ms and 120 µs are missed.
+- **An admin's refresh is dearer than with families,** by the figures [above](#what-it-costs), and the aims of 0.6 ms and 120 µs are missed. No fully optimised build with these changes has been timed against the one before.
+- No seed of the simulation keeps a streamed table without live shards, as an unfinished upgrade does. Only the tests of upgrades on real processes reach that for long.
 - The ingesters' index of bundles stays, since tables with one shard still read their tails for old time.
 - A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
 - A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.
