@@ -21,6 +21,10 @@ stores it as a snapshot, takes deep storage over, and gives an empty etcd its he
 A busy cluster pays for 1.3 million more writes a month, about $6.50. Copies are deleted with the commits that they copy, so an erased value lasts no longer there. They begin at format 11, since an older leader would never delete them.
 A change is still confirmed if its copy fails, as it is if its note does, so that a table can be dropped from a full store. If the note is there and the commit is nowhere, the command refuses.
 
+**A wrong guess.** At first the command only refused while a coordinator could read the former etcd. An independent check let a paused etcd answer again just afterwards: the running nodes confirmed deletions for 2 s more,
+and the new catalog lacked them. Now a node writes its note, and then looks for a later owner before it confirms. The command replaces the owner, and then reads the notes and copies again. That costs each change one read.
+Nodes that reach the former etcd but not deep storage can still confirm changes that are lost.
+
 ## A lost note
 
 **The problem.** A node that had copied a note, and then missed it in deep storage, took that for an old copy and marked it. All nodes exited within 5 s.

@@ -9,11 +9,15 @@ use baton_types::{Env, SystemEnv, Version, time};
 use baton_wire::{Credentials, GetCatalog, GetNewest, GetNewestWhole, TcpTransport, TransportExt};
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
 
 /// How long a node may take to say which version it has.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A large catalog has hundreds of megabytes.
 const WHOLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long, and how often, the copy of a change is looked for that was confirmed during the recovery.
+const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(10);
+const COPY_POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Recover {
@@ -88,11 +92,29 @@ pub async fn run(args: Recover) -> anyhow::Result<()> {
     }
 
     takeover.announce(&*deep).await?;
-    Snapshots::new(env.clone(), deep.clone(), &takeover.next.snapshots).store(catalog.clone()).await?;
-    if confirmed > version {
-        baton_storage::note_restore(&*deep, env.now()).await?;
+    let snapshots = Snapshots::new(env.clone(), deep.clone(), &takeover.next.snapshots);
+    snapshots.store(catalog.clone()).await?;
+    takeover.replace_owner(&*deep).await?;
+
+    // If the former etcd has come back, its nodes have confirmed changes until just now. Their copies may still be on their way.
+    let (confirmed_last, mut catalog) = (former.newest_note(&*deep).await?, catalog);
+    let deadline = Instant::now() + LAST_COPY_TIMEOUT;
+    while confirmed_last > confirmed.max(catalog.version) && Instant::now() < deadline {
+        sleep(COPY_POLL).await;
+        let stored = Snapshots::of_owner(env.clone(), deep.clone(), former).newest_stored().await.ok().flatten();
+        catalog = stored.filter(|it| it.version > catalog.version).unwrap_or(catalog);
     }
-    takeover.commit_to_empty(&*deep, etcd, version).await?;
+    if catalog.version > version {
+        snapshots.store(catalog.clone()).await?;
+    }
+    if confirmed_last > catalog.version {
+        baton_storage::note_restore(&*deep, env.now()).await?;
+        let kept = catalog.version;
+        terminal::report(&format!(
+            "The confirmed changes after version {kept} are lost, up to {confirmed_last}. Repeat them.\n"
+        ));
+    }
+    takeover.begin_empty(etcd, catalog.version).await?;
     terminal::report(&format!("The catalog {address} owns {location} now. Start all nodes again, with that --etcd.\n"));
     if let Some(missing) = missing_files(&catalog, &takeover.segments(&*deep).await?) {
         terminal::report(&format!(

@@ -383,6 +383,16 @@ impl Sequence for ConfirmingSequence {
         };
         let (deep, own, _) =
             tokio::join!(self.deep.note(position), self.own.note(position), timeout(NOTE_TIMEOUT, twin));
+        // A recovery replaces the owner, and then reads the notes. So either it finds this one, or the change is not confirmed.
+        if !self.is_in_files {
+            let guard = &self.copier.guard;
+            if deep.is_ok() {
+                _ = timeout(NOTE_TIMEOUT, guard.look_for_successor()).await;
+            }
+            if guard.is_taken_over() {
+                return Err(StoreError::Failed(Mismatch::TakenOver.to_string()));
+            }
+        }
         if deep.is_ok() && own.is_ok() {
             _ = self.copier.copied.note(position).await;
         }

@@ -119,6 +119,18 @@ impl GuardedStore {
         super::read_checked_line(&ours).as_ref() == Some(&self.identity) && self.require_ownership().is_ok()
     }
 
+    /// Gives up the ownership if a read that begins now finds the record of a later owner.
+    pub(super) async fn look_for_successor(&self) {
+        let successor = Identity { generation: self.identity.generation + 1, ..self.identity.clone() };
+        if let Ok(Some(_)) = self.inner.get_if_exists(&successor.owner_path()).await {
+            self.give_up(Mismatch::TakenOver);
+        }
+    }
+
+    pub(super) fn is_taken_over(&self) -> bool {
+        *self.ownership.lock() == Ownership::Lost(Mismatch::TakenOver)
+    }
+
     /// Leaves pulses for as long as the process lives, if it has an etcd. `location` is its `--deep-storage`, and
     /// `format` gives the cluster's format as far as it is known.
     pub async fn keep_pulsing(self: Arc<Self>, location: String, format: impl Fn() -> Format) {
