@@ -153,9 +153,15 @@ def spoil(rng, file, how=None):
             file.unlink()
 
 
+def by_age(file):
+    """A file's name is VERSION-NONCE, and from format 11 on NONCE_VERSION."""
+    return "-".join(reversed(file.stem.split("_"))), file
+
+
 def segments(directory):
+    """Oldest first."""
     with contextlib.suppress(FileNotFoundError):
-        return sorted(set(directory.rglob("*.seg")))  # A listing beside renames can name a file twice.
+        return sorted(set(directory.rglob("*.seg")), key=by_age)  # A listing beside renames can name a file twice.
     return []
 
 

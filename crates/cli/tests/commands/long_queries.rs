@@ -155,7 +155,8 @@ fn an_asynchronous_query_keeps_its_version_while_servers_die_and_its_table_is_dr
         cluster.post("/v1/tables/u/events?partition=0", &events(0..1));
         wait_for("a checkpoint", || (cluster.get("/v1/tables/u/offsets").1["0"]["saved"] == count).then_some(()));
     }
-    let newest = fs::read_dir(&segments).unwrap().map(|file| file.unwrap().path()).max().unwrap();
+    let paths = fs::read_dir(&segments).unwrap().map(|file| file.unwrap().path());
+    let newest = paths.max_by_key(|path| path.to_str().unwrap().parse::<baton_types::FileId>().unwrap()).unwrap();
     for table in ["t", "u"] {
         baton(&cluster, &["table", "drop", table, "--yes"]);
     }
