@@ -63,11 +63,14 @@ On 16 servers with eight shards, the ten minutes took two nodes, and at most thr
 
 The servers' extra 0.3 cores include reading the tails and summarising sooner, and were not taken apart. The digest has 1.6% of the tail by construction, and more with weights.
 
+**On 120 servers** at 520e5873, with 600,000 events and 1,500 queries a second, the table had 32 shards with no setting. In one run of about five minutes without faults, ingesters sealed once, for the first border, and never again.
+A seal of all shards took 5.3 s on average, from its border to its commit. Writing the files took 0.27 cores in all, which is 0.45 µs for each event. No holder dropped a run, and no live read fell back.
+
 ## Checks
 
 `testing/models/shard_seals.pml` has 340,000 states, and gives a wrong answer without any one of its eleven rules. `crates/catalog/tests/ticks.rs` holds the real catalog against a model of its rows.
 `live_scripts::shards_seal_themselves` requires that openings ask no ingester and that none seals: at first, after both holders have died, after a deletion and during a replacement. Random seeds with three servers or more
-seal by shard among all their faults, about seven times in a seed. `scripts/plant-bugs` has twelve bugs for these rules. They were compiled into one build, each behind a variable. One, a seal across an open replacement's fence, escaped the random model and got a test of its own. The others were caught by that model or by the simulation.
+seal by shard among all their faults: 250 seeds from all ranges did so 1,873 times. `scripts/plant-bugs` has twelve bugs for these rules. They were compiled into one build, each behind a variable. One, a seal across an open replacement's fence, escaped the random model and got a test of its own. The others were caught by that model or by the simulation.
 
 **A wrong answer that the simulation found** in its first 250 seeds: a window's edge lay in an hour that had been rolled up, so its plan said that the rows were gone. With its tails swapped for live pieces, that plan looked like one of
 live pieces alone. It was read jointly with the window's other parts, which lost the error, and the answer lacked the hour. Such a plan now keeps its tails.
@@ -75,10 +78,11 @@ live pieces alone. It was read jointly with the window's other parts, which lost
 ## What is left
 
 - **The digest has no summaries,** so a panel of all tenants still reads the whole tail: from every shard or, above 8 million rows, from every ingester. A summary's buckets cannot answer a window that ends now, within a minute,
-  so they would need a rule for ticks that lie wholly inside a window.
+  so they would need a rule for ticks that lie wholly inside a window. On 120 servers such exact scans took 2.5 of the ingesters' 7 cores. Sending them to the shards would read the same rows in 32 requests
+  instead of 12, on the servers for which refreshes wait, so the limit of 8 million was left as it is.
 - **A deletion that reaches the tail sends openings to the ingesters** until those have sealed up to it. Deletions every few seconds keep the table there. Live pieces would need hidden rows, with a tick as their fence.
 - **Seals yield to queries.** A holder that is saturated for 75 s fails its seal, and openings then ask more nodes, just when that hurts most. This was not tested under load.
 - The number of shards does not follow the holders' memory, nor the queries. Shards have equal ranges, so with 32 of them the largest tenant's has four times the mean.
 - Both servers fetch a seal's file from deep storage, although one has just written it. That is what checks deep storage's copy.
 - Seals of fewer than 200,000 rows still wait three minutes for their summaries. That concerns streams of under 200,000 events a second on 32 shards.
-- It has run on one machine only, at a tenth of the target's rate.
+- Its fallback has met faults only in the simulation and on one machine, at a tenth of the target's rate or less.
