@@ -90,7 +90,14 @@ On real processes, 2,000 dashboards of five panels opened within 2 s, on 20 mill
 
 On a quieter machine the old build also answered all of the first kind, so this shows a gain only under that load. The second kind needed far more than 5 s of those cores.
 
+On the target's cluster, 520e5873 ran the production mix at the target's rates without a collapse. It has many other changes too, above all far fewer requests for a query. While tuning ran, brokers made 365 second tries
+a second and held 15 reads back, and servers made almost no requests for ranges.
+
 ## Still open
+
+- **Refreshes still suffer beside analysts on that cluster.** They waited 430 ms at p99 for 0.5 ms of work, and 0.2% of the queries were refused, in bursts. Two brokers refused 40 each in an interval in which they held at most one
+  read back, so the refusals probably came from single nodes. The messages were not kept. Analysts' pieces are small enough to count as cheap, and run at niceness 5: 118 such threads were queued for 120 cores, and 32 that answer requests.
+  To try: send the size of the whole read with each request, so that a large query's pieces run on the expensive threads, and let a lane heed a high quantile of the nodes instead of the median. Neither was measured.
 
 - **A rolling restart of brokers still empties their caches.** A broker that stops should push its windows to the peers, as `reuse/lending.rs` encodes them, and any broker should borrow on a miss for some minutes after that.
 - **A slow holder of a live shard keeps it.** Brokers avoid it after a hedge, but the coordinator does not replace it.
