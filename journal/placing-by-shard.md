@@ -69,15 +69,21 @@ The first rule above ran on 120 servers. By the end of a load of 25 GB, they had
 and the rest for balancing, which moved 28 GB and reads each file once more before it lets the old copy go. Once tuning began, they read eight bytes for each that they wrote. That is what a sample's job does if it fetches its raw file,
 and most did: a shard's jobs fall due together, its homes had one slot each, and the scheduler gave the other jobs to any free server.
 
-So a shard's job now waits for a server that has its inputs, and moves that are not urgent take 10 MB/s in all. **Neither has been measured on many machines.**
+So a shard's job now waits for a server that has its inputs, and moves that are not urgent take 10 MB/s in all.
+In the next run on 120 servers, balancing moved 0.06 MB/s at first and 8 MB/s during tuning. A query of the untuned table made 9.5 requests on average, where it had made 26. That run had many other changes too, so neither gain was measured apart.
+
+Its servers still read 479 MB/s while they wrote 29. **Most of that is probably the scrub of originals,** which may run an hour ahead of its rate: 900 MiB for each server at 4 MiB/s, which is up to 500 MB/s in all
+for the first four minutes in which they hold files. This comes from reading `server/src/scrub.rs`, and no run has tested it.
 
 ## Checks
 
-The simulation's seeds from 700,000 on have 8 to 16 servers and a tenant column that comes and goes, under all faults, deletions, replacements and row filters. `scripts/plant-bugs` has three bugs for them.
+The simulation's seeds from 700,000 on have 8 to 16 servers and a tenant column that comes and goes, under all faults, deletions, replacements and row filters. `scripts/plant-bugs` has three bugs for them, of which only the wrong pruning has been run. Two of the first five seeds caught it.
 `testing/sim/src/shard_scripts.rs` counts an opening's requests before and after a loss, and `crates/coordinator/tests/upkeep.rs` bounds the files and rewrites that late events cause.
 
 ## What is left
 
+- **The scrub's head start is too large for many servers.** `--deep-scrub-rate 16KiB` cuts it to 56 MiB each. The default should probably be minutes and not an hour.
+- **Backfill goes by time, newest first, and not by its gain for each byte.** Putting sorts last was considered and not built: they wrote at most 77,000 rows a second, or about an eighth of backfill's budget of bytes.
 - **A slow stream misses the aim,** as the table shows. Its tail is not divided.
 - **Nothing has compared queries a second** with and without shards, and loads on a client were slower here: 9 to 14 s against 6, with a build that was less optimised.
 - **A query of all tenants asks a server of every shard** for the current month, and for the live rows. Only past months have summaries and samples across shards.
