@@ -213,9 +213,20 @@ These are weaker than they were, and have not been restored:
 | The simulation's `dedupe` | It no longer runs format 10's rule, and its check against a window in the future cannot fail | Seeds with an unfinished upgrade |
 | `connect_objects_of_a_folder` | It lacks two scenarios in which brokers die. Its cases were compared with the 37 former scripts only by their descriptions | Comparing them line by line |
 
-These were changed to follow a new rule or to mend the test itself, and have had no independent check: the `together` audit's model of repeats and its search for offsets,
-`--overwrite` in `scripts/queries/harness.py`, `keys_disorder_after_a_pause_lets_copy_through`, `keys_slower_records_after_a_pause_drop_event`, `upgrade_tail_is_rebuilt_by_its_own_decoding`,
-`connect_other_export_ends_the_watch`, and the four `cluster_*hung_server*` scripts.
+These were changed to follow a new rule or to mend the test itself. A second reader compared each with 51b8b753, and did not run them:
+
+| Change | Verdict |
+|---|---|
+| The `together` audit's model of repeats | **As strict.** It still fixes every record's verdict, now by the two records' own stamps |
+| Its search for offsets | **As strict.** A pass forwards and one backwards give the offsets that the list of all paths gave |
+| `--overwrite` in `scripts/queries/harness.py` | **As strict.** The oracle replaces the same rows, and the refusal has scripts of its own |
+| `keys_disorder_after_a_pause_lets_copy_through` | **Stricter for the new rule,** with a copy at the window's edge and an event a millisecond beyond it. Its former copy, with a new stamp, must now count twice. That is the rule's cost |
+| `keys_slower_records_after_a_pause_drop_event` | **As strict for the new rule.** Its copy is now stamped at the window's edge, and the case of the dropped event is unchanged |
+| `upgrade_tail_is_rebuilt_by_its_own_decoding` | **As strict.** Its column got a longer name, since a name of one letter no longer reads its other case |
+| `connect_other_export_ends_the_watch` | **It is new, and strict:** each of seven loads must keep the later row, and a new export must then load |
+| The four `cluster_*hung_server*` scripts | **As strict.** They share one listing of threads, and each still needs a thread to stop |
+| 5792257a, in `core_dead_worker_gives_500` and `known_join_waits_for_slow_server` | **As strict.** Only a thread that has ended is passed over. The second script used to stop signalling at such a thread, so its fault is now more complete |
+| 9c10375e, in `postgres/dashboards.py` | **Stricter than before it.** It adds the filter that Grafana sends, at three ends, against the rows and for the cache. The table above has what is still missing |
 
 **The whole of CI has not passed in one run since 51b8b753.** Its steps ran one by one, most at fa9f09fa, on a machine whose host kept 15 to 38% of the cores. `debug-seeds` did not finish.
 About ten scripts and tests failed at load averages of 200 to 400, and passed when they were run again alone. That points to the load, and proves nothing. `keep_the_common_promises_in_s3` failed so too, and was not run again.
@@ -223,7 +234,7 @@ About ten scripts and tests failed at load averages of 200 to 400, and passed wh
 
 ## With live shards by default
 
-Mirrors, families, prefetching and background refreshes were deleted. None of these changes has had a second reader yet.
+Mirrors, families, prefetching and background refreshes were deleted. The next section has a second reader's verdicts.
 
 | Check | What changed |
 |---|---|
@@ -235,3 +246,30 @@ Mirrors, families, prefetching and background refreshes were deleted. None of th
 | The unit tests of `readiness.rs` | A broker no longer waits up to 10 s for mirrors and families, so they require 1.5 s of standing back, where they required 4 and 10 |
 | `a_query_that_asks_one_node_makes_one_round_trip_whichever_node_is_slow` | It failed with the seed's new run: one query's scan took 20 ms, of which 12 were a server's first read of the file from its simulated disk. Each broker now asks 16 times before the measured load. The limits, the load and the seed are the same |
 | `scripts/plant-bugs` | Ten bugs in deleted code went, and three in margins and in the joint scan came |
+
+## A second reading of the changes since 440f6bb6
+
+It covers every changed or deleted test, script and oracle up to 53f2959a. They were read, and not run. Changes that only add a case or a field, or follow a renamed flag or file, are left out.
+
+| Change | Verdict |
+|---|---|
+| The simulation's seeds all have live shards | **As strict in its rules, and narrower.** The counts that are required stay. A streamed table without live shards, as before an upgrade's finish, is now left mostly to real processes |
+| Live reads as evidence in place of families and mirrors, in the simulation, `together`, `check-periods` and `check-live-periods` | **As strict,** but any refresh gives that evidence. Margins, which replace prefetched edges, are required by the seeds of comparisons and of live shards, and not by the main ones |
+| `cells_agree_with_the_reference` | **It was weaker, and is restored** by af9ffb80. It drew no row filter and no list of tenants, though the entry above said so. It still skips scans that can fail |
+| The tests of families, mirrors, feeds and motion | **They went with their code** |
+| `broker_panels_computed_again` | **Weaker in cost, by design.** A panel may read its new events from a live shard, where it read no row. Answers are judged as before, and it must still read no file and no tail |
+| The unit tests of `readiness.rs` | **As strict for what remains.** Standing back must begin at once, and end within 251 ms of its time |
+| `a_query_that_asks_one_node_makes_one_round_trip_whichever_node_is_slow` | **As strict for round trips.** But its workload changed after a failure, and it no longer bounds a server's first read of a file |
+| `a_refresh_from_live_shards_asks_one_node` | **Stricter.** A second request may not read a tick again |
+| `scripts/plant-bugs` | **As strict.** Each removed bug was in deleted code. With `--fit`, all found their place at acc9c500. That the new ones are caught was not checked |
+| `check-ticks` takes its variants from the model | **As strict,** while each is written as `BREAK == N` or `BREAK != N` |
+| `connect_correction_hides_late_events` | **Stricter against losses.** A second run of one correction must now be refused, which is a change of behaviour |
+| `connect_correction_hides_unwatched_rows` | **As strict.** Its fixed half moved to the script above, where a refusal is required |
+| `input_repeated_events_count_twice` | **Stricter.** Lost ids must be rebuilt, and the stop is still required where they cannot be |
+| `ops_long_grace_fills_etcd` | **As strict.** It waits 60 s once, where it waited 12 s after each write until etcd was full. It goes by the allocated size, which etcd's quota counts, so the warning is due sooner |
+| `a_broker_falls_ill` sends 40 queries a second for two panels, where it sent 10 | **Narrower, by a new rule.** A starved broker is no longer judged beside peers with under 10 queries a second. Its limits are unchanged |
+| `--overwrite` in the audit's `awkward_files` | **As strict.** Only a repeat has it, and the rows must still be as before |
+| 1f77485f orders files by the versions in their names | **As strict.** It restores the order by age that the audit's faults and a test of long queries had before names began with random digits |
+| The fleet's balancer repeats a query whose broker closed the connection without a reply | **More lenient.** A killed broker's queries in flight now count as slow, and no longer as failed. The fleet's guide says so |
+
+`promise_live_path` now ends a storm's drain after its other faults. That change is the reader's own, and has had no second reader.

@@ -21,7 +21,8 @@ VALUES = [None, 0, -1, 2**53 + 1, -2**63, *range(1, 20)]
 # Each condition on a column, with the values that it selects. A string column holds the numbers' digits.
 CONDITIONS = {"{} = '3'": [3], "{} = '0'": [0], "{} = '-1'": [-1], f"{{}} = '{2**53 + 1}'": [2**53 + 1], "{} IN ('1', '5', '11')": [1, 5, 11], "{} IN ('7', NULL)": [7],
               "{} IS NULL": [None], "({0} = '2' OR {0} IS NULL)": [2, None], "{} IS NOT DISTINCT FROM '4'": [4], "COALESCE({}, '6') = '6'": [6, None],
-              "CAST({} AS DOUBLE) = 8.0": [8], "CAST({} AS VARCHAR) = '9'": [9], "{0} = (SELECT MAX({0}) FROM t WHERE {0} IN ('12', '13'))": [13],
+              "CAST({} AS DOUBLE) = 8.0": [8], "CAST({} AS VARCHAR) = '9'": [9], "{} IN ('17', '18')": [17, 18],
+              "{0} = (SELECT MAX({0}) FROM t WHERE {0} IN ('12', '13'))": [13],
               "{0} IN (SELECT {0} FROM t WHERE {0} IN ('14', '15') GROUP BY 1 LIMIT 2)": [14, 15], "NOT ({} <> '16')": [16], "{} = '77'": []}
 
 
@@ -69,6 +70,23 @@ class Table:
             need(self.c.call("/v1/tables/t/rollback", {"version": int(re.search(r"at version (\d+)", said.stdout + said.stderr)[1])})[0] == 200, "no rollback")
             self.rows = before
 
+    def replace_slowly(self, is_undone):
+        """Shards seal, and a tenant is deleted, while the replacement is open. It hides only the rows from before its begin."""
+        start, earlier = now_ms() // DAY * DAY, {(row["__time"], row["v"]) for row in self.rows}
+        load = self.c.call("/v1/tables/t/loads", {"replace": f"{start - DAY}/{start + 2 * DAY}"})[1]["load"]
+        for value in 17 + is_undone, 77:
+            sealed = self.seals()
+            need(until(lambda sealed=sealed: self.stream() or self.seals() > sealed + 1, 60, .3), "no shard seals beside an open replacement")
+            self.delete("a", value)
+        version = self.c.call(f"/v1/tables/t/loads/{load}/finish", {"files": 0})[1]["version"]
+        if is_undone:
+            need(self.c.call("/v1/tables/t/rollback", {"version": version})[0] == 200, "no rollback")
+        else:
+            self.rows = [row for row in self.rows if row["__time"] < start - DAY or (row["__time"], row["v"]) not in earlier]
+
+    def seals(self):
+        return metric(self.c.role("coordinator")[0], "baton_shard_seals_total", "done")
+
     def rename(self, old, new):
         self.kinds[new], self.fields[new] = self.kinds.pop(old), self.fields.pop(old)
         self.rows = [row | {new: row[old]} for row in self.rows]
@@ -111,13 +129,14 @@ class Table:
 def main():
     with Cluster(*FLAGS.split(), token=ADMIN) as c:
         t, servers = Table(c), c.role("server")
-        seals = lambda: metric(c.role("coordinator")[0], "baton_shard_seals_total", "done")
         changes = {
             "a load": lambda: t.load(12_000),
             "a tenant's deletion": lambda: t.delete("a", 5),
             "a deletion by another column": lambda: t.delete("b", 3),
             "a replacement that is undone": lambda: t.replace(True),
             "a replacement": lambda: t.replace(False),
+            "a slow replacement that is undone": lambda: t.replace_slowly(True),
+            "a slow replacement": lambda: t.replace_slowly(False),
             "a renamed tenant column": lambda: t.rename("a", "c"),
             "another tenant column": lambda: t.set(tenant="b"),
             "names that are swapped": lambda: (t.rename("b", "a"), t.rename("c", "b")),
@@ -133,11 +152,11 @@ def main():
             print(name, flush=True)
             t.stream()
             change()
-            sealed, deadline = seals(), time.time() + 60
+            sealed, deadline = t.seals(), time.time() + 60
             for done in itertools.count(1):
                 t.stream()
                 t.check(name)
-                if done >= 2 and (is_reached := seals() > sealed and t.is_pruned()) or time.time() > deadline:
+                if done >= 2 and (is_reached := t.seals() > sealed and t.is_pruned()) or time.time() > deadline:
                     break
             t.counts["changes after which shards sealed, and plans left out files"] += done >= 2 and is_reached
         print(dict(t.counts))
