@@ -81,6 +81,11 @@ The last 200 of 2,000 tables took six times as long as the first. The coordinato
 The first 200 then took 1.9 s and the last 3.6, where they had taken 2.9 and 17.7.
 Ingesters still look at every partition several times a second, so 2,000 idle tables are not free.
 
+## On the cluster
+
+At 520e5873, ingesters took 6.8 cores for 600,000 events a second, of which about 2.5 were for scans. That is one minute of one run. Most of the fall from 26 is not owed to the changes here:
+in the meantime, live shards had taken over the refreshes and the sealing.
+
 ## Aims that are missed, and what is left to try
 
 - **500,000 events a second for each core.** With all roles, the production mix's 25 columns now give about 135,000, from 110,000. Parsing and Kafka's client alone take 2.5 µs of the 2 that the aim allows.

@@ -13,6 +13,8 @@ A name must follow from a `FileId` alone, since every role makes names. So somet
 | The version at which the upgrade was finished | Every node would need it for every name, and versions recur after a restore |
 | **A field of the id** | Chosen. It takes a byte for each file in the catalog, and eight in memory |
 
+We overlooked that two tests relied on names sorting by age. One failed. The other was the audit, whose faults against the newest files hit random ones without a word. Both now sort by the version in the name.
+
 ## Listing five million files
 
 The sweep made one serial listing with a timeout of 600 s. At 150 ms for a page of 1,000 names, it gave up at page 3,885 and began again.
