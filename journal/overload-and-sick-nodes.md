@@ -99,10 +99,13 @@ a second and held 15 reads back, and servers made almost no requests for ranges.
   read back, so the refusals probably came from single nodes. The messages were not kept. Analysts' pieces are small enough to count as cheap, and run at niceness 5: 118 such threads were queued for 120 cores, and 32 that answer requests.
   To try: send the size of the whole read with each request, so that a large query's pieces run on the expensive threads, and let a lane heed a high quantile of the nodes instead of the median. Neither was measured.
 
+- **The rule for ingesters was too late on the cluster.** A host twice kept five of a machine's eight cores for about 40 s, and events were 19 and 24 s late. Its ingesters got partitions back a minute after the first time, so some rule had fired.
+  The second time, the coordinators were being restarted too. By the code, an ingester with 40% of its cores may save about half of what arrives, which is the rule's threshold, and a report without a lag starts the 4 s again.
+  To try: keep the mark through such reports, and act on any backlog that grows while the peers have none.
 - **A rolling restart of brokers still empties their caches.** A broker that stops should push its windows to the peers, as `reuse/lending.rs` encodes them, and any broker should borrow on a miss for some minutes after that.
 - **A slow holder of a live shard keeps it.** Brokers avoid it after a hedge, but the coordinator does not replace it.
 - **A new broker** takes nobody for a flooder until it has seen 2 s without a queue, unless that tenant is being shed. No test shows that this ends the refusals of a large tenant after a restart.
 - **The first seconds of an overload** of openings look like a burst, so those queries wait for up to 4 s before they are refused.
 - The fewest turns of all brokers together can fill the nodes' queues. In the simulation that is why refreshes take 0.3 s beside dear queries, and not 0.1 s.
 - If only a few nodes are overloaded, the typical one is prompt, and nothing is held back. Those nodes then refuse by themselves.
-- Openings that come together do not share their reads. The audit has none of these faults, and no sick node has been tried on real processes.
+- Openings that come together do not share their reads. The audit has none of these faults, and no sick broker has been tried on real processes.
