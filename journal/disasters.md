@@ -75,3 +75,11 @@ and compares from there** (`catalog/src/delayed_rerouting.rs`). That place is th
 | Let each partition begin to compare at an offset of its own, without a hold | A repeat in the new partition is read before its original, which would then be stored too |
 
 It does not work if Kafka allows no groups, or if the nodes start more than a day after the takeover. Another cluster that reads the same topic can move the place later, so that some repeats count twice.
+
+## What is left
+
+- None of this has run under load, or on many machines. The loss of etcd and of a note have scripts, and no place in the simulation or the audit.
+- If `baton catalog recover` is interrupted just after it has replaced the owner, a second run reads only the new owner's files. It then misses the changes that a returning etcd confirmed in those moments. It should read the former owner's notes too.
+- A recovery restarts every node. A catalog in files has no such command.
+- A file of ids that cannot be rebuilt has up to 5 million records read again at each attempt.
+- `keys_rebuild_of_ids_misses_stamps` can fail on a busy machine, as it did before these changes: its query may come before a lost checkpoint has been put back.
