@@ -10,8 +10,8 @@ use baton_types::{
 
 /// The first so many pieces of a plan do not count towards its budget, so that a small budget goes to rows.
 const FREE_PIECES: usize = 256;
-/// A method is given up for a better stored one if its filter would be tried on over so many times the budget.
-const MOST_FILTERED_BUDGETS: f64 = 32.0;
+/// A more accurate method may have its filter tried on so many times the rows of the budget, or of the best stored method.
+const PRICE_OF_ACCURACY: f64 = 2.0;
 /// A pilot reads at most this share of the budget.
 const PILOT_SHARE_OF_BUDGET: f64 = 1.0 / 8.0;
 /// Added to what a pilot counts, so that a value which it missed by chance is not taken to have no rows.
@@ -110,13 +110,14 @@ impl<'a> Sampler<'a> {
         let mut choices = Vec::new();
         for method in self.methods(need) {
             match self.densest_within(self.scan, method, self.row_budget) {
-                Some((sampling, filtered)) if filtered <= MOST_FILTERED_BUDGETS * self.row_budget => {
+                Some((sampling, filtered)) if filtered <= PRICE_OF_ACCURACY * self.row_budget => {
                     return Some(sampling);
                 }
                 choice => choices.extend(choice),
             }
         }
-        choices.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(sampling, _)| sampling)
+        let fewest = choices.iter().map(|(_, filtered)| *filtered).min_by(f64::total_cmp)?.max(self.row_budget);
+        choices.into_iter().find(|(_, filtered)| *filtered <= PRICE_OF_ACCURACY * fewest).map(|(sampling, _)| sampling)
     }
 
     /// The time that summaries answer exactly: from the first whole bucket to where they have caught up. See

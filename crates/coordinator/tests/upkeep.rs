@@ -662,6 +662,9 @@ fn the_old_samples_serve_until_those_with_new_weights_are_built() {
     world.commit([Op::Table(TABLE, TableOp::Tune { revision, choices: choices.into() })]);
     let (sampling, _, rows) = world.estimate(60, 10_000_000);
     assert!(sampling.method == Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
+    // Without its samples, a weighted estimate of these two days would filter 13 times its budget.
+    let (sampling, _, rows) = world.estimate(2, 10_000_000);
+    assert!(sampling.method == Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
     world.settle(LATER);
     let (sampling, _, rows) = world.estimate(60, 10_000_000);
     assert!(sampling.method != Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
