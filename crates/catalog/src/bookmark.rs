@@ -3,7 +3,8 @@
 //! A log can lose its newest records and give their offsets to other ones. An offset alone therefore does not identify
 //! a place in the log. The log crate does the comparing; this module only keeps the list short.
 
-use baton_types::{Millis, Offset, Offsets};
+use crate::Lull;
+use baton_types::{Format, Millis, Offset, Offsets, format::Since0_5};
 use serde::{Deserialize, Serialize};
 
 /// Bookmarks kept for a partition. Each takes about 40 bytes, in every snapshot and every message that has the tail.
@@ -31,6 +32,9 @@ pub struct Bookmark {
     pub digest: Digest,
     /// Kafka had begun a new leader epoch before these records, and had none of the earlier ones left to compare.
     pub follows_unverified: bool,
+    /// A time in which none of these records is stamped. `None` in the built-in log, and for records read before format 11.
+    #[serde(with = "Since0_5")]
+    pub lull: Option<Lull>,
 }
 
 /// A checksum of some Kafka records. The digests of neighbouring ranges add up to the digest of both.
@@ -63,6 +67,8 @@ impl Bookmark {
             hash: self.digest.hash.wrapping_add(previous.digest.hash),
         };
         self.follows_unverified |= previous.follows_unverified;
+        let both = self.lull.zip(previous.lull);
+        self.lull = both.map(|(own, its)| Lull::of_both((own, self.max_timestamp), (its, previous.max_timestamp)));
         self.max_timestamp = self.max_timestamp.max(previous.max_timestamp);
         if self.leader_epoch != previous.leader_epoch {
             self.leader_epoch = None;
@@ -78,6 +84,15 @@ pub struct Bookmarks(Vec<Bookmark>);
 impl Bookmarks {
     pub fn as_slice(&self) -> &[Bookmark] {
         &self.0
+    }
+
+    /// These bookmarks without what a cluster of `format` cannot store.
+    #[must_use]
+    pub fn in_format(mut self, format: Format) -> Self {
+        if format < Format::V0_5 {
+            self.0.iter_mut().for_each(|bookmark| bookmark.lull = None);
+        }
+        self
     }
 
     /// The first `count` bookmarks.

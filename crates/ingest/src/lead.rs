@@ -221,7 +221,7 @@ impl PartitionLeader {
                 offsets: offsets.clone(),
                 file: files.pop(),
                 log,
-                bookmarks,
+                bookmarks: bookmarks.in_format(self.saver.format()),
                 columns,
                 rejected,
                 rejects,

@@ -48,6 +48,11 @@ impl Saver {
         Self { context, coordinator, packer }
     }
 
+    /// The cluster's format, as far as this node knows.
+    pub fn format(&self) -> baton_types::Format {
+        *self.context.format.read()
+    }
+
     /// Makes one attempt to write a file as an object of its own.
     pub async fn try_store_alone(&self, file: &UnwrittenFile) -> Result<FileRef, StoreError> {
         self.packer.write_file(file, Packing::Alone).await

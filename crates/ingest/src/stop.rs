@@ -71,6 +71,7 @@ impl Stopper<'_> {
         let Self { saver, state, epoch, .. } = *self;
         tracing::error!(table = %state.table, partition = %state.partition, reason = stop.reason, "stopped");
         state.status.lock().cannot_read(stop.reason.clone());
+        let stop = Stop { bookmarks: stop.bookmarks.in_format(saver.format()), ..stop };
         let op = TableOp::Stop { partition: state.partition, epoch, saved: tail.saved, stop };
         saver.commit(state, op, |now| now.epoch != epoch).await;
     }

@@ -5,7 +5,7 @@
 //! Kafka uses this module too.
 
 use crate::{LogError, Place};
-use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, Stop};
+use baton_catalog::{Bookmark, Bookmarks, Digest, LogIdentity, Lull, Stop};
 use baton_types::{Millis, Offset, Offsets};
 use std::ops::ControlFlow;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,7 +28,8 @@ impl Record<'_> {
         // With the offset in the hash, records that have changed places give another sum.
         let hash = xxh3_64_with_seed(&offset.0.to_le_bytes(), fingerprint);
         let digest = Digest { records: 1, bytes: payload.len() as u64, hash };
-        Bookmark { offset, fingerprint, leader_epoch, max_timestamp: timestamp, digest, follows_unverified: false }
+        let (max_timestamp, lull) = (timestamp, Some(Lull::of_one(timestamp)));
+        Bookmark { offset, fingerprint, leader_epoch, max_timestamp, digest, follows_unverified: false, lull }
     }
 
     /// A bookmark for this record and the `earlier` ones.
@@ -44,6 +45,7 @@ impl Record<'_> {
     fn contradicts(&self, bookmark: &Bookmark) -> bool {
         self.is_of_another_epoch_than(bookmark)
             || self.timestamp > bookmark.max_timestamp
+            || bookmark.lull.is_some_and(|lull| lull.contains(self.timestamp))
             || (self.offset == bookmark.offset && self.bookmark().fingerprint != bookmark.fingerprint)
     }
 
@@ -377,9 +379,13 @@ mod tests {
     }
 
     /// Where a reader of [`as_read`], with a bookmark at every tenth record, resumes: by default, and at most once.
-    fn resume(mut now: Partition, held: Range<u64>) -> Option<(u64, u64)> {
+    fn resume(now: Partition, held: Range<u64>) -> Option<(u64, u64)> {
+        resume_after(&as_read(), now, held)
+    }
+
+    fn resume_after(read: &Partition, mut now: Partition, held: Range<u64>) -> Option<(u64, u64)> {
         let mut bookmarks = Bookmarks::default();
-        for ten in as_read().records().collect::<Vec<_>>().chunks(10) {
+        for ten in read.records().collect::<Vec<_>>().chunks(10) {
             bookmarks.push(ten.iter().fold(None, |earlier, record| Some(record.bookmark_after(earlier))).unwrap());
         }
         let (log, held) = (LogIdentity(1), Offset(held.start)..Offset(held.end));
@@ -441,6 +447,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_record_from_the_far_future_hides_no_new_ones_in_a_compacted_topic() {
+        let read = as_read().write(91..92, 2, 1 << 42).write(92..100, 2, 92);
+        assert_eq!(resume_after(&read, read.clone().write(103..200, 2, 1_000).without(97..100), 0..200), None);
+        let diverged = read.clone().write(95..200, 2, 1_000).without(97..103);
+        assert_eq!(resume_after(&read, diverged, 0..200), Some((90, 95)));
     }
 
     #[test]

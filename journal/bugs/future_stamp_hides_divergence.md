@@ -1,0 +1,17 @@
+# One record from the far future hid a divergence of a compacted topic
+
+**Seen.** Seed 2558010 at 520e5873 lost the events from offset 1574 to 1608. Kafka dropped its newest records and gave their offsets to new ones, in the same leader epoch. Before the next leader looked,
+compaction had removed the record at the last bookmark, so no fingerprint or digest could be compared. What was left to go by was that new records are stamped later than all that were read.
+But one that had been read was stamped in 2127. An earlier fresh seed had shown the same, and the known issues admitted it.
+
+| Option | Why not, or why |
+|---|---|
+| Leave stamps from the future out of the maximum | The true record would then look new, and stop a healthy partition |
+| Stop whenever the last record is gone and the maximum is in the future | It stops healthy compacted topics that have one producer with a wrong clock |
+| Give such a record a bookmark of its own | A fetch has one bookmark, and a partition keeps 32 |
+| **Keep the longest time in which no record of the bookmark is stamped** | Chosen. It needs no clock, never takes a true record for a new one, and costs about 20 bytes a bookmark |
+
+**Checked.** With only this change, the seed runs as before up to that look, and then stops the partition at offset 1574. `divergence.rs` has the case as a unit test.
+
+**Left.** A stamp that lies further in the past than the other lies in the future takes the longest lull for itself. New records that are backdated among the old ones stay invisible,
+as [the guide](../../docs/guides/log.md#what-cannot-be-seen) says. Records that were read before format 11 have no lull.
