@@ -12,6 +12,7 @@ But one that had been read was stamped in 2127. An earlier fresh seed had shown 
 | **Keep the longest time in which no record of the bookmark is stamped** | Chosen. It needs no clock, never takes a true record for a new one, and costs about 20 bytes a bookmark |
 
 **Checked.** With only this change, the seed runs as before up to that look, and then stops the partition at offset 1574. `divergence.rs` has the case as a unit test.
+A second reading found that a bookmark which has been voided stands for the former records, so it loses its lull too. The cost for each fetched record was not measured.
 
 **Left.** A stamp that lies further in the past than the other lies in the future takes the longest lull for itself. New records that are backdated among the old ones stay invisible,
 as [the guide](../../docs/guides/log.md#what-cannot-be-seen) says. Records that were read before format 11 have no lull.

@@ -131,12 +131,12 @@ impl Bookmarks {
         })
     }
 
-    /// Notes that the log has other records in `changed` than were read, so that the digests there are not compared again.
+    /// Notes that the log has other records in `changed` than were read, so that the digests and lulls there are not compared again.
     pub fn void(&mut self, changed: &Offsets) {
         let mut start = Offset(0);
         for bookmark in &mut self.0 {
             if start < changed.end && changed.start <= bookmark.offset {
-                bookmark.digest.records = Digest::VOID_RECORDS;
+                (bookmark.digest.records, bookmark.lull) = (Digest::VOID_RECORDS, None);
             }
             start = bookmark.offset.next();
         }
