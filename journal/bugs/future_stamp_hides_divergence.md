@@ -14,5 +14,8 @@ But one that had been read was stamped in 2127. An earlier fresh seed had shown 
 **Checked.** With only this change, the seed runs as before up to that look, and then stops the partition at offset 1574. `divergence.rs` has the case as a unit test.
 A second reading found that a bookmark which has been voided stands for the former records, so it loses its lull too. The cost for each fetched record was not measured.
 
+**The first version broke skips,** and five other seeds failed at once. A skip compares a stop's bookmarks with the tail's, to tell a gap from another history. A lull depends on the order in which bookmarks were joined,
+and a stop may lack it, so a gap by retention passed for another history and its offsets were mapped differently. That comparison now leaves lulls out. Two readers had missed this.
+
 **Left.** A stamp that lies further in the past than the other lies in the future takes the longest lull for itself. New records that are backdated among the old ones stay invisible,
 as [the guide](../../docs/guides/log.md#what-cannot-be-seen) says. Records that were read before format 11 have no lull.

@@ -95,6 +95,12 @@ impl Bookmarks {
         self
     }
 
+    /// Lulls are left out, since they depend on the order in which bookmarks were joined.
+    pub fn are_of_the_same_records(&self, other: &Self) -> bool {
+        let without_lull = |bookmark: &Bookmark| Bookmark { lull: None, ..*bookmark };
+        self.0.iter().map(without_lull).eq(other.0.iter().map(without_lull))
+    }
+
     /// The first `count` bookmarks.
     pub fn prefix(&self, count: usize) -> Self {
         Self(self.0[..count].to_vec())

@@ -824,7 +824,8 @@ impl Table {
         let is_another_topic =
             tail.log_partition(&spec, partition) != LogPartition::Builtin && former.log.is_some_and(|it| it != log);
         let keeps_history = step.format >= Format::V0_3_1;
-        let leaves_log = keeps_history && (resume < from || is_another_topic || tail.bookmarks != former.bookmarks);
+        let leaves_log = keeps_history
+            && (resume < from || is_another_topic || !tail.bookmarks.are_of_the_same_records(&former.bookmarks));
         if leaves_log {
             tail.former_logs.push(former);
             tail.former_logs.drain(..tail.former_logs.len().saturating_sub(FORMER_LOGS_KEPT));
