@@ -80,6 +80,7 @@ It does not work if Kafka allows no groups, or if the nodes start more than a da
 
 - None of this has run under load, or on many machines. The loss of etcd and of a note have scripts, and no place in the simulation or the audit.
 - If `baton catalog recover` is interrupted just after it has replaced the owner, a second run reads only the new owner's files. It then misses the changes that a returning etcd confirmed in those moments. It should read the former owner's notes too.
+- While this was being built, seed 4587814 stored a repeat, in a run whose log diverged. The cause was not found. The seed passes at 520e5873, which proves nothing, since it is another run there.
 - A recovery restarts every node. A catalog in files has no such command.
 - A file of ids that cannot be rebuilt has up to 5 million records read again at each attempt.
 - `keys_rebuild_of_ids_misses_stamps` can fail on a busy machine, as it did before these changes: its query may come before a lost checkpoint has been put back.

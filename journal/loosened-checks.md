@@ -228,7 +228,7 @@ These were changed to follow a new rule or to mend the test itself. A second rea
 | 5792257a, in `core_dead_worker_gives_500` and `known_join_waits_for_slow_server` | **As strict.** Only a thread that has ended is passed over. The second script used to stop signalling at such a thread, so its fault is now more complete |
 | 9c10375e, in `postgres/dashboards.py` | **Stricter than before it.** It adds the filter that Grafana sends, at three ends, against the rows and for the cache. The table above has what is still missing |
 
-**The whole of CI has not passed in one run since 51b8b753.** Its steps ran one by one, most at fa9f09fa, on a machine whose host kept 15 to 38% of the cores. `debug-seeds` did not finish.
+At 440f6bb6 a whole run of CI failed in one script, which read `/proc` for a thread that had ended. Before that its steps had run one by one, on a machine whose host kept 15 to 38% of the cores.
 About ten scripts and tests failed at load averages of 200 to 400, and passed when they were run again alone. That points to the load, and proves nothing. `keep_the_common_promises_in_s3` failed so too, and was not run again.
 `known_unknown_schema_ids` took 260 of its 300 s on that machine when it was nearly idle, as it did with 0.4.1.
 

@@ -73,7 +73,7 @@ A seal of all shards took 5.3 s on average, from its border to its commit. Writi
 seal by shard among all their faults: 250 seeds from all ranges did so 1,873 times. `scripts/plant-bugs` has twelve bugs for these rules. They were compiled into one build, each behind a variable. One, a seal across an open replacement's fence, escaped the random model and got a test of its own. The others were caught by that model or by the simulation.
 
 **A wrong answer that the simulation found** in its first 250 seeds: a window's edge lay in an hour that had been rolled up, so its plan said that the rows were gone. With its tails swapped for live pieces, that plan looked like one of
-live pieces alone. It was read jointly with the window's other parts, which lost the error, and the answer lacked the hour. Such a plan now keeps its tails.
+live pieces alone. It was read jointly with the window's other parts, which lost the error, and the answer lacked the hour. Such a plan now keeps its tails. That has no test of its own, and the seed was not replayed afterwards.
 
 ## What is left
 

@@ -2,13 +2,116 @@
 
 Each big change adds a table here, the newest first. [The fleet's page](../docs/development/fleet.md) says how to make one.
 
-## With files and seals by shard
+## At 520e5873, with files and seals by shard
 
 ### The question
 
 The run below collapsed because a query made 45 to 110 requests, and because overload spread to deep storage. Since then tenants' files are cut, sealed and placed by shard, and second tries have a budget.
 One machine shows the counts of requests for two dozen small servers, but neither the waits nor the stores' saturation at 600,000 events a second. Does the target's cluster now carry the production mix,
 at how many cores and bytes, and what does each fault cost at that load? The smallest cluster for that is the target's own.
+
+### The answer
+
+**The cluster now carries the production mix for half an hour, through 15 faults, and the target is still missed.** Dashboards' p99 was 460 to 940 ms against 100, between 0.06 and 0.4% of the queries were refused or failed,
+and Baton took 82 cores against 14. No judged answer was wrong. **Analysts now stand in the way:** without their 75 queries a second, Baton took 36 cores and dashboards' p99 was 86 ms.
+
+### What ran
+
+One cluster as `testing/fleet/target.json` has it: 63 machines, 300 cores, a least round trip of 2 ms. The hosts kept 2 to 4% of the cores, but at times five of one machine's eight. Some machines lacked AVX-512.
+There were 600,000 events and 1,500 queries a second, for 330 s of warm-up and then four steps of 345 s. Everything ran once.
+
+- **It is not the full size.** The table grew from 0.5 to 1.5 billion events, in 8,000 segments, and fitted in memory. The target asks for 100 billion, 900,000 segments and four times the page cache.
+- The settings were the layout's until the ninth minute. Then the coordinators were restarted in turn with `--backfill-cpu-percent 30`, since tuning's backfill had covered only 37% in six minutes.
+- The faults were 15 and not the 21 of [the-target](the-target.md). None paused Kafka, a zone or etcd's quorum, and none killed a zone.
+- The balancer repeats a query whose broker closed the connection without a reply. So some queries in flight on a killed broker count as slow, and not as failed.
+- Of 5,640 sampled answers, 915 of all kinds were judged, and 220 more of the later steps. The judge left the others out for lack of time. The bounds of 2,642 of 2,664 estimated cells held the truth.
+
+| Step | Refused or failed, of 517,000 | Dashboards' median; p99 in ms | First openings | Analysts | Events' worst delay |
+|---|--:|--:|--:|--:|--:|
+| Backfill; the coordinators' restarts | 758 | 17; 513 | 29; 527 | 179; 1,320 | **24 s** |
+| Faults | 321 | 17; 457 | 30; 522 | 169; 1,800 | 11 s |
+| Faults, with a zone's | 2,060 | 16; 937 | 29; 1,440 | 143; 3.5% failed | 13 s |
+| Tuned, with 116 servers and no fault | 652 | 16; 589 | 30; 618 | 147; 1,900 | 2.5 s |
+| Then 60 s without analysts | 0 of 86,000 | 11; **86** | 17; 166 | | 2.9 s |
+| Then 60 s of 5,000 a second without analysts | 15% | 90 | 189 | | 3.4 s |
+
+Without analysts, whole pages (133 ms), the ten largest tenants (126) and the staff (137 and 297) still missed 100 ms.
+
+### Where the time went
+
+The columns are the warm-up's seconds 50 to 113, before tuning had built anything, the last step, and the minute without analysts.
+
+| | Untuned | Tuned | No analysts | The limit |
+|---|--:|--:|--:|--:|
+| Cores of all Baton's nodes | 46 | 82 | 36 | 2.4 |
+| MB/s into brokers, ingesters, servers and stores | 950 | 1,060 | 1,130 | 105 |
+| Requests for each answer, which were 44 to 112 | 9.5 | 17 | 7.5 | About one |
+| Queries with no request; 1 to 12; more | 6%; 86%; 9% | 7%; 75%; 18% | 5%; 79%; 16% | |
+| A request's CPU on its node, ms: median; mean | 0.6; 1.6 | 0.4; 1.8 | 0.2; 1.3 | |
+
+The limits are counted as in the oldest run below.
+
+| Median; p99 in ms | Tuned, 1 to 12 requests | Tuned, more | No analysts, 1 to 12 | No analysts, more |
+|---|--:|--:|--:|--:|
+| In all, on the broker (the limit is 4) | 10; 486 | 39; 1,180 | 6.8; 137 | 16; 533 |
+| What the pin adds | 0.03; 22 | 0.04; 27 | 0.03; 13 | 0.03; 3 |
+| Half of the requests had been answered | 7.2; 440 | 11; 324 | 4.8; 81 | 7.2; 293 |
+| 90% had | 9.1; 475 | 22; 604 | 6.1; 98 | 12; 432 |
+| The last had | 9.1; 477 | 36; 1,162 | 6.2; 99 | 15; 521 |
+| The last one's CPU time | 0.5; 24 | 0.9; 49 | 0.5; 26 | 0.6; 45 |
+
+| An event's checkpoint, tuned; median; p99 in ms | In the log | Gathered | Encoded | Written | Committed | Known to brokers |
+|---|--:|--:|--:|--:|--:|--:|
+| | 117; 275 | 850; 997 | 42; 169 | 46; 278 | 84; 192 | 4; 27 |
+
+| Cores: tuned; no analysts | Brokers, of 48 | Ingesters, of 48 | Servers, of 116 |
+|---|--:|--:|--:|
+| Baton computing, with its calls to the kernel | 7.4; 3.5 | 5.7; 4.3 | 68; 28 |
+| Of that, scans other than refreshes | | 1.2; 0.1 | **46**; 8.7 |
+| Other work, such as the network's tunnels | 5.1; 2.5 | 2.7; 2.5 | 11; 9.5 |
+| Waiting for disks | 0; 0 | 0; 0 | 0.1; 0.2 |
+| Kept by the hosts | 1.3; 0.6 | 1.0; 0.6 | 1.9; 1.6 |
+| Idle | 34; 42 | 39; 41 | 35; 78 |
+| Threads of scans and requests that were queued for a core | 0.8; 0.3 | 0.7; 0.2 | **192**; 34 |
+| MB/s received | 223; 24 | 192; 183 | 443; 639 |
+
+**Why the last ones were last.** They waited for a core, with half a millisecond of work. One analyst's query wakes the threads of all four servers of every machine at once, and the threads that receive a refresh queue behind them.
+The pools' priorities do not reach from one process to another.
+
+### What that shows
+
+1. **Analysts take over half of the CPU, about 600 ms a query.** Tuning made that worse: an estimate with a budget of 50 million rows read 1.4 billion, since it preferred new weights whose samples were a quarter built.
+   c470fc65 limits that, and has not run on many machines. But the step after the backfill was as dear. Queries with `MIN` and `MAX` cannot be estimated, and were seen to read 0.7 to 1 billion rows. Their cost follows the density, so the full size needs another design for them.
+2. **A tenth of the queries still ask dozens of nodes.** Those are the analysts' and the staff's, and large openings. The digest has no summaries, and 105 windows a second were read again after a revision, most likely the labels'.
+3. **The bytes are far over 300 MB/s.** Ingesters alone receive 190, and push 100 of slices. Servers read every written file twice, and wrote 130 to 210 MB/s of seals, merges, summaries and samples for a stream of 25.
+   The 480 MB/s that they read in the first minutes is probably the scrub's head start, by reading and not by a trace.
+4. **5,000 queries a second give way on the servers,** at 73 of their cores, while the brokers idle. That step began with a wave of openings and never left it: 2,350 windows a second were still openings. But ingestion went on, and 4,200 were answered a second.
+5. **An unplanned fault made events 19 and 24 s late.** One ingester machine's host kept five of its eight cores for 40 s at a time, and its partitions moved too late.
+
+### Faults
+
+A fault hit a whole machine, so four servers or two ingesters, for 15 s unless the row says otherwise. Each row covers the 35 to 70 s until the next fault. **Without any fault, dashboards' p99 in 5 s was over 250 ms half of the time,**
+and 1.8 queries a second were refused. So only the counts in bold stand out from that noise, and no row shows that the limit would hold.
+
+| | Refused or failed | Dashboards' worst p99 in 5 s, ms | Events' worst delay, s |
+|---|--:|--:|--:|
+| Servers: killed; paused; cut off | 40; 0; **195** | 1,040; 604; over 1% failed | 2; 3; 2 |
+| Ingesters, likewise | 58; 2; 5 | 1,260; 941; 527 | 10; 5; 6 |
+| A broker, likewise | 21; **161**; **230** | 412; over 1% failed in both | 2; 2; 4 |
+| The leading coordinator and its etcd member are paused | 0 | 397 | 5 |
+| All stores are paused for 12 s | 0 | 522 | 13 |
+| Servers lose 3% of their packets | 0 | 242 | 2 |
+| A broker shares its 8 cores with 40 busy loops for 20 s | 8 | 721 | 3 |
+| Servers are destroyed | 1 | 737 | 3 |
+| A zone is cut off for 20 s, a minute after that | **1,660** | 8,000, and over 1% failed | 8 |
+
+### An earlier attempt, at 73e0d9f2
+
+It had shards but none of [the rules against overload](overload-and-sick-nodes.md), and collapsed after 40 s like the run below. The stream had begun with one live shard. Balancing moved 28 GB of a table of 21,
+and tuning's jobs alone later made servers read 1.85 GB/s. [Placing](placing-by-shard.md) and [sealing](sealing-by-shard.md) say what was changed. None of its answers was checked.
+
+A wrong guess was that the stores were the limit, and that more of them would help. With Baton stopped, 30 machines read 520 MB/s from one store's machine by plain sockets, and only 460 MB/s from all twelve at once.
+That is one trial of 4 s, and Baton's own flows have reached 2.1 GB/s. But it suggests that the network between these machines congests, which would explain why any bulk lengthens every request.
 
 ## At fa9f09fa, with the production mix
 
