@@ -273,3 +273,16 @@ It covers every changed or deleted test, script and oracle up to 53f2959a. They 
 | The fleet's balancer repeats a query whose broker closed the connection without a reply | **More lenient.** A killed broker's queries in flight now count as slow, and no longer as failed. The fleet's guide says so |
 
 `promise_live_path` now ends a storm's drain after its other faults. That change is the reader's own, and has had no second reader.
+
+### New tests whose limits were set from their first results
+
+These have had no second reader. Each limit was moved before the test's first commit, so each shows today's behaviour and not its aim.
+
+| Test | First draft | Now |
+|---|---|---|
+| `overload_scripts.rs`: refreshes' p99 beside dear queries | 250 ms | 400 ms |
+| The share of the capacity that is answered | 90% | 80% |
+| The seconds in which a lagging ingester's events are late | 15 | 25 |
+| `storms/shards.rs`: bytes moved after a loss, for each lost byte | 2 | 3. Its bounds on the balance were also set from its results |
+
+1f77485f has shown that the audits at 520e5873 damaged random files, where they mean the newest. The comparison of `divergence.rs` gained a case and a parameter, and lost none.
