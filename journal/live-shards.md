@@ -152,3 +152,5 @@ The windows' own code has 1.3%, partials 2.2% and gathering 1.5%, and no functio
 - A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
 - A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.
 - Long queries and partitioned group-bys read no live piece, since they cannot plan again.
+
+`BundleIndex` has not been deleted, since ingesters still answer scans of their tails. The broker has no folder for each stage of a query yet.

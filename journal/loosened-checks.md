@@ -285,4 +285,6 @@ These have had no second reader. Each limit was moved before the test's first co
 | The seconds in which a lagging ingester's events are late | 15 | 25 |
 | `storms/shards.rs`: bytes moved after a loss, for each lost byte | 2 | 3. Its bounds on the balance were also set from its results |
 
+`ops_restore_replays_discarded_events` could not tell its result once, at 73e0d9f2 and a load average of 170, since no leading coordinator answered. It has passed since, and the cause was not found.
+
 1f77485f has shown that the audits at 520e5873 damaged random files, where they mean the newest. The comparison of `divergence.rs` gained a case and a parameter, and lost none.

@@ -19,6 +19,7 @@ and Baton took 82 cores against 14. No judged answer was wrong. **Analysts now s
 
 One cluster as `testing/fleet/target.json` has it: 63 machines, 300 cores, a least round trip of 2 ms. The hosts kept 2 to 4% of the cores, but at times five of one machine's eight. Some machines lacked AVX-512.
 There were 600,000 events and 1,500 queries a second, for 330 s of warm-up and then four steps of 345 s. Everything ran once.
+All the changes since fa9f09fa ran together, so this shows the gain of none by itself, and no older build alternated with it.
 
 - **It is not the full size.** The table grew from 0.5 to 1.5 billion events, in 8,000 segments, and fitted in memory. The target asks for 100 billion, 900,000 segments and four times the page cache.
 - The settings were the layout's until the ninth minute. Then the coordinators were restarted in turn with `--backfill-cpu-percent 30`, since tuning's backfill had covered only 37% in six minutes.
