@@ -39,6 +39,7 @@ impl ScanAnswer {
             priority: request.priority,
             grouping: request.grouping,
             query: Some(request.query),
+            nodes: request.other_nodes.saturating_add(1),
         };
         Ok(Self {
             query: request.query,

@@ -242,6 +242,7 @@ impl Rig {
         let pieces =
             vec![Piece::Tail(TailPiece { table: TABLE, partition: PARTITION, offsets, intervals, hidden: vec![] })];
         let request = RunScan {
+            other_nodes: 0,
             filters: Default::default(),
             alike_tails: Vec::new(),
             history: None,

@@ -543,6 +543,9 @@ pub struct RunScan {
     pub history: Option<Arc<History>>,
     #[serde(with = "baton_types::format::Since0_4")]
     pub partners: Vec<baton_types::shuffle::PartnerFilter>,
+    /// How many other nodes are asked for pieces of the same scan.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub other_nodes: u32,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.

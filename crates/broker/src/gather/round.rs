@@ -397,6 +397,10 @@ impl<'a> Round<'_, 'a> {
             filters: Default::default(),
             history: self.history.clone(),
             alike_tails: tails.map(|sub_request| sub_request.alike.clone()).collect(),
+            other_nodes: match self.reader.catalog.format >= Format::V0_5 {
+                true => self.nodes.load(Ordering::Relaxed).saturating_sub(1) as u32,
+                false => 0,
+            },
         };
         if self.reader.catalog.format < Format::V0_4 {
             request.spell_out_tails();

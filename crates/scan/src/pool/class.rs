@@ -36,11 +36,13 @@ pub(super) struct WorkKind {
     pub priority: Priority,
     /// See [`Tier::Overrunning`].
     pub may_overrun: bool,
+    /// See [`super::Limits::nodes`].
+    pub nodes: u32,
 }
 
 impl From<Priority> for WorkKind {
     fn from(priority: Priority) -> Self {
-        Self { priority, may_overrun: false }
+        Self { priority, may_overrun: false, nodes: 1 }
     }
 }
 
@@ -109,7 +111,9 @@ impl Class {
     pub const COUNT: usize = CLASSES.len();
 
     pub fn of(kind: impl Into<WorkKind>, cost: Duration) -> Self {
-        let WorkKind { priority, may_overrun } = kind.into();
+        let WorkKind { priority, may_overrun, nodes } = kind.into();
+        // A costly query must not pass for a cheap one because many nodes share it.
+        let cost = if priority.is_protected() { cost } else { cost.saturating_mul(nodes) };
         let fits = |it: &ClassPolicy| {
             cost <= it.most_cost
                 && it.only_for.is_none_or(|only| only == priority)

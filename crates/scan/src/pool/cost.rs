@@ -11,7 +11,7 @@ use crate::{
 use baton_segment::{BLOCK, Column, Generation, Section, ZONE};
 use baton_types::{
     OFFSET, TIME, functions,
-    scan::{Expr, Filter, Function, Grouping, Output, Priority, Scan, SetForm},
+    scan::{Expr, Filter, Function, Grouping, Output, Scan, SetForm},
     work_budget,
 };
 use std::time::Duration;
@@ -41,6 +41,8 @@ const ROWS_PER_GROUP: f64 = 8.0;
 const RUN_OVERHEAD: Duration = Duration::from_micros(500);
 /// The bounds on the work that justifies one more lane. Between them, it grows with what a further lane costs.
 const LANE_WORK: [Duration; 2] = [Duration::from_micros(300), Duration::from_millis(150)];
+/// The most that the lower of those bounds grows to.
+const LANE_WORK_OF_MANY_NODES: Duration = Duration::from_millis(10);
 
 /// Sections up to this size are checked so quickly, when first read, that any thread may do it.
 const SMALL_SECTION_ROWS: usize = 1 << 16;
@@ -88,9 +90,11 @@ impl Estimate {
         Self { cost: self.cost.saturating_sub(self.per_lane) + runs, per_lane: RUN_OVERHEAD, ..self }
     }
 
-    /// How many lanes to run in parallel: as many as add no more than half to the work.
-    pub fn lanes(&self) -> usize {
+    /// How many lanes to run in parallel: as many as add no more than half to the work. Each of the scan's `nodes` would wake as
+    /// many threads, so the work that justifies one grows with their number.
+    pub fn lanes(&self, nodes: u32) -> usize {
         let [least, most] = LANE_WORK;
+        let least = (least * nodes.max(1)).min(LANE_WORK_OF_MANY_NODES);
         1 + self.cost.div_duration_f64((least + 2 * self.per_lane).min(most)) as usize
     }
 }
@@ -155,8 +159,8 @@ impl<'a> CostModel<'a> {
         inputs as f64 * self.per_input + blocks * self.per_block + selected * self.per_row
     }
 
-    pub fn kind(&self, priority: Priority) -> WorkKind {
-        WorkKind { priority, may_overrun: self.may_overrun }
+    pub fn kind(&self, limits: Limits) -> WorkKind {
+        WorkKind { may_overrun: self.may_overrun, ..limits.into() }
     }
 
     /// The modelled cost of the work that `stats` counts.

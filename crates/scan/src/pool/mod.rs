@@ -103,6 +103,14 @@ pub struct Limits {
     pub grouping: Grouping,
     /// Scans of the same query take turns if they do not fit in the pool together.
     pub query: Option<QueryId>,
+    /// How many nodes share the scan, this one included. Its whole cost is taken to be so many times the cost here.
+    pub nodes: u32,
+}
+
+impl From<Limits> for WorkKind {
+    fn from(limits: Limits) -> Self {
+        Self { priority: limits.priority, may_overrun: false, nodes: limits.nodes }
+    }
 }
 
 impl Default for Limits {
@@ -119,6 +127,7 @@ impl Limits {
             priority: Priority::New,
             grouping: Grouping::Whole { most_groups: u64::MAX },
             query: None,
+            nodes: 1,
         }
     }
 
@@ -285,7 +294,7 @@ impl Pool {
             Ok((share, sieve::sample(&inputs, share).into_iter().unzip()))
         };
         let (share, (positions, sample)): (_, (Vec<_>, Vec<_>)) =
-            self.on_a_thread(WorkKind { priority: limits.priority, may_overrun }, draw).await?;
+            self.on_a_thread(WorkKind { may_overrun, ..limits.into() }, draw).await?;
         let sampled = self.fold(closed, sample.into(), limits).await;
         let (mut partial, stats) = sampled.map_err(|error| match error {
             ScanError::Corrupt { input, .. } => error.at(positions[input]),
@@ -315,7 +324,7 @@ impl Pool {
     async fn reduce_on(threads: &Threads, reduction: Reduction, limits: Limits) -> Result<Partial> {
         let bytes = reduction.runs.bytes(&reduction.partitions);
         let cost = Duration::from_nanos((bytes as f64 / REDUCED_BYTES_PER_NANO) as u64);
-        let kind = CostModel::new(&reduction.next).kind(limits.priority);
+        let kind = CostModel::new(&reduction.next).kind(limits);
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
         let lanes = (1 + (bytes / LANE_RUN_BYTES) as usize).min(threads.count);
         let sizes = (threads.step(limits), threads.table_bytes());
@@ -405,7 +414,7 @@ impl Pool {
                     first,
                     done,
                     cost_model.estimate_rest(&inputs, first, ready).unwrap_or_default(),
-                    cost_model.kind(limits.priority),
+                    cost_model.kind(limits),
                 ))
             }
         };
@@ -421,7 +430,7 @@ impl Pool {
         let waits_for_disk = ends_early(&scan) && ready < inputs.len();
         kind.may_overrun |= waits_for_disk;
         let admitted = threads.backlog.admit(kind, cost, threads.count)?;
-        let lanes = if waits_for_disk { LANES_ON_DISK } else { estimate.lanes() }.min(threads.count);
+        let lanes = if waits_for_disk { LANES_ON_DISK } else { estimate.lanes(limits.nodes) }.min(threads.count);
         let (done, stats) = done;
         let account = Account::new(&threads.memory, done.heap_bytes());
         let _awaited = account.awaited();
@@ -503,7 +512,7 @@ impl Threads {
             priority: limits.priority,
             step: self.step(limits),
             memory_bytes: limits.memory_bytes,
-            may_overrun: CostModel::new(scan).kind(limits.priority).may_overrun,
+            may_overrun: CostModel::new(scan).kind(limits).may_overrun,
             only_looks: ends_early(scan),
         };
         Some(ReadAhead::start(request, &self.disk, now))

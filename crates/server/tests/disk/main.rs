@@ -97,6 +97,7 @@ fn piece(&file: &FileRef) -> SegmentPiece {
 
 fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
     RunScan {
+        other_nodes: 0,
         filters: Default::default(),
         alike_tails: Vec::new(),
         history: None,
