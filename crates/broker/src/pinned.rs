@@ -13,7 +13,7 @@ use crate::{
 use arrow_array::{RecordBatch, cast::AsArray, types::Int64Type};
 use arrow_schema::SchemaRef;
 use async_trait::async_trait;
-use baton_catalog::{Catalog, Role, Sampler, Table};
+use baton_catalog::{Catalog, FirstChoice, Role, Sampler, Table};
 use baton_scan::{Classes, LookupTable, Period, partitioned::ExchangePlan, run_stage, summary};
 use baton_types::{
     DimensionClasses, EnvExt, EstimateBasis, Format, Intervals, Millis, QueryError, Snapshot, Summary, TableId,
@@ -171,11 +171,12 @@ impl Pinned {
     ) -> Result<Option<Sampling>, QueryError> {
         let answers = |summary: &_, scan: &_| self.options.summaries && summary::answers(summary, scan);
         let mut sampler = Sampler::new(table, &scan.scan, intervals, row_budget, &answers);
-        if let Some(pilot) = sampler.pilot() {
-            let pilot =
-                TableScan { scan: Arc::new(pilot), stages: Vec::new(), intervals: intervals.clone(), ..scan.clone() };
-            sampler.learn_from_pilot(&self.count(&pilot).await?);
-        }
+        let pilot = match sampler.first_choice(need) {
+            FirstChoice::Final(sampling) => return Ok(sampling),
+            FirstChoice::NeedsPilot(pilot) => Arc::new(pilot),
+        };
+        let pilot = TableScan { scan: pilot, stages: Vec::new(), intervals: intervals.clone(), ..scan.clone() };
+        sampler.learn_from_pilot(&self.count(&pilot).await?);
         Ok(sampler.choose(need))
     }
 

@@ -120,7 +120,7 @@ pub use rerouting::{Comparison, Rerouting, SharedWindow};
 pub use routing_check::RoutingCheck;
 pub use rules::{check_stored_filter, encode_change};
 pub use sampled_time::{SampledLoad, SampledTime};
-pub use sampling::Sampler;
+pub use sampling::{FirstChoice, Sampler};
 pub use shard_seal::ShardSeal;
 pub use snapshots::Snapshots;
 pub use source::{EarlierDefinition, LogPartition};

@@ -3,15 +3,16 @@
 use crate::{KeptSummary, PlannedSegment, Table, TailPiece, choose};
 use baton_types::{
     Content, Interval, Intervals, Layout, Millis, Summary, SummaryShape,
-    sample::{self, FIRST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
+    sample::{self, FIRST_LEVEL, LAST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
     time::{DAY, HOUR, MINUTE},
 };
+use std::cell::LazyCell;
 
 /// The first so many pieces of a plan do not count towards its budget, so that a small budget goes to rows.
 const FREE_PIECES: usize = 256;
-/// A more accurate method may have its filter tried on so many times the rows of the budget, or of the best stored method.
-const PRICE_OF_ACCURACY: f64 = 2.0;
+/// Rows that have no stored sample yet are read at any level. However many they are, this share of the budget is left for the others.
+const LEAST_SHARE_FOR_STORED_SAMPLES: f64 = 0.5;
 /// A pilot reads at most this share of the budget.
 const PILOT_SHARE_OF_BUDGET: f64 = 1.0 / 8.0;
 /// Added to what a pilot counts, so that a value which it missed by chance is not taken to have no rows.
@@ -38,7 +39,7 @@ impl Table {
 /// The choice of a sample for one exact scan. See [`baton_types::Snapshot::sampling`].
 ///
 /// One value of a column can have ten thousand times the rows of another, and the catalog does not know which. So where the
-/// scan picks values by which files can be searched, the caller first runs a [`Self::pilot`] that counts their rows.
+/// scan picks values by which files can be searched, the caller may first have to run a pilot that counts their rows.
 pub struct Sampler<'a> {
     table: &'a Table,
     scan: &'a Scan,
@@ -50,12 +51,20 @@ pub struct Sampler<'a> {
     shares: Vec<(&'a str, f64)>,
 }
 
+/// What the catalog alone can tell.
+pub enum FirstChoice {
+    /// See [`Sampler::choose`].
+    Final(Option<Sampling>),
+    /// The one row of counts of this small scan belongs in [`Sampler::learn_from_pilot`].
+    NeedsPilot(Scan),
+}
+
 /// How a plan compares with a budget.
 #[derive(Clone, Copy)]
 enum Verdict {
-    /// The plan is within the budget. The sample's filter is evaluated on `filtered_rows` rows of segments.
+    /// The rows that the sample keeps are within the budget. To find them, `rows_read` are read.
     Fits {
-        filtered_rows: f64,
+        rows_read: f64,
     },
     TooLarge,
     /// The plan needs rows that have been rolled up, or were never loaded.
@@ -64,7 +73,11 @@ enum Verdict {
 
 impl Verdict {
     fn fits(self) -> bool {
-        matches!(self, Self::Fits { .. })
+        self.rows_read().is_some()
+    }
+
+    fn rows_read(self) -> Option<f64> {
+        if let Self::Fits { rows_read } = self { Some(rows_read) } else { None }
     }
 }
 
@@ -79,22 +92,26 @@ impl<'a> Sampler<'a> {
         Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares: Vec::new() }
     }
 
-    /// A small scan whose one row of counts belongs in [`Self::learn_from_pilot`], if that could change the choice.
-    pub fn pilot(&self) -> Option<Scan> {
-        let conditions = self.prunable_conditions();
-        if conditions.is_empty() || self.judge(self.scan, None, self.row_budget).fits() {
-            return None;
-        }
+    /// Chooses without a pilot, if the choice is the same whether the scan's values have all rows or none.
+    pub fn first_choice(&self, need: &Need) -> FirstChoice {
+        let (conditions, blind) = (self.prunable_conditions(), self.choose(need));
+        let hopeful = Self { shares: conditions.iter().map(|(column, _)| (*column, 0.0)).collect(), ..*self };
+        let is_exact = || self.judge(self.scan, None, self.row_budget).fits();
+        let is_final = conditions.is_empty() || blind.is_some() && hopeful.choose(need) == blind || is_exact();
+        let pilot = if is_final { None } else { self.pilot(conditions) };
+        pilot.map_or(FirstChoice::Final(blind), FirstChoice::NeedsPilot)
+    }
+
+    fn pilot(&self, conditions: Vec<(&str, &Filter)>) -> Option<Scan> {
         let count = |filter| Aggregate { function: Function::Rows, filter };
         let filters = [Filter::TRUE].into_iter().chain(conditions.into_iter().map(|(_, condition)| condition.clone()));
         let output = Output::Groups { keys: Vec::new(), aggregates: filters.map(count).collect() };
         let counts = Scan { output, ..Scan::count(Filter::TRUE) };
-        let (sampling, _) =
-            self.densest_within(&counts, Method::UNWEIGHTED, self.row_budget * PILOT_SHARE_OF_BUDGET)?;
+        let sampling = self.densest_within(&counts, &[Method::UNWEIGHTED], self.row_budget * PILOT_SHARE_OF_BUDGET)?;
         Some(sampled(&counts, &sampling))
     }
 
-    /// Takes in the result of the [`Self::pilot`]: the count of all rows, and then one count for each condition.
+    /// Takes in the result of the pilot: the count of all rows, and then one count for each condition.
     pub fn learn_from_pilot(&mut self, counts: &[i64]) {
         let Some((&all, picked)) = counts.split_first() else { return };
         let share = |count: i64| ((count as f64 + PILOT_PADDING_ROWS) / all as f64).min(1.0);
@@ -107,17 +124,7 @@ impl<'a> Sampler<'a> {
         if self.judge(self.scan, None, self.row_budget).fits() {
             return None;
         }
-        let mut choices = Vec::new();
-        for method in self.methods(need) {
-            match self.densest_within(self.scan, method, self.row_budget) {
-                Some((sampling, filtered)) if filtered <= PRICE_OF_ACCURACY * self.row_budget => {
-                    return Some(sampling);
-                }
-                choice => choices.extend(choice),
-            }
-        }
-        let fewest = choices.iter().map(|(_, filtered)| *filtered).min_by(f64::total_cmp)?.max(self.row_budget);
-        choices.into_iter().find(|(_, filtered)| *filtered <= PRICE_OF_ACCURACY * fewest).map(|(sampling, _)| sampling)
+        self.densest_within(self.scan, &self.methods(need), self.row_budget)
     }
 
     /// The time that summaries answer exactly: from the first whole bucket to where they have caught up. See
@@ -164,19 +171,17 @@ impl<'a> Sampler<'a> {
         methods
     }
 
-    /// The densest level that is within the budget, or else the sparsest, with the number of rows that its filter is
-    /// evaluated on.
-    fn densest_within(&self, scan: &Scan, method: Method, row_budget: f64) -> Option<(Sampling, f64)> {
-        let mut sparsest = None;
-        for level in sample::levels() {
-            let sampling = Sampling { method: method.clone(), level };
-            match self.judge(&sampled(scan, &sampling), Some(level), row_budget) {
-                Verdict::Fits { filtered_rows } => return Some((sampling, filtered_rows)),
-                Verdict::TooLarge => sparsest = Some((sampling, f64::INFINITY)),
-                Verdict::Gone => sparsest = None,
-            }
-        }
-        sparsest
+    /// The densest level that is within the budget, or else the sparsest, by the first of the methods for which it is.
+    fn densest_within(&self, scan: &Scan, methods: &[Method], row_budget: f64) -> Option<Sampling> {
+        let at = |level| methods.iter().map(move |method| Sampling { method: method.clone(), level });
+        let judge = |sampling: &Sampling| self.judge(&sampled(scan, sampling), Some(sampling.level), row_budget);
+        let unavoidable_rows = LazyCell::new(|| {
+            at(LAST_LEVEL).filter_map(|it| judge(&it).rows_read()).reduce(f64::min).unwrap_or(f64::INFINITY)
+        });
+        let is_affordable =
+            |rows: f64| rows <= row_budget || rows <= *unavoidable_rows + LEAST_SHARE_FOR_STORED_SAMPLES * row_budget;
+        let densest = sample::levels().flat_map(at).find(|it| judge(it).rows_read().is_some_and(is_affordable));
+        densest.or_else(|| at(LAST_LEVEL).find(|it| !matches!(judge(it), Verdict::Gone)))
     }
 
     /// Compares the plan of a scan with the budget. Planning stops once the budget is spent, so the time that this
@@ -185,10 +190,10 @@ impl<'a> Sampler<'a> {
         if !self.table.time_lacking_rows(&scan.filter, self.intervals).is_empty() {
             return Verdict::Gone;
         }
-        let (mut rows, mut filtered_rows, mut pieces) = (0.0, 0.0, 0);
+        let (mut rows, mut rows_read, mut pieces) = (0.0, 0.0, 0);
         let is_affordable = |planned: &PlannedSegment| {
             let (kept, read) = (self.share_kept(planned, level), self.rows_read(planned));
-            filtered_rows += read;
+            rows_read += read;
             pieces += 1;
             // A sparser level makes fewer pieces only once samples have been built, so those without them count for less.
             let opening = choose::PIECE_ROWS * (kept * sample::inverse_probability(LEVEL_STEP, 0)).min(1.0);
@@ -204,14 +209,20 @@ impl<'a> Sampler<'a> {
         if !plan.gone.is_empty() {
             Verdict::Gone
         } else if rows + in_tails / sample::inverse_probability(level.unwrap_or(0), 0) <= row_budget {
-            Verdict::Fits { filtered_rows }
+            Verdict::Fits { rows_read: rows_read + in_tails * self.share_of_tails_read(scan) }
         } else {
             Verdict::TooLarge
         }
     }
 
-    /// The share of a piece's rows that pass the filter of a sample at `level`. Only those count towards a budget, since
-    /// that filter is cheap. Rows that this level has aged out for all count, since they may be in deep storage alone.
+    /// Less than all if the digest can answer for the tails.
+    fn share_of_tails_read(&self, scan: &Scan) -> f64 {
+        let digest = self.table.live_tail(self.intervals).and_then(|rows| self.table.digest_piece(&rows, &scan.filter));
+        digest.map_or(1.0, |_| 1.0 / sample::inverse_probability(FIRST_LEVEL + LEVEL_STEP, 0))
+    }
+
+    /// The share of a piece's rows that pass the filter of a sample at `level`. Rows that this level has aged out for all
+    /// count, since they may be in deep storage alone.
     fn share_kept(&self, planned: &PlannedSegment, level: Option<u8>) -> f64 {
         let Some(level) = level else { return 1.0 };
         let stored_level = self.definition(planned).and_then(Summary::sample_level);

@@ -1,7 +1,8 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Closing, Draft, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece, Table, TableOp,
+    Catalog, Checkpoint, Closing, Draft, FirstChoice, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece, Table,
+    TableOp,
 };
 use baton_coordinator::upkeep::{self, UpkeepPolicy, UpkeepTask};
 use baton_types::{
@@ -669,6 +670,25 @@ fn the_old_samples_serve_until_those_with_new_weights_are_built() {
     let (sampling, _, rows) = world.estimate(60, 10_000_000);
     assert!(sampling.method != Method::UNWEIGHTED && rows <= 10_000_000, "{rows} rows of {sampling}");
     assert_eq!(world.rows_sampled_at(9), world.rows);
+}
+
+#[test]
+fn an_estimate_reads_no_raw_rows_for_a_level_that_is_not_stored() {
+    let world = World::with_dense_history(4, 8, |_| ());
+    // One row in eight would be within the budget, but all rows would have to be read to find those.
+    let (sampling, _, rows) = world.estimate(4, 50_000_000);
+    assert!(sampling.level == 6 && rows <= 50_000_000, "{rows} rows of {sampling}");
+}
+
+#[test]
+fn a_pilot_runs_only_if_its_count_could_change_the_choice() {
+    let by_n = Layout { sort_by: vec!["n".into()], indexes: Vec::new() };
+    let world = World::with_dense_history(4, 8, |spec| spec.samples.orders = vec![by_n]);
+    let (table, scan, window) = (world.table(), Scan::count(n_is(1)), Intervals::all());
+    let answers = |it: &Summary, scan: &Scan| it.is_sample() && scan.filter.implies(&it.filter);
+    let first = |budget| Sampler::new(&table, &scan, &window, budget, &answers).first_choice(&Need::Rows);
+    assert!(matches!(first(50_000_000), FirstChoice::Final(Some(Sampling { level: 3, .. }))));
+    assert!(matches!(first(5_000_000), FirstChoice::NeedsPilot(_)));
 }
 
 impl World {

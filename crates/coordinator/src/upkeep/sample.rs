@@ -151,10 +151,15 @@ pub(super) fn is_superfluous(context: &UpkeepContext, host: &SegmentEntry, attac
 }
 
 /// The samples that a new summary above `covers` is made with. If most of its rows still wait for theirs, these are
-/// attached later, at the pace of such work.
-pub(super) fn of_new_summary(context: &UpkeepContext, covers: &[&SegmentEntry]) -> Vec<SummaryId> {
+/// attached later, at the pace of such work. But a summary that is to `absorb` others must replace the samples that go with
+/// them, or estimates would read its rows raw meanwhile.
+pub(super) fn of_new_summary(context: &UpkeepContext, covers: &[&SegmentEntry], absorb: bool) -> Vec<SummaryId> {
     let host = Host::above(context.table, covers);
-    let is_ready = |segment: &&&SegmentEntry| !segment.is_summary() || is_complete(context, segment);
+    let loses_samples = |segment: &SegmentEntry| {
+        absorb && context.table.timeline.attachments(segment.id()).any(|it| is_sample(context.table, it))
+    };
+    let is_ready =
+        |segment: &&&SegmentEntry| !segment.is_summary() || loses_samples(segment) || is_complete(context, segment);
     let ready_rows: u64 = covers.iter().filter(is_ready).map(|segment| segment.rows()).sum();
     if !are_built(context) || 2 * ready_rows < covers.iter().map(|segment| segment.rows()).sum() {
         return Vec::new();

@@ -120,7 +120,7 @@ pub(super) fn task(
     let is_wanted = context.wanted_above(segments.iter().copied());
     let grouped = table.physical.summaries.iter().filter(|summary| !summary.definition.is_copy() && is_wanted(summary));
     let summaries = grouped.map(|summary| summary.id).filter(is_known).collect();
-    let samples = sample::of_new_summary(context, segments);
+    let samples = sample::of_new_summary(context, segments, absorb);
     // An absorbed summary's attachments go with it.
     let replaced_samples = if absorb { Vec::new() } else { sample::held_by_any(table, &samples, segments) };
     UpkeepTask { samples, replaced_samples, ..context.task(kind, segments, Work::Summarise { summaries, absorbs }) }

@@ -2,7 +2,7 @@
 
 use super::{events::Row, queries::column};
 use crate::world::Dice;
-use baton_catalog::{Sampler, Table};
+use baton_catalog::{FirstChoice, Sampler, Table};
 use baton_types::{
     Column, Interval, Layout, TableSpec,
     sample::{Ladder, Method, Need, Sampling, Weight, WeightedColumn, level_of_long},
@@ -41,8 +41,10 @@ pub fn choice_for(table: &Table, scan: &Scan, window: Interval, sample: &Sample,
     let Sample::Chosen { need, row_budget } = sample else { return None };
     let answers = |summary: &_, scan: &_| summaries && baton_scan::summary::answers(summary, scan);
     let intervals = window.intersect(table.retained()).into();
-    let sampler = Sampler::new(table, scan, &intervals, *row_budget, &answers);
-    sampler.choose(need).filter(|_| sampler.pilot().is_none())
+    match Sampler::new(table, scan, &intervals, *row_budget, &answers).first_choice(need) {
+        FirstChoice::Final(sampling) => sampling,
+        FirstChoice::NeedsPilot(_) => None,
+    }
 }
 
 fn value_column() -> Column {
