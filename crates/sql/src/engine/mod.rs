@@ -247,13 +247,16 @@ impl Engine {
     ) -> Result<Rows, QueryError> {
         let scans = || reading.scans.iter().map(|(scan, _)| scan);
         let (fetched, _held) = self.fetch(scans().map(|scan| (snapshot.scan(scan), None)).collect()).await?;
-        let results: Vec<_> = fetched.iter().filter_map(Fetched::whole).cloned().collect();
+        let mut results: Vec<_> = fetched.iter().filter_map(Fetched::whole).cloned().collect();
         let steps = reading.query.cost.within(results.iter(), OPERATOR_STEPS);
         match (&self.processes, steps.and_then(|(steps, _)| Reservation::new(steps as usize).ok())) {
             (Some(processes), None) => {
                 processes.run(statement, &prefetched(scans().map(Some), fetched), snapshot, &Gate::open()).await
             }
             (_, _working_memory) => {
+                if let Some(extremes) = &reading.extremes {
+                    results.push(Box::pin(extremes.find(reading, &results, &**snapshot)).await?);
+                }
                 let (reading, schema) = (reading.clone(), bound.plan.schema.clone());
                 self.workers.plan(move || estimate::finish(&reading, &results, schema)).await
             }

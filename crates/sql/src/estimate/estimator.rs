@@ -165,7 +165,7 @@ impl SampleScan<'_> {
         }
     }
 
-    fn column(&mut self, function: Function, filter: Filter) -> usize {
+    pub fn column(&mut self, function: Function, filter: Filter) -> usize {
         self.first_column + place_in(&mut self.aggregates, Aggregate { function, filter })
     }
 

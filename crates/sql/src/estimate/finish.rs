@@ -26,7 +26,8 @@ use datafusion::{
 };
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
-/// Builds the query's result. `results` has one batch for each scan of `reading`, and `schema` is the result's schema.
+/// Builds the query's result. `results` has one batch for each scan of `reading`, and one for its extremes if it has any.
+/// `schema` is the result's schema.
 pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Result<Rows> {
     let query = &*reading.query;
     let finisher = Finisher { query, reading };
@@ -75,7 +76,7 @@ pub fn rows(reading: &Reading, results: &[RecordBatch], schema: SchemaRef) -> Re
 
 /// Computes the full outer join of the scans' results on their first `keys` columns. Returns the first `shared` columns, from
 /// the first result that has the group, followed by each result's other columns, which are null for a group that this result lacks.
-fn join(results: &[RecordBatch], keys: usize, shared: usize) -> Result<Vec<ArrayRef>> {
+pub(super) fn join(results: &[RecordBatch], keys: usize, shared: usize) -> Result<Vec<ArrayRef>> {
     if keys == 0 || results.len() == 1 {
         return Ok(results.iter().flat_map(RecordBatch::columns).cloned().collect());
     }

@@ -4,10 +4,11 @@
 //!
 //! ```text
 //! plan ─ query ─► reading ── within the budget, or an obstacle ──► the exact answer
-//!                    └─ a sample: estimator ─► scans ─► finish ─ formula ─ statistics ─► rows and bounds
+//!                    └─ a sample: estimator ─► scans ─► extremes ─► finish ─ formula ─ statistics ─► rows and bounds
 //! ```
 
 mod estimator;
+mod extremes;
 mod finish;
 mod formula;
 pub mod marks;

@@ -5,13 +5,14 @@
 use super::{
     SampleRead,
     estimator::{Estimator, Estimators, SampleScan, totals_of},
+    extremes::{Extremes, extreme_of},
     query::{Estimable, Obstacle},
 };
 use crate::{plan::cache::BoundPlan, pushdown::template};
 use baton_types::{
     DRAW, EstimateBasis, QueryError, Snapshot, TableScan,
     sample::{Need, Sampling},
-    scan::{Aggregate, Filter, Order, Output, Scan, Top},
+    scan::{Aggregate, Filter, Function, Order, Output, Scan, Top},
 };
 use datafusion::{common::tree_node::TreeNodeRecursion, logical_expr::LogicalPlan};
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub struct Reading {
     /// The scans, each with its sample if it reads one. All start with the same [`Estimable::shared_columns`]. Their
     /// results are joined on the keys, with the other aggregates in this order.
     pub scans: Vec<(TableScan, Option<SampleRead>)>,
+    /// Set if `MIN` or `MAX` are to be found after those scans. Their result is joined last.
+    pub extremes: Option<Extremes>,
     pub estimators: Estimators,
     /// Whether every group is known, because one of the scans reads all rows.
     pub sees_all_groups: bool,
@@ -71,7 +74,11 @@ pub async fn decide(
         let reading = match query {
             Ok(_) if reads_draws => Err(Obstacle::Draws),
             Ok(_) if matches!(scan.scan.output, Output::Rows(_)) => Err(Obstacle::Grouping),
-            Ok(query) => Chooser { query, exact: scan, basis, row_budget, snapshot }.reading(&sets, sampling).await?,
+            Ok(query) => {
+                let chooser =
+                    Chooser { query, exact: scan, basis, row_budget, is_strict: row_limit.is_some(), snapshot };
+                chooser.reading(&sets, sampling).await?
+            }
             Err(obstacle) => Err(*obstacle),
         };
         return match (reading, row_limit) {
@@ -131,6 +138,8 @@ struct Chooser<'a> {
     exact: &'a TableScan,
     basis: EstimateBasis,
     row_budget: u64,
+    /// Whether the request has set the budget, and so would rather fail than go beyond it.
+    is_strict: bool,
     snapshot: &'a dyn Snapshot,
 }
 
@@ -164,7 +173,10 @@ impl Chooser<'_> {
         of_whole: Sampling,
     ) -> Result<Result<Reading, Obstacle>, QueryError> {
         let (query, row_budget, estimators) = (self.query.clone(), self.row_budget, Estimators::default());
-        let mut reading = Reading { query, row_budget, scans: Vec::new(), estimators, sees_all_groups: false };
+        let mut reading =
+            Reading { query, row_budget, scans: Vec::new(), extremes: None, estimators, sees_all_groups: false };
+        // Extremes that are too costly to be read plainly, until the sample of rows takes them on.
+        let mut costly_extremes = None;
         let texts = (self.query.keys.len()..).map(Estimator::Exact);
         reading.estimators.each.extend(self.query.key_texts.iter().copied().zip(texts));
         for set in sets {
@@ -175,13 +187,21 @@ impl Chooser<'_> {
             };
             let access = match (sampling, set.need) {
                 (None, _) => Access::All,
+                (Some(_), Err(_)) if self.can_search_for(set) => {
+                    costly_extremes = Some(set);
+                    continue;
+                }
                 (Some(_), Err(obstacle)) => return Ok(Err(obstacle)),
+                (Some(sampling), Ok(Need::Rows)) if costly_extremes.is_some() => {
+                    Access::Sample(SampleRead { sampling, intervals: None }, None)
+                }
                 (Some(sampling), Ok(_)) => {
                     self.mix(set).await?.unwrap_or(Access::Sample(SampleRead { sampling, intervals: None }, None))
                 }
             };
             if let Access::Sample(sample, summarised) = access {
-                if let Err(obstacle) = self.add_sample(set, sample, summarised, &mut reading) {
+                let extremes = costly_extremes.filter(|_| matches!(set.need, Ok(Need::Rows)));
+                if let Err(obstacle) = self.add_sample(set, sample, summarised, extremes, &mut reading) {
                     return Ok(Err(obstacle));
                 }
             } else {
@@ -191,12 +211,46 @@ impl Chooser<'_> {
                 reading.sees_all_groups = true;
             }
         }
+        if let Some(set) = costly_extremes {
+            if reading.extremes.is_none() {
+                return Ok(Err(Obstacle::Extreme));
+            }
+            let columns = (reading.next_column()..).map(Estimator::Exact);
+            reading.estimators.each.extend(set.aggregates.iter().map(|(place, _)| *place).zip(columns));
+        }
         match &mut reading.scans[..] {
             [] => return Ok(Err(Obstacle::Grouping)),
-            [(only, _)] => Arc::make_mut(&mut only.scan).top = self.top(&reading.estimators),
+            [(only, _)] if reading.extremes.is_none() => {
+                Arc::make_mut(&mut only.scan).top = self.top(&reading.estimators)
+            }
             _ => {}
         }
         Ok(Ok(reading))
+    }
+
+    /// Whether the set has only extremes that [`Extremes`] may find. How many rows that reads is not known beforehand. And a top-N
+    /// may be ordered by them, which would favour the small groups that a sample misses.
+    fn can_search_for(&self, set: &AggregateSet<'_>) -> bool {
+        !self.is_strict && !self.is_top() && set.aggregates.iter().all(|(_, it)| extreme_of(it).is_some())
+    }
+
+    fn is_top(&self) -> bool {
+        self.query.limit.is_some() && !self.query.keys.is_empty()
+    }
+
+    /// Has the scan of a sample give the first values for the set's extremes. Returns how to find the exact ones, and a scan of the
+    /// time that summaries answer, which is to follow that of the sample.
+    fn seed_extremes(&self, set: &AggregateSet<'_>, sample: &mut SampleScan) -> (Extremes, Option<TableScan>) {
+        let aggregates: Vec<_> = set.aggregates.iter().map(|(_, it)| Aggregate::clone(it)).collect();
+        let sampled_rows = sample.column(Function::Rows, Filter::TRUE);
+        let mut seeds = vec![sample.first_column + sample.aggregates.len()];
+        sample.aggregates.extend(aggregates.iter().cloned());
+        let whole = self.scan(aggregates, None);
+        let intervals = self.snapshot.summarised(&whole, self.row_budget / 2);
+        let rest = TableScan { intervals: whole.intervals.subtract(&intervals), ..whole.clone() };
+        let summarised = (!intervals.is_empty()).then(|| TableScan { intervals, ..whole.clone() });
+        seeds.extend(summarised.is_some().then_some(sample.first_column + sample.aggregates.len()));
+        (Extremes { whole, rest, seeds, sampled_rows, one_in: sample.sampling.max_inverse_probability() }, summarised)
     }
 
     /// Tries to read most of the time exactly from summaries, and to sample only the rest. Often the exact answer is
@@ -204,8 +258,7 @@ impl Chooser<'_> {
     async fn mix(&self, set: &AggregateSet<'_>) -> Result<Option<Access>, QueryError> {
         let totals = set.aggregates.iter().map(|(_, aggregate)| totals_of(aggregate)).collect::<Option<Vec<_>>>();
         // Two scans cannot leave a top-N to the data nodes, and bringing all groups here can cost more than reading them.
-        let is_top = self.query.limit.is_some() && !self.query.keys.is_empty();
-        let Some(totals) = totals.filter(|_| !is_top).map(|each| each.concat()) else { return Ok(None) };
+        let Some(totals) = totals.filter(|_| !self.is_top()).map(|each| each.concat()) else { return Ok(None) };
         let whole = self.scan(totals.clone(), None);
         let intervals = self.snapshot.summarised(&whole, self.row_budget / 2);
         if intervals.is_empty() {
@@ -224,6 +277,7 @@ impl Chooser<'_> {
         set: &AggregateSet,
         sample: SampleRead,
         summarised: Option<(TableScan, Vec<Aggregate>)>,
+        extremes: Option<&AggregateSet>,
         to: &mut Reading,
     ) -> Result<(), Obstacle> {
         let (exact, totals) = summarised.unzip();
@@ -245,7 +299,10 @@ impl Chooser<'_> {
                 ratios.insert(pair, scan.ratio(dividend, divisor));
             }
         }
+        let (extremes, summarised) = extremes.map(|set| self.seed_extremes(set, &mut scan)).unzip();
         to.scans.push((self.scan(scan.aggregates, Some(&sample)), Some(sample)));
+        to.scans.extend(summarised.flatten().map(|scan| (scan, None)));
+        to.extremes = extremes.or(to.extremes.take());
         Ok(())
     }
 

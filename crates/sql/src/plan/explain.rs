@@ -45,6 +45,9 @@ pub fn lines(bound: &BoundPlan, decision: &Decision, snapshot: &dyn Snapshot) ->
             lines.push(format!("  Scan: {}, {rows}", scan.table));
             lines.extend(details(scan).iter().map(|line| format!("    {line}")));
         }
+        lines.extend(
+            reading.extremes.is_some().then(|| "  Exact MIN and MAX: from the rows beyond the sample's".into()),
+        );
     } else {
         lines.extend(plan_lines(bound, snapshot)?);
     }

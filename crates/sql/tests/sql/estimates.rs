@@ -3,8 +3,9 @@
 use crate::fixture::{Fixture, lines};
 use baton_sql::{Accuracy, Options, Rows};
 use baton_types::{
-    Column, ColumnType, Interval, QueryError, Value,
+    Column, ColumnType, Interval, QueryError, Snapshot, TableScan, Value,
     sample::{Method, Sampling, Weight},
+    scan::{Filter, Scan},
 };
 use datafusion::arrow::{
     array::{Array, ArrayRef, AsArray},
@@ -14,7 +15,7 @@ use datafusion::arrow::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde_json::json;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, LazyLock},
 };
 
@@ -203,7 +204,9 @@ async fn marks_ask_for_the_same_estimate_and_leave_the_rest_exact() {
 async fn what_cannot_be_estimated_is_exact_or_refused_with_the_reason() {
     let fixture = EVENTS.sampled(0, PLAIN);
     let cases = [
-        ("SELECT COUNT(*), MAX(price) FROM events", "MIN and MAX"),
+        ("SELECT MAX(price) FROM events", "MIN and MAX"),
+        ("SELECT COUNT(*), MAX(price + 1) FROM events", "MIN and MAX"),
+        ("SELECT domain, COUNT(*), MAX(price) FROM events GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 3", "MIN and MAX"),
         ("SELECT COUNT(DISTINCT big) FROM events", "always exact"),
         ("SELECT APPROX_COUNT_DISTINCT(big / 2) FROM events", "long or string column"),
         ("SELECT SUM(1.0 / price) FROM events WHERE price > 0", "nothing bounds"),
@@ -238,6 +241,64 @@ async fn what_cannot_be_estimated_is_exact_or_refused_with_the_reason() {
     let listed =
         fixture.run("SELECT * FROM events LIMIT 1", &[], Options { estimate_rows: Some(10), ..ALLOWED }).await.unwrap();
     assert!(matches!(listed.accuracy, Accuracy::Exact) && listed.schema.fields().len() == 7);
+}
+
+/// The lines of a result, without their last column.
+fn all_but_last(rows: &Rows) -> Vec<String> {
+    lines(rows).iter().map(|line| line.rsplit_once(" | ").unwrap().0.to_owned()).collect()
+}
+
+#[tokio::test]
+async fn extremes_beside_an_estimate_are_exact() {
+    const EXTREMES: &str = "MIN(price), MAX(price), MAX(big), MIN(big) FILTER (WHERE cost > 300), MAX(__time)";
+    let queries = [
+        format!("SELECT {EXTREMES}, COUNT(*) FROM events"),
+        format!("SELECT {EXTREMES}, COUNT(*) FROM events WHERE big < 3"),
+        format!("SELECT won, {EXTREMES}, AVG(price) FROM events WHERE big > 57 AND price <= 100 GROUP BY 1"),
+        format!("SELECT domain, {EXTREMES}, SUM(cost) FROM events GROUP BY 1"),
+        format!("SELECT NULLIF(domain, 'd7'), cost > 99, {EXTREMES}, COUNT(*) FROM events GROUP BY 1, 2"),
+        format!("SELECT cost, {EXTREMES}, COUNT(*) + APPROX_COUNT_DISTINCT(big) FROM events GROUP BY 1"),
+        "SELECT big / 1000, MIN(big), MAX(big), COUNT(*) FROM events GROUP BY 1".into(),
+        "SELECT big, MAX(price), COUNT(*) FROM events GROUP BY 1".into(),
+    ];
+    for sql in &queries {
+        let truth = all_but_last(&EVENTS.run(sql, &[], Options::default()).await.unwrap());
+        let truth = BTreeSet::from_iter(truth);
+        for seed in 0..12 {
+            let sampling = [PLAIN, weighted(), Sampling { level: 3, ..PLAIN }][seed as usize % 3].clone();
+            let fixture = EVENTS.sampled(seed, sampling);
+            *fixture.summarised.lock() = Interval::new(0, if seed % 4 == 0 { 30_000 } else { 0 }).into();
+            let rows = fixture.run(sql, &[], ALLOWED).await.unwrap();
+            assert_eq!(rows.accuracy.estimate().expect(sql).estimated_columns, [rows.schema.fields().len() - 1]);
+            let found = all_but_last(&rows);
+            assert!(!found.is_empty() && fixture.scans.lock().len() <= 5, "{sql}");
+            assert_eq!(found.iter().find(|line| !truth.contains(*line)), None, "{sql}, with the seed {seed}");
+        }
+    }
+    let strict = Options { estimate_rows: Some(10), ..ALLOWED };
+    let refused = EVENTS.sampled(0, PLAIN).run(&queries[0], &[], strict).await;
+    assert!(matches!(&refused, Err(QueryError::NotEstimable(why)) if why.contains("MIN and MAX")), "{refused:?}");
+}
+
+#[tokio::test]
+async fn extremes_are_sought_only_beyond_those_of_the_sample() {
+    let fixture = EVENTS.sampled(0, PLAIN);
+    let sql = "SELECT won, MAX(big), MIN(big), COUNT(*) FROM events GROUP BY 1";
+    fixture.run(sql, &[], ALLOWED).await.unwrap();
+    let scans = fixture.scans.lock().clone();
+    assert_eq!(scans.len(), 2);
+    let count = TableScan { scan: Scan::count(scans[1].scan.filter.clone()).into(), ..scans[1].clone() };
+    let beyond = numbers(fixture.scan(&count).await.unwrap().column(0))[0].unwrap();
+    assert!((1.0..2_000.0).contains(&beyond), "{beyond} of 60,000 rows");
+    // Its thresholds are stored values, which must not be logged.
+    assert!(scans[1].without_stored_values().filter.is_true());
+
+    // The filter shows that no row is below the sample's least value.
+    let fixture = EVENTS.sampled(0, PLAIN);
+    let rows = fixture.run("SELECT MIN(cost), MAX(big), COUNT(*) FROM events WHERE cost > 11", &[], ALLOWED).await;
+    assert!(lines(&rows.unwrap())[0].starts_with("12 | "));
+    let filter = fixture.scans.lock()[1].scan.filter.clone();
+    assert!(filter.conjuncts().iter().all(|it| matches!(it, Filter::Range(..))), "{filter:?}");
 }
 
 #[tokio::test]
