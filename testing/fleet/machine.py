@@ -94,11 +94,11 @@ class Site:
         return {name: pid for name, pid in started.items() if is_running(pid)}
 
     def start(self, name: str, command: str) -> subprocess.Popen[bytes] | None:
-        """Leaves a program running, unless it already is."""
+        """Leaves a program running, unless it already is. It gets no session of its own, since Linux compares niceness only within one."""
         if name in self.pids():
             return None
         with (self.data / f"{name}.log").open("a") as log:
-            process = subprocess.Popen(shlex.split(command), env=self.environment(), stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            process = subprocess.Popen(shlex.split(command), env=self.environment(), stdin=subprocess.DEVNULL, stdout=log, stderr=log, process_group=0)
         draft = self.data / f"{name}.draft"
         draft.write_text(str(process.pid))
         draft.rename(draft.with_suffix(".pid"))
