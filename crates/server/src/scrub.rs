@@ -11,7 +11,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 /// The round of originals may be this far ahead of its rate, so a server with little data checks all of it soon after a start.
-const ORIGINALS_BURST: Duration = Duration::from_secs(3_600);
+/// All of a cluster's servers may start together, so this is short.
+const ORIGINALS_BURST: Duration = Duration::from_secs(300);
 /// How long the scrub waits to hear whether a file is in use. Without an answer, the file waits for the next round.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
