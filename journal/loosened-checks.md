@@ -288,3 +288,8 @@ These have had no second reader. Each limit was moved before the test's first co
 `ops_restore_replays_discarded_events` could not tell its result once, at 73e0d9f2 and a load average of 170, since no leading coordinator answered. It has passed since, and the cause was not found.
 
 1f77485f has shown that the audits at 520e5873 damaged random files, where they mean the newest. The comparison of `divergence.rs` gained a case and a parameter, and lost none.
+
+## A restart's bytes, against the promise of a 127th
+
+`ops_restart_reads_the_whole_topic_again` allowed 16 MB for a partition of 60 batches of 1 MB. No client can meet that and see every changed run of a 127th, which the guide promises ([why](restarts-and-kafka.md#the-landmarks)).
+The limit of 16 MB now holds for batches of 16 KiB. **For batches of 1 MB it is more lenient,** at 76 MB, where 0.4.1 read over 200. `known_kafka_rewritten_under_a_kept_offset` is new, and holds the promise.

@@ -31,15 +31,29 @@ If there is none, or it may have expired, or Kafka does not say within 30 s, all
 
 A new leader goes by the offset that it has inherited. Its own first commit would vouch for a Kafka that was restored before it began.
 
-**What this gives up** is part of the third row. If the last 4 MiB are identical there, six landmarks are still compared, and others after each change of leader. They show a run of a sixth of the log
-at once, and shorter ones in time. A shorter change than a 127th of the log is no longer seen in that case.
+**What this gives up** is a small part of the third row: if the last 4 MiB are identical there, a change shorter than a 127th of the log is no longer seen. The guide never promised more.
 
-| One run each; two partitions; MB that a restart reads | 0.4.1 | Now |
-|---|--:|--:|
-| A topic of 50 MB | 234 | 20 |
-| A topic of 500 MB | 1,560 | 20 |
+### The landmarks
 
-`ops_restart_reads_the_whole_topic_again` counts these bytes. The scripts `known_kafka_rewritten_*` pass unchanged.
+The first version also compared only six of the landmarks, to keep a restart under 16 MB a partition. **That was a mistake:** it missed runs of up to a sixth of the log, where the guide promises a 127th.
+`known_kafka_rewritten_under_a_kept_offset` shows it. Kafka sends whole batches, so the promise costs at least 127 of them, whatever a client does.
+
+| Option | Why not, or why |
+|---|---|
+| Six landmarks, and others after each change of leader | It breaks the promise |
+| Compare all only if the partition's leader epoch has changed | A restored controller gives out the same epochs again, at the same offsets if the backup was cold |
+| Spread the comparisons over hours | The bytes are the same, and wrong counts last longer |
+| **Compare all, and fetch one batch for each** | Chosen. A client of its own asks for 8 KiB and fetches nothing ahead, and each reply is used to its end |
+
+| MB that a restart reads; one run each | 0.4.1 | Six landmarks | Now |
+|---|--:|--:|--:|
+| Two partitions, 50 MB, batches of 1 MB | 234 | 20 | |
+| Two partitions, 500 MB, batches of 1 MB | 1,560 | 20 | |
+| One partition, 60 MB, batches of 1 MB | | At most 16 | 65 |
+| One partition, 60 MB, batches of 16 KiB | | | 6 |
+
+So the aim of 16 MB is met with the Java producer's default, and **missed with batches over about 45 KB:** a long partition costs 128 to 256 of them. One ingester compares one partition at a time, and rests in between.
+`ops_restart_reads_the_whole_topic_again` counts these bytes.
 
 We suspected that a takeover of 1,200 quiet partitions had become twice as slow since 0.4.1. It has not. In two alternating runs of `known_many_kafka_partitions_resume_late` at a load average of 50,
 events waited 1.9 and 2.4 s after the kill with 0.4.1, and 1.8 and 1.5 s now. After Kafka's restart they waited 2.4 and 1.2 s, and now 2.4 and 2.9.

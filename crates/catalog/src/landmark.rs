@@ -64,13 +64,6 @@ impl Landmarks {
         self.0.iter().copied().take_while(|landmark| landmark.offset < offset).collect()
     }
 
-    /// All those from `offset` on, and at most `count` of the earlier ones, evenly spread. Each `turn` takes the next ones.
-    pub fn thinned_before(&self, offset: Offset, count: usize, turn: usize) -> Self {
-        let (earlier, later) = self.0.split_at(self.0.partition_point(|landmark| landmark.offset < offset));
-        let step = earlier.len().div_ceil(count).max(1);
-        earlier.iter().skip(turn % step).step_by(step).chain(later).copied().collect()
-    }
-
     fn at(&self, offset: Offset) -> Option<&Landmark> {
         self.0.binary_search_by_key(&offset, |landmark| landmark.offset).ok().map(|index| &self.0[index])
     }

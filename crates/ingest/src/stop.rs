@@ -30,8 +30,6 @@ const RECHECK_PAUSE: Duration = Duration::from_secs(600);
 
 /// After comparing a partition's landmarks in the background, a node rests this many times as long, to spare Kafka.
 const LANDMARK_REST: u32 = 3;
-/// So many of the landmarks that a committed offset vouches for are compared all the same. Each costs a reply from Kafka.
-const SAMPLED_LANDMARKS: usize = 6;
 
 /// Stops one partition for its leader in one epoch, and keeps what the stop says true.
 pub struct Stopper<'a> {
@@ -164,14 +162,13 @@ impl Stopper<'_> {
     }
 
     /// A change in the log that its reader cannot see. The landmarks are compared first, since that is quick. Of the records
-    /// that the `committed` offset vouches for, only a few are read. See journal/restarts-and-kafka.md.
+    /// that the `committed` offset vouches for, only the landmarks are read. See journal/restarts-and-kafka.md.
     async fn changed_far_back(&self, tail: &Tail, committed: Option<GroupOffset>) -> Option<Change> {
         let landmarks = tail.landmarks.before(tail.log_offset(tail.saved));
-        let vouched = self.vouched_before(tail, committed).await;
-        let landmarks = landmarks.thinned_before(vouched, SAMPLED_LANDMARKS, self.epoch.0 as usize);
         if let Some(change) = self.changed_landmark(tail, landmarks, Some(&self.source.landmark_checks)).await {
             return Some(change);
         }
+        let vouched = self.vouched_before(tail, committed).await;
         Some(Change { offsets: self.changed_digests(tail, vouched).await?, log_start: Offset(0) })
     }
 

@@ -60,6 +60,8 @@ const FRUGAL_SETTINGS: &[(&str, &str)] =
 /// A shared client for probes reads only records that are there already, so Kafka need not wait for more. It asks
 /// the leader, whose offsets the records are compared with.
 const PROBING_SETTINGS: &[(&str, &str)] = &[("fetch.wait.max.ms", "1"), ("fetch.min.bytes", "1"), ("client.rack", "")];
+/// A client for landmarks wants one record at each place. Kafka sends a whole batch at least, and this asks for little more.
+const SAMPLING_SETTINGS: &[(&str, &str)] = &[("max.partition.fetch.bytes", "8192"), ("queued.min.messages", "1")];
 
 /// This process's clients of one Kafka cluster.
 pub struct Cluster {
@@ -71,6 +73,7 @@ pub struct Cluster {
     ends_client: KeptClient,
     shared: SharedClients,
     probing: SharedClients,
+    sampling: SharedClients,
     /// Each broker's share of the waiting threads, by its id.
     threads: Mutex<BTreeMap<i32, Arc<Semaphore>>>,
     /// Likewise, so that a dead broker holds up no question to another.
@@ -160,6 +163,7 @@ impl Cluster {
             ends_client: Mutex::default(),
             shared: Mutex::default(),
             probing: Mutex::default(),
+            sampling: Mutex::default(),
             threads: Mutex::default(),
             watermarks: Mutex::default(),
         }
@@ -197,6 +201,11 @@ impl Cluster {
 
     pub fn probing_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
         self.shared_use(&self.probing, PROBING_SETTINGS, (topic.into(), partition))?.into_consumer()
+    }
+
+    pub fn sampling_consumer(&self, topic: &str, partition: Partition) -> Result<Consumer, String> {
+        let settings = [PROBING_SETTINGS, SAMPLING_SETTINGS].concat();
+        self.shared_use(&self.sampling, &settings, (topic.into(), partition))?.into_consumer()
     }
 
     /// Finds one of the `clients` that does not read this partition yet, or makes one with these further `settings`.

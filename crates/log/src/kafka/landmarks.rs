@@ -1,15 +1,15 @@
 //! Reads single records of a partition, to take landmarks or to compare them.
 
-use super::{cluster::Consumer, native::NO_LEADER, probe::Probe, topic::Topic};
-use crate::{FoundLandmarks, LogError, divergence::Replay};
+use super::{
+    cluster::Consumer,
+    native::NO_LEADER,
+    probe::{Probe, Until},
+    topic::Topic,
+};
+use crate::{FoundLandmarks, LogError};
 use baton_catalog::{Landmark, Landmarks};
 use baton_types::{Offset, Offsets, Partition};
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
-
-/// A probe reads on through this many bytes of records to its next place, rather than fetch again. That is one reply.
-const READ_ON_BYTES: usize = 256 << 10;
-/// It starts anew after this many bytes all the same, so that under a quota other probes get their turn.
-const MAX_PROBE_BYTES: usize = 4 << 20;
 
 /// See [`crate::Log::landmarks`].
 pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) -> Result<FoundLandmarks, LogError> {
@@ -24,7 +24,7 @@ pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) 
             first_records(&mut Probe { topic: &its, consumer }, &places, &held)
         };
         // A shared client's knowledge can be out of date.
-        let found = with(cluster.probing_consumer(name, partition));
+        let found = with(cluster.sampling_consumer(name, partition));
         Ok::<_, LogError>((found.or_else(|_| with(cluster.own_consumer(name, partition)))?, held.start))
     };
     let (landmarks, log_start) = topic.cluster.blocking(leader, read).await?;
@@ -34,23 +34,21 @@ pub async fn read(topic: Arc<Topic>, partition: Partition, places: Vec<Offset>) 
     Ok(FoundLandmarks { log: before.identity, log_start, landmarks })
 }
 
+/// Each fetch begins at the next place that the last reply did not reach.
 fn first_records(probe: &mut Probe, places: &[Offset], held: &Offsets) -> Result<Landmarks, LogError> {
     let mut found = Vec::new();
     let mut places = places.iter().copied().filter(|place| held.contains(place)).peekable();
     while let Some(first) = places.next() {
-        let (mut is_first, mut bytes, mut last_found) = (true, 0, 0);
-        probe.replay(first..held.end, &mut |record| {
+        let mut is_first = true;
+        probe.read(first, Until::ReplyEnds, |record| {
             let mut is_wanted = std::mem::take(&mut is_first);
             while places.next_if(|place| *place <= record.offset).is_some() {
                 is_wanted = true;
             }
-            bytes += record.payload.len() + size_of_val(&record);
             if is_wanted {
                 found.push(Landmark::of(record.offset, record.payload));
-                last_found = bytes;
             }
-            let reads_on = places.peek().is_some() && bytes < MAX_PROBE_BYTES.min(last_found + READ_ON_BYTES);
-            if reads_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if places.peek().is_some() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
     }
     Ok(found.into_iter().collect())

@@ -29,6 +29,14 @@ pub struct Probe<'a> {
     pub consumer: &'a mut Consumer,
 }
 
+/// How far a probe reads, unless its visitor breaks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Until {
+    PartitionEnds,
+    /// To the end of the first reply that has a record.
+    ReplyEnds,
+}
+
 impl Probe<'_> {
     fn is_throttled(&self) -> bool {
         self.topic.is_throttled(self.consumer.partition())
@@ -39,10 +47,11 @@ impl Probe<'_> {
         self.consumer.is_shared() && self.is_throttled()
     }
 
-    /// Visits the records from `from` on. Returns at the partition's end, at a break, or with the damage that it met.
-    fn read(
+    /// Visits the records from `from` on. Returns where `until` says, at a break, or with the damage that it met.
+    pub fn read(
         &mut self,
         mut from: Offset,
+        until: Until,
         mut visit: impl FnMut(Record) -> ControlFlow<()>,
     ) -> Result<Option<Failure>, LogError> {
         let quota = &self.topic.cluster.connector.quota;
@@ -51,7 +60,7 @@ impl Probe<'_> {
             quota.probing_turn.lock()
         });
         self.consumer.seek(from).map_err(|why| self.topic.unavailable(why))?;
-        let mut outcome = None;
+        let (mut outcome, start) = (None, from);
         let mut last_arrival = Instant::now();
         let mut fetched = self.consumer.fetched_bytes();
         while self.may_wait(last_arrival.elapsed()) {
@@ -78,7 +87,8 @@ impl Probe<'_> {
                 Some(Err(failure)) if failure.is_damage() => return Ok(Some(failure)),
                 Some(Err(failure)) => return Err(self.topic.unavailable(failure.reason)),
                 None if more => {}
-                None if turn.is_none() && self.needs_turn() => return self.read(from, visit),
+                None if until == Until::ReplyEnds && from > start => return Ok(None),
+                None if turn.is_none() && self.needs_turn() => return self.read(from, until, visit),
                 None => thread::sleep(POLL_PAUSE),
             }
         }
@@ -92,7 +102,7 @@ impl Probe<'_> {
 
     /// The damage that keeps the first record from `offset` on from being read.
     fn damage_at(&mut self, offset: Offset) -> Result<Option<Failure>, LogError> {
-        self.read(offset, |_| ControlFlow::Break(()))
+        self.read(offset, Until::PartitionEnds, |_| ControlFlow::Break(()))
     }
 
     /// The first offset after the damaged batch at the start of `offsets`. `None` if a second reading finds no damage.
@@ -124,7 +134,7 @@ impl Replay for Probe<'_> {
             }
             if record.offset.next() < offsets.end { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         };
-        self.read(offsets.start, within).map(drop)
+        self.read(offsets.start, Until::PartitionEnds, within).map(drop)
     }
 
     fn never_had(&mut self, offset: Offset) -> Result<bool, LogError> {
@@ -136,7 +146,7 @@ impl Replay for Probe<'_> {
             return Ok(false);
         }
         let mut is_there = false;
-        let damage = self.read(offset, |record| {
+        let damage = self.read(offset, Until::PartitionEnds, |record| {
             is_there = record.offset == offset;
             ControlFlow::Break(())
         })?;
