@@ -113,6 +113,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [large-history](large-history.md) | 100 billion real events that are rolled up as they arrive, and what broke on the way |
 | [where-the-time-goes](where-the-time-goes.md) | The target's cluster after each big change: phases, long tails, and what the machines wait for |
 | [the-target](the-target.md) | 30 minutes of the target on 120 servers, with tenants, joins, repeats and 21 faults |
+| [a-cell](a-cell.md) | A million events and 10,000 queries a second, on one server for each machine |
 | [the-harder-target](the-harder-target.md) | A tenth of the harder target, and what gave way |
 | [fresh-seeds](fresh-seeds.md) | What fresh seeds of the simulation found |
 | [sampled-history](sampled-history.md) | The samples of 28 trillion rows on 120 servers, with faults at peak |
