@@ -205,7 +205,7 @@ impl<'a> Values<'a> {
             ColumnType::Long => array.as_primitive_opt::<Int64Type>().map(|it| Self::Longs(it.values())),
             ColumnType::Double => array.as_primitive_opt::<Float64Type>().map(|it| Self::Doubles(it.values())),
             ColumnType::Boolean => array.as_boolean_opt().map(Self::Booleans),
-            ColumnType::String => array.as_string_opt().map(Self::Strings),
+            ColumnType::String | ColumnType::Theta | ColumnType::Hll => array.as_string_opt().map(Self::Strings),
             _ => array.as_string_opt().map(Self::Nested),
         };
         values.ok_or_else(|| Code::Internal.because(format!("a result has the type {}", array.data_type())))

@@ -126,6 +126,10 @@ impl RowStream {
         (Self { batches, ending: oneshot::channel().1, end: None, rights: 0, lease: None, stale_taken: 0 }, to)
     }
 
+    pub fn read_at_grain(&self) -> Vec<baton_broker::AtGrain> {
+        self.lease.as_ref().map(|lease| lease.read_at_grain()).unwrap_or_default()
+    }
+
     /// The stale tables that have been found since the last call. Each is known before the first batch that it bears on.
     pub fn take_stale(&mut self) -> Vec<Stale> {
         let found = self.lease.as_ref().map(|lease| lease.stale_after(self.stale_taken)).unwrap_or_default();

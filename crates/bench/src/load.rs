@@ -94,7 +94,7 @@ impl TableArgs {
             chunk: self.chunk,
             replicas: self.replicas,
             retention: self.retention,
-            keep: Keep { local: self.keep_raw, raw: self.keep_raw, sample: None, tuned: self.keep_raw.is_some() },
+            keep: Keep { local: self.keep_raw, raw: self.keep_raw, tuned: self.keep_raw.is_some(), ..Keep::default() },
             tenant: self.tenants().map(|_| "advertiser".into()),
             dedupe: dedupe.map(|within| Dedupe { by: vec![ID.into()], within }),
             ..generate::table(self.mix)

@@ -14,6 +14,7 @@ mod exchange;
 mod former_rows;
 mod freshness;
 mod gather;
+mod grain;
 mod key_spread;
 mod lease;
 mod lookups;
@@ -72,6 +73,7 @@ pub use baton_scan::sieve::Sizes as SieveSizes;
 pub use busy::BusyConfig;
 pub use exchange::Partitioning;
 pub use freshness::{AppendUnderWay, STALE_AFTER, Stale, StaleReason};
+pub use grain::AtGrain;
 pub use lease::Lease;
 pub use pin::{PinConfig, PinnedVersion};
 pub use quota::Quota;
@@ -225,6 +227,7 @@ pub struct AsOf {
     pub tables: Vec<TableId>,
     /// Those of `tables` whose offsets the user may not know, since they count events that a row filter hides.
     pub filtered_tables: Vec<TableId>,
+    pub at_grain: Vec<AtGrain>,
 }
 
 /// How long a query waits for the catalog, for example during an election.
@@ -532,7 +535,13 @@ impl Broker {
                         missing.sort_by_key(|missing| missing.interval);
                         phases::note_end_of_run(pinned.finished.lock().iter().map(|(_, trace)| &trace.times));
                         let (tables, stats) = pinned.outcome();
-                        let as_of = AsOf { now, catalog, tables, filtered_tables: Vec::new() };
+                        let as_of = AsOf {
+                            now,
+                            catalog,
+                            tables,
+                            filtered_tables: Vec::new(),
+                            at_grain: pinned.read_at_grain(),
+                        };
                         return Ok(Answer { value, missing, stale, as_of, stats: Some(stats) });
                     }
                     // A run ends at the first scan that lacks time. Each further run leaves out more, until the deadline.

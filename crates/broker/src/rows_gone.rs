@@ -1,6 +1,6 @@
 //! What to tell a client whose query needs raw rows that `keep.raw` has deleted, or that were never loaded.
 
-use baton_catalog::{Closing, KeptSummary, Table, has_buckets_made_of};
+use baton_catalog::{KeptSummary, Table, has_buckets_made_of};
 use baton_scan::summary;
 use baton_types::{
     DRAW, Interval, Intervals, Level, Millis, Missing, QueryError, Summary,
@@ -10,6 +10,7 @@ use baton_types::{
 
 /// An error names at most so many intervals. Beyond that, the time between close ones is named too.
 const MAX_INTERVALS: usize = 64;
+const OR_GRAIN: &str = "; or give the table a keep.grain";
 
 /// The error for a scan whose plan has `gone` time, with advice for each interval.
 pub(crate) fn error(table: &Table, scan: &Scan, gone: &Intervals) -> QueryError {
@@ -34,12 +35,14 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
         return "its raw rows have been rolled up".into();
     };
     let (samples, kept): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
-    let finest = Closing::LEVELS[0];
+    let finest = table.coarsest_grain().max(Level::Hour);
+    let unit = finest.name();
     let raw_from = time::format(Level::Day.grain().bucket(leaves_end - 1).to);
     let hours = Intervals::from(gone).widen(&finest.grain()).hull();
 
     let answers =
         |it: &Summary| summary::answers(it, scan) && table.may_use(it, scan) && !table.closing.miscounts(it, scan);
+    let is_exact = table.spec.keep.grain.is_none();
     let way_out = if !kept.iter().any(|it| answers(&it.definition)) {
         // What tuning chose comes from others' queries. Every closed day keeps a count of its rows.
         let is_named = |it: &Summary| table.declares(it) || *it == Summary::groups(Filter::TRUE, Vec::new(), []);
@@ -49,10 +52,10 @@ fn advice(table: &Table, scan: &Scan, gone: Interval) -> String {
             names.push("those that tuning chose, if any".into());
         }
         format!("ask only what one of these keeps: {}", names.join("; "))
-    } else if !has_buckets_made_of(scan, finest, hours) {
-        "use time buckets that are made of whole hours in UTC".into()
-    } else if hours != gone {
-        format!("move the window's edge to a whole hour in UTC, so that it has all of {hours} or none")
+    } else if is_exact && !has_buckets_made_of(scan, finest, hours) {
+        format!("use time buckets that are made of whole {unit}s in UTC{OR_GRAIN}")
+    } else if is_exact && hours != gone {
+        format!("move the window's edge to a whole {unit} in UTC, so that it has all of {hours} or none{OR_GRAIN}")
     } else {
         "allow summaries".into()
     };

@@ -43,7 +43,7 @@ pub struct Closing {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClosedDays {
     pub days: Intervals,
-    /// What these days keep: samples, and summaries of groups at all of [`Closing::LEVELS`]. At least one has no filter.
+    /// What these days keep: samples, and summaries of groups. At least one has no filter.
     pub summaries: Vec<KeptSummary>,
 }
 
@@ -84,7 +84,7 @@ pub fn raw_from(spec: &TableSpec, now: Millis) -> Millis {
 }
 
 impl Closing {
-    /// Finest first. Hours serve the days of most time zones.
+    /// The levels of the leaves of a table without `keep.grain`, finest first.
     pub const LEVELS: [Level; 2] = [Level::Hour, Level::Day];
 
     /// The consecutive days around `time` that have one list, and that list.

@@ -344,6 +344,10 @@ impl Table {
         has_new_list: bool,
         step: &mut Step,
     ) -> Result<(), Refusal> {
+        // A grain changes which rolled-up rows a window has.
+        if before.keep.grain.is_some() != self.spec.keep.grain.is_some() && !self.closing.closed.is_empty() {
+            self.changes.rewritten(step.version, Interval::new(Interval::ALL.from, self.closing.end()).into());
+        }
         // When a table first gets a retention, its clock restarts from the time that the leader has run it on to, since an
         // idle cluster commits none. A clock that has been closing days runs on instead, since it is timing their undo period.
         let was_closing = before.keep.raw.is_some() && self.spec.keep.raw.is_some();

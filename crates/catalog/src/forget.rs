@@ -142,7 +142,7 @@ fn can_forget(summary: &Summary, filter: &Filter, columns: &[String]) -> bool {
     let key_can = |key: &Expr| !depends_on_them(key) || key.as_column().is_some() && can_match_cells;
     let aggregate_can = |Aggregate { function, filter: own_filter }: &Aggregate| {
         let is_listed = |value: &Expr| value.as_column().is_some_and(|it| Some(&*it.name) == listed_column(filter));
-        let is_sketch_of_listed = matches!(function, Function::ApproxDistinct(value) if is_listed(value));
+        let is_sketch_of_listed = function.sketched_values().is_some_and(is_listed);
         !reads_any(own_filter, columns) && (is_sketch_of_listed || !function.arguments().iter().any(depends_on_them))
     };
     !reads_any(&summary.filter, columns)
@@ -178,7 +178,7 @@ impl Closing {
                 .map(|it| &it.function)
                 .filter(|it| matches!(it.arguments(), [only] if only == of))
                 .peekable();
-            functions.peek().is_some() && functions.all(|it| matches!(it, Function::ApproxDistinct(_)))
+            functions.peek().is_some() && functions.all(|it| it.sketched_values().is_some())
         };
         aggregates.iter().any(|it| match &it.function {
             Function::Count(value) => is_among(value, &self.forgotten) && has_only_sketch(value),

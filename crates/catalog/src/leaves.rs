@@ -1,11 +1,11 @@
 //! Rolled-up leaves: files of summaries that have taken the place of raw rows, and so are originals themselves.
 //!
 //! A leaf is a root of the timeline, with no children and no attachments. It lies within consecutive closed days that
-//! have one list, and has that list's summaries at all of [`Closing::LEVELS`]. It lacks a summary only if none of its
+//! have one list, and has that list's summaries at [its finest level and the coarser ones](Level::and_coarser_in_leaves). It lacks a summary only if none of its
 //! rows passed that summary's filter. The list's samples have leaves of their own: see `sample_leaves`.
 
 use crate::{
-    Closing, KeptSummary, Origin, PlannedSegment, Refusal, ScanPlan, SegmentEntry, SegmentPiece, Table,
+    KeptSummary, Origin, PlannedSegment, Refusal, ScanPlan, SegmentEntry, SegmentPiece, Table,
     closing::{midnight_before, obstacle},
     commit::{Step, require},
     sample_leaves::{sample_in, sample_to_read},
@@ -20,6 +20,28 @@ use std::{collections::BTreeSet, sync::Arc};
 
 /// Within this time a zone goes through all the offsets of its present rules.
 const ZONE_CYCLE: Millis = 366 * DAY;
+
+impl SegmentEntry {
+    /// The finest level of a leaf's summaries. A sample has none.
+    pub fn finest_level(&self) -> Option<Level> {
+        self.sections().iter().filter_map(|section| section.level).min()
+    }
+}
+
+/// The summaries of a list that answer a scan.
+#[derive(Default)]
+struct Answering<'a> {
+    summaries: Vec<&'a KeptSummary>,
+    /// Whether the scan reads `__time` itself, which only the finest cells have, and only under a grain.
+    reads_times: bool,
+}
+
+/// The whole buckets that start within `time`.
+fn buckets_starting_in(time: &Intervals, level: Level) -> Intervals {
+    let grain = level.grain();
+    let next_start = |time: Millis| grain.bucket(time - 1).to;
+    time.iter().map(|it| Interval::new(next_start(it.from), next_start(it.to))).collect()
+}
 
 impl Table {
     /// The rolled-up leaves that touch `window`.
@@ -85,7 +107,14 @@ impl Table {
 
     /// Whether a summary that answers `scan` may be used for it.
     pub fn may_use(&self, summary: &Summary, scan: &Scan) -> bool {
-        !summary.is_revealing_to(scan) || self.declares(summary)
+        let is_declared_but_for_time = || {
+            self.closing
+                .summaries()
+                .any(|it| it.is_declared && it.definition.with_time_as_key().as_ref() == Some(summary))
+        };
+        !summary.is_revealing_to(scan)
+            || self.declares(summary)
+            || self.spec.keep.grain.is_some() && is_declared_but_for_time()
     }
 
     /// The rolled-up time in one period for each list that leaves have, oldest first. A period ends with its list's last leaf,
@@ -105,6 +134,20 @@ impl Table {
         ends.into_iter().map(|(end, list)| (Interval::new(std::mem::replace(&mut start, end), end), list)).collect()
     }
 
+    /// No leaf of the table has coarser cells than these. It is one level for all days, so it does not tell which have rows.
+    pub fn coarsest_grain(&self) -> Level {
+        self.leaves(Interval::ALL).filter_map(|leaf| leaf.finest_level()).max().unwrap_or(self.spec.keep.finest_level())
+    }
+
+    /// With `keep.grain`, the part of `window` in which rows may count at the start of a bucket, and that bucket's level.
+    pub fn read_at_grain(&self, window: Interval) -> Option<(Interval, Level)> {
+        if self.spec.keep.grain.is_none() || window.from >= self.closing.end() {
+            return None;
+        }
+        let rolled_up = window.intersect(Interval::new(self.retained().from, self.rolled_up_periods().last()?.0.to));
+        (!rolled_up.is_empty()).then(|| (rolled_up, self.coarsest_grain()))
+    }
+
     /// The time within `wanted` that would be gone for the scan if all rolled-up hours had rows. A user with a row filter is
     /// refused this time, since what is really gone would tell when the hidden rows are.
     pub fn possibly_gone(&self, scan: &Scan, wanted: &Intervals, answers: impl Fn(&Summary) -> bool) -> Intervals {
@@ -118,20 +161,33 @@ impl Table {
             if time.is_empty() || sample_to_read(list, scan, &answers).is_some() {
                 continue;
             }
-            let is_answered = list.iter().any(|it| self.answers_in_leaves(it, scan, &answers));
+            let is_answered = !self.answering(list, scan, &answers).summaries.is_empty();
+            if is_answered && self.spec.keep.grain.is_some() {
+                continue;
+            }
             // Hardly any zone was made of whole hours in the distant past, so that counts only if there are leaves in it.
             let hull = time.hull();
             let first_leaf = self.leaves(hull).map(|leaf| leaf.file.spans.hull().from).min().unwrap_or(hull.to);
             let judged = hull.intersect(Interval::new(first_leaf.min(hull.to - ZONE_CYCLE), hull.to));
             let fits = |level: &Level| is_answered && has_buckets_made_of(scan, *level, judged);
-            let finest = Closing::LEVELS.into_iter().find(fits);
+            let finest = self.coarsest_grain().and_coarser_in_leaves().find(fits);
             gone = gone.union(&finest.map_or(time.clone(), |level| time.intersect(&unwanted.widen(&level.grain()))));
         }
         gone
     }
 
-    fn answers_in_leaves(&self, kept: &KeptSummary, scan: &Scan, answers: impl Fn(&Summary) -> bool) -> bool {
-        !kept.definition.is_sample() && answers(&kept.definition) && !self.closing.miscounts(&kept.definition, scan)
+    fn answering<'a>(&self, list: &'a [KeptSummary], scan: &Scan, answers: impl Fn(&Summary) -> bool) -> Answering<'a> {
+        let those_for_which = |answers: &dyn Fn(&Summary) -> bool| -> Vec<_> {
+            let is_usable = |it: &Summary| !it.is_sample() && answers(it) && !self.closing.miscounts(it, scan);
+            list.iter().filter(|it| is_usable(&it.definition)).collect()
+        };
+        match those_for_which(&answers) {
+            none if none.is_empty() && self.spec.keep.grain.is_some() => {
+                let summaries = those_for_which(&|it| it.with_time_as_key().is_some_and(|it| answers(&it)));
+                Answering { summaries, reads_times: true }
+            }
+            summaries => Answering { summaries, reads_times: false },
+        }
     }
 
     /// Adds the pieces of the leaves to the plan, and the time that they cannot answer for to the plan's `gone`.
@@ -142,14 +198,16 @@ impl Table {
         answers: impl Fn(&Summary) -> bool,
         plan: &mut ScanPlan<'a>,
     ) {
-        let leaves: Vec<_> = self.leaves(wanted.hull()).map(|leaf| (self.kept_in(leaf), leaf)).collect();
+        // A cell that starts in the wanted time may have only later rows.
+        let window =
+            if self.spec.keep.grain.is_some() { wanted.widen(&Level::Day.grain()).hull() } else { wanted.hull() };
+        let leaves: Vec<_> = self.leaves(window).map(|leaf| (self.kept_in(leaf), leaf)).collect();
         let mut pieces = std::mem::take(&mut plan.segments);
         // Hundreds of leaves share a list, and comparing its summaries with the scan is the dear part.
         for of_list in leaves.chunk_by(|one, next| std::ptr::eq(one.0, next.0)) {
             let (list, _) = of_list[0];
             let sample = sample_to_read(list, scan, &answers);
-            let answering: Vec<_> =
-                list.iter().filter(|it| sample.is_none() && self.answers_in_leaves(it, scan, &answers)).collect();
+            let answering = if sample.is_none() { self.answering(list, scan, &answers) } else { Answering::default() };
             for (_, leaf) in of_list {
                 self.plan_leaf(leaf, scan, wanted, sample, &answering, plan);
             }
@@ -168,14 +226,17 @@ impl Table {
         scan: &Scan,
         wanted: &Intervals,
         sample: Option<SummaryId>,
-        answering: &[&KeptSummary],
+        Answering { summaries: answering, reads_times }: &Answering,
         plan: &mut ScanPlan<'a>,
     ) {
         // A sample that answers has all the wanted rows of these days in its own leaves.
         if sample != leaf.rolled_up_sample() {
             return;
         }
-        let Some(piece) = self.rows_of(leaf, wanted) else { return };
+        let finest = leaf.finest_level();
+        let grain = finest.filter(|_| self.spec.keep.grain.is_some() && !answering.is_empty());
+        let cells = grain.map(|level| buckets_starting_in(wanted, level));
+        let Some(piece) = self.rows_of(leaf, cells.as_ref().unwrap_or(wanted)) else { return };
         if sample.is_some() {
             return plan.segments.push(PlannedSegment { segment: leaf, piece });
         }
@@ -190,7 +251,10 @@ impl Table {
         let mut rest = spans.intersect(&intervals);
         let days = rest.widen(&Level::Day.grain()).hull();
         let mut gap_level = Level::Day;
-        for level in Closing::LEVELS.into_iter().rev().filter(|level| has_buckets_made_of(scan, *level, days)) {
+        let levels = finest.into_iter().flat_map(Level::and_coarser_in_leaves).rev();
+        for level in
+            levels.filter(|level| grain == Some(*level) || !reads_times && has_buckets_made_of(scan, *level, days))
+        {
             let usable = (0..).zip(leaf.sections()).filter(|(_, section)| {
                 section.level == Some(level) && answering.iter().any(|it| it.id == section.summary)
             });
@@ -290,8 +354,9 @@ impl Table {
         let rows = (had - stay_raw).div_ceil(leaves.len().max(1) as u64);
         for leaf in leaves {
             if deletes_raw_rows {
-                // What brokers have cached is still right, but whether a query is answered must not depend on a cache.
-                self.changes.rewritten(step.version, leaf.spans.clone());
+                // Whether a query is answered must not depend on a cache. With a grain, the rows have also moved.
+                let moved_within = self.spec.keep.grain.map(|_| leaf.spans.widen(&Level::Day.grain()));
+                self.changes.rewritten(step.version, moved_within.unwrap_or_else(|| leaf.spans.clone()));
             }
             self.timeline.insert(SegmentEntry::new(leaf, Origin::RolledUp { rows }, read_at))?;
         }
@@ -310,11 +375,13 @@ impl Table {
         let closed = self.closing.closed_days_at(hull.from).filter(|(days, _)| days.covers(hull));
         let (_, summaries) = closed.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
         let Content::Summaries(sections) = &leaf.content else { unreachable!("the caller set raw files apart") };
+        let finest = sections.iter().filter_map(|it| it.level).min().filter(|it| Level::GRAINS.contains(it));
+        let wanted: Vec<_> = finest.unwrap_or(Level::Hour).and_coarser_in_leaves().map(Some).collect();
         let mut listed_sections = 0;
         for KeptSummary { id, definition, .. } in summaries.iter().filter(|it| !it.definition.is_sample()) {
             let levels: Vec<_> = sections.iter().filter(|it| it.summary == *id).map(|it| it.level).collect();
             let has_no_rows = levels.is_empty() && !definition.filter.is_true();
-            require!(levels == Closing::LEVELS.map(Some) || has_no_rows, Invalid, "the leaf lacks the {definition}");
+            require!(levels == wanted || has_no_rows, Invalid, "the leaf lacks the {definition}");
             listed_sections += levels.len();
         }
         require!(listed_sections == sections.len(), Invalid, "the leaf has a summary that its days do not keep");

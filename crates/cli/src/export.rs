@@ -130,7 +130,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let (rows, end) = written.with_context(|| format!("{} was not written", args.file.display()))?;
     terminal::note(&format!("exported {} as of version {}", terminal::count(rows, "row"), end["version"]));
-    crate::sql::stale_notes(&end).for_each(|note| terminal::note(&note));
+    crate::sql::stale_notes(&end).chain(crate::sql::grain_notes(&end)).for_each(|note| terminal::note(&note));
     Ok(())
 }
 

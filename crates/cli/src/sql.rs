@@ -187,7 +187,8 @@ async fn ask(client: &Client, args: &Args, query: &str, stop: &CancellationToken
         let [from, to, reason] = ["from", "to", "reason"].map(|field| terminal::cell(&gap[field]));
         format!("PARTIAL: {from}/{to} is left out: {reason}")
     });
-    let mut marks = estimate::notes(&answer).into_iter().chain(gaps).chain(stale_notes(&answer));
+    let mut marks =
+        estimate::notes(&answer).into_iter().chain(gaps).chain(stale_notes(&answer)).chain(grain_notes(&answer));
     let marked = marks.try_for_each(|mark| writeln!(io::stderr(), "{mark}"));
     if !is_change {
         terminal::exit_unless_written(marked.and(written));
@@ -233,6 +234,14 @@ async fn ask_all(client: &Client, args: &Args, statements: impl IntoIterator<Ite
         ask(client, args, statement, &stop).await?;
     }
     Ok(())
+}
+
+/// A line for each table that a reply has read at its grain.
+pub fn grain_notes(reply: &Value) -> impl Iterator<Item = String> {
+    items(&reply["rolled_up"]).map(|read| {
+        let [table, from, to, grain] = ["table", "from", "to", "grain"].map(|field| terminal::cell(&read[field]));
+        format!("ROLLED UP: table {table} was read at a grain of {grain} in {from}/{to}")
+    })
 }
 
 /// A line for each table that a reply lists as stale.

@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use baton_types::{
     ColumnType, Millis,
     convert::{self, Expected, LIKELY_TIMES, TimeUnit},
+    datasketch::SketchKind,
     json,
     shaping::{Decoding, ValueFormat},
     time, time_text,
@@ -97,6 +98,9 @@ impl Input {
         }
         if self.is_twin {
             return Ok(self.nanos(tokens[0], || text_of(tokens[0], record, scratch)).map_or(Cell::Null, Cell::Long));
+        }
+        if let Some(kind) = self.kind.sketch() {
+            return sketch(kind, tokens[0], record, scratch);
         }
         if let Value::ConnectTime(count, unit) = tokens[0] {
             let value = match self.kind.stored() {
@@ -362,6 +366,15 @@ impl Input {
             time => Ok(time),
         }
     }
+}
+
+/// Takes a sketch's bytes, or their Base64.
+pub fn sketch(kind: SketchKind, value: Value, record: &[u8], scratch: &mut Vec<u8>) -> Result<Cell> {
+    let text = match value {
+        Value::Bytes(bytes) => kind.text_of_bytes(bytes.get(record, scratch)),
+        other => kind.checked_text(text_of(other, record, scratch).as_bytes()),
+    };
+    Ok(Cell::Text(Text::copied(text.map_err(Rejection::new)?.as_bytes(), scratch)))
 }
 
 fn long(text: &str) -> std::result::Result<i64, Expected> {

@@ -4,10 +4,10 @@
 //! makes one record fail makes any batch with it fail, so a record's fate does not depend on its neighbours.
 
 use crate::{
-    cell::{Cell, Input},
+    cell::{Cell, Input, sketch},
     rejection::{Rejection, Result},
     stage::Stage,
-    value::{MOST_ALLOWANCE_BYTES, Text},
+    value::{MOST_ALLOWANCE_BYTES, Text, Value},
 };
 use arrow_array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, StringArray, TimestampMillisecondArray,
@@ -315,9 +315,12 @@ impl<'r, P: Fn(usize) -> &'r [u8]> Evaluation<'_, P> {
             (_, kind) => {
                 let text = values.as_string::<i32>().value(position).as_bytes();
                 self.stage.records[self.stage.rows[row].record].allowance.spend(text.len())?;
-                match kind.is_nested() {
-                    true => target.of_json(text, &mut self.stage.scratch)?,
-                    false => Cell::Text(Text::copied(text, &mut self.stage.scratch)),
+                match kind.sketch() {
+                    Some(kind) => {
+                        sketch(kind, Value::String(Text::in_record(0..text.len())), text, &mut self.stage.scratch)?
+                    }
+                    None if kind.is_nested() => target.of_json(text, &mut self.stage.scratch)?,
+                    None => Cell::Text(Text::copied(text, &mut self.stage.scratch)),
                 }
             }
         };

@@ -311,7 +311,8 @@ impl Server {
         let step = |(nth, LeafSource { summary, inputs }): (usize, &LeafSource)| {
             let (definition, inputs, spans) = (summary.clone(), run.opened.inputs(inputs), spans.clone());
             let (largest_input, cpu, precision) = (largest_bytes(&inputs), cpu_allowance(&inputs), run.precision);
-            let build = move |grant| summarise::leaf_sections(&definition, precision, inputs, &spans, grant);
+            let grain = run.spec.keep.finest_level();
+            let build = move |grant| summarise::leaf_sections(&definition, (precision, grain), inputs, &spans, grant);
             let grant = MemoryGrant::first_for_leaf(run.memory);
             let built = self.build_summary(run, Need::Required, grant, largest_input, cpu, build);
             built.map_ok(move |sections| (nth, sections.expect("a required step is never given up")))

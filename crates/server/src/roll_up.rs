@@ -16,7 +16,7 @@ use baton_scan::{Input, ScanError, visible_rows};
 use baton_segment::Segment;
 use baton_types::{
     Column, HiddenRows, Interval, Intervals, Level, Millis, QueryError, SegmentMeta, TIME,
-    scan::{Aggregate, Expr, Filter, Precision},
+    scan::{Expr, Filter, Function, Precision},
     time::{DAY, HOUR},
 };
 use baton_wire::{CallError, Cut, LeafSource, SampleSource};
@@ -167,7 +167,7 @@ impl Server {
             let column = input.as_column().filter(|it| !columns.contains(*it)).cloned();
             columns.extend(column);
         };
-        let keys = summaries.iter().filter(|it| has_quantiles(it)).flat_map(|it| it.summary.keys());
+        let keys = summaries.iter().filter(|it| has_large_cells(it)).flat_map(|it| it.summary.keys());
         keys.for_each(|key| key.for_each_input(&mut add));
         summaries.iter().for_each(|it| it.summary.for_each_input(&mut add));
         columns.extend(run.spec.column(TIME).cloned());
@@ -222,8 +222,8 @@ impl Part {
     }
 }
 
-fn has_quantiles(source: &LeafSource) -> bool {
-    source.summary.aggregates().iter().any(Aggregate::is_quantile)
+fn has_large_cells(source: &LeafSource) -> bool {
+    source.summary.aggregates().iter().any(|it| it.is_quantile() || matches!(it.function, Function::Sketch(..)))
 }
 
 /// The memory for finding the visible rows of one input at a time.
@@ -251,9 +251,9 @@ fn upper_half(inputs: &[Input], columns: &[Column]) -> Result<Option<Filter>, Sc
     }))
 }
 
-/// Whether a day may be rolled up in parts. A fine sketch of quantiles can take more memory than the values that it counts.
+/// Whether a day may be rolled up in parts. A theta sketch, or a fine one of quantiles, can take more memory than the values that it counts.
 fn may_divide_days(run: &JobContext, summaries: &[LeafSource]) -> bool {
-    run.precision != Precision::Coarse && summaries.iter().any(has_quantiles)
+    run.precision != Precision::Coarse && summaries.iter().any(has_large_cells)
 }
 
 /// Cuts an interval of two or more whole `unit`s between two of them.

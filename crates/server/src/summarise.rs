@@ -6,7 +6,6 @@
 
 use crate::source::with_private_copy;
 use arrow_array::{cast::AsArray, types::Int64Type};
-use baton_catalog::Closing;
 use baton_scan::{Input, Limits, Partial, ScanError, run_here, summary};
 use baton_segment::SummaryWriter;
 use baton_types::{
@@ -176,10 +175,10 @@ pub(crate) fn sections(
     Ok(file)
 }
 
-/// All the levels that a leaf keeps of a summary, or `None` if the summary has no rows.
+/// All the levels that a leaf keeps of a summary, or `None` if the summary has no rows. Raw rows go to the level `grain`.
 pub(crate) fn leaf_sections(
     definition: &Summary,
-    precision: Precision,
+    (precision, grain): (Precision, Level),
     mut inputs: Vec<Input>,
     spans: &Intervals,
     grant: MemoryGrant,
@@ -189,10 +188,10 @@ pub(crate) fn leaf_sections(
     };
     let cannot_keep = |why: &dyn std::fmt::Display| Failure::CannotKeep(problem(why));
     // Raw rows can stay as they are, but a leaf must be rewritten even if the cells that a deletion merges overflow.
-    let is_of_leaves = inputs.iter().any(|input| input.segment.sections()[input.section].summary().is_some());
-    let write_section = if is_of_leaves { summary::section_of_any_sums } else { summary::section };
+    let of_leaves = inputs.iter().filter_map(|input| Some(input.segment.sections()[input.section].summary()?.1)).max();
+    let write_section = if of_leaves.is_some() { summary::section_of_any_sums } else { summary::section };
     let mut file = SummaryWriter::default();
-    for level in Closing::LEVELS {
+    for level in of_leaves.unwrap_or(grain).and_coarser_in_leaves() {
         let room = GroupMemory { grant, worthwhile_bytes: u64::MAX };
         let partial = match scan_copies(&summary::scan(definition, level).with_precision(precision), &inputs, room) {
             Ok(partial) => partial,
@@ -236,7 +235,7 @@ fn group_bytes_bound(definition: &Summary) -> usize {
 }
 
 fn worthwhile_bytes(definition: &Summary, groups: usize) -> u64 {
-    let sketch = |it: &Aggregate| matches!(it.function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..));
+    let sketch = |it: &Aggregate| it.function.has_large_state();
     let room = groups.saturating_mul(group_bytes_bound(definition)).saturating_add(8 << 20);
     if definition.aggregates().iter().any(sketch) { u64::MAX } else { room as u64 }
 }

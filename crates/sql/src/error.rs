@@ -172,6 +172,8 @@ fn wrong_arguments(message: &str) -> Option<String> {
         ("Float64", "double"),
         ("Utf8", "string"),
         ("LargeBinary", "json"),
+        ("BinaryView", "hll"),
+        ("Binary", "theta"),
         ("Timestamp(ms)", "timestamp"),
         ("Date32", "date"),
         ("Date64", "timestamp"),

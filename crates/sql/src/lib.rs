@@ -135,6 +135,16 @@ pub struct Dialect {
     /// Whether a `SUM` of longs and `EXTRACT` give [PostgreSQL's numbers](typing::numerics). It counts from format 11 on.
     #[serde(with = "baton_types::format::Since0_5")]
     pub is_postgres: bool,
+    // This lets summaries of approximate counts answer the text that Superset writes: one chart took 1.2 ms of CPU instead of
+    // 564. It is off because answers are exact unless the client asks otherwise. Turn it on for dashboards that were made
+    // for Druid's default. See journal/stored-sketches.md.
+    /// Whether `COUNT(DISTINCT x)` means `APPROX_COUNT_DISTINCT(x)`. It counts from format 11 on.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub counts_approximately: bool,
+    /// Whether theta sketches and HLLs are made even where distinct counts would do. The engine sets this for a query that needs
+    /// rolled-up days which keep only those.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub combines_sketches: bool,
 }
 
 impl Dialect {
@@ -147,13 +157,20 @@ impl Dialect {
         has_names_of_0_4: false,
         fine_places: FinePlaces::NONE,
         is_postgres: false,
+        counts_approximately: false,
+        combines_sketches: false,
     };
     pub const DRUID: Self = Self { is_druids: true, ..Self::BATON };
     pub const POSTGRES: Self = Self { is_postgres: true, ..Self::BATON };
 
     /// Until an upgrade is finished, a server may not know the newer dialect, and a view could not keep it.
     fn under(self, format: baton_types::Format) -> Self {
-        Self { is_postgres: self.is_postgres && format >= baton_types::Format::V0_5, ..self }
+        let is_known = format >= baton_types::Format::V0_5;
+        Self {
+            is_postgres: self.is_postgres && is_known,
+            counts_approximately: self.counts_approximately && is_known,
+            ..self
+        }
     }
 }
 

@@ -67,10 +67,7 @@ pub(crate) fn penalty(nanos: f64) -> f64 {
 }
 
 fn is_sketch(aggregate: &&Aggregate) -> bool {
-    matches!(
-        aggregate.function,
-        Function::ApproxDistinct(_) | Function::ApproxQuantile(..) | Function::CountDistinct(..)
-    )
+    aggregate.function.has_large_state() || matches!(aggregate.function, Function::CountDistinct(..))
 }
 
 /// How much more a summary keeps of an aggregate in each cell than its final value, which is what is measured.

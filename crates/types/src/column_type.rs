@@ -1,5 +1,6 @@
 //! The types that a column can have, and which of them files and scans know.
 
+use crate::datasketch::SketchKind;
 use arrow_schema::{DataType, Field, TimeUnit};
 use serde::{Deserialize, Serialize};
 use std::{collections::HashMap, fmt};
@@ -24,6 +25,8 @@ pub enum ColumnType {
     #[serde(rename = "boolean[]")]
     BooleanArray,
     Json,
+    Theta,
+    Hll,
 }
 
 /// The key in an Arrow field's metadata that names its type, where that is not a stored one.
@@ -34,10 +37,11 @@ impl ColumnType {
     pub const ARRAYS: [Self; 4] = [Self::StringArray, Self::LongArray, Self::DoubleArray, Self::BooleanArray];
 
     /// The type that files and scans use for it. A date is stored as the timestamp of its midnight in UTC. An array or
-    /// a JSON value is stored as a string, which holds its [canonical text](crate::json).
+    /// a JSON value is stored as a string, which holds its [canonical text](crate::json), and a sketch as its Base64.
     pub fn stored(self) -> Self {
         match self {
             Self::Date => Self::Timestamp,
+            Self::Theta | Self::Hll => Self::String,
             _ if self.is_nested() => Self::String,
             _ => self,
         }
@@ -50,6 +54,11 @@ impl ColumnType {
     /// Whether it is an array or JSON.
     pub fn is_nested(self) -> bool {
         self == Self::Json || self.element().is_some()
+    }
+
+    /// The kind of sketch that it holds, if it holds any.
+    pub fn sketch(self) -> Option<SketchKind> {
+        SketchKind::ALL.into_iter().find(|kind| kind.column_type() == self)
     }
 
     /// The type of its elements, if it is an array.
@@ -92,7 +101,7 @@ impl ColumnType {
     pub fn of_field(field: &Field) -> Self {
         let stored = Self::STORED.into_iter().find(|it| it.arrow() == *field.data_type()).unwrap_or(Self::String);
         let Some(name) = field.metadata().get(TYPE_KEY) else { return stored };
-        let mut others = Self::ARRAYS.into_iter().chain([Self::Date, Self::Json]);
+        let mut others = Self::ARRAYS.into_iter().chain([Self::Date, Self::Json, Self::Theta, Self::Hll]);
         others.find(|it| it.name() == name && it.stored() == stored).unwrap_or(stored)
     }
 
@@ -110,6 +119,8 @@ impl ColumnType {
             Self::DoubleArray => "double[]",
             Self::BooleanArray => "boolean[]",
             Self::Json => "json",
+            Self::Theta => "theta",
+            Self::Hll => "hll",
         }
     }
 
@@ -126,6 +137,7 @@ impl ColumnType {
             Self::DoubleArray => "DOUBLE ARRAY",
             Self::BooleanArray => "BOOLEAN ARRAY",
             Self::Json => "JSON",
+            Self::Theta | Self::Hll => "VARCHAR",
         }
     }
 }

@@ -250,7 +250,7 @@ impl TableSpec {
         for (i, name) in self.key.iter().enumerate() {
             let kind = self.known("key", name)?.kind;
             require!(
-                kind != ColumnType::Double && !kind.is_nested(),
+                kind != ColumnType::Double && !kind.is_nested() && kind.sketch().is_none(),
                 "key: {name:?} is a {kind}; use strings, longs, booleans, dates or timestamps"
             );
             require!(!self.key[..i].contains(name), "key: {name:?} is there twice; remove one");

@@ -5,6 +5,7 @@ mod column_type;
 pub mod comments;
 pub mod convert;
 pub mod cpu_usage;
+pub mod datasketch;
 pub mod dedupe;
 mod env;
 mod error;

@@ -1,7 +1,7 @@
 //! A table as its owner declares it.
 
 use crate::{
-    ColumnType, DeclaredSummary, Format, Layout, Millis, Offset, Source, Summary, TIME, TuningMode,
+    ColumnType, DeclaredSummary, Format, Layout, Level, Millis, Offset, Source, Summary, TIME, TuningMode,
     dedupe::Dedupe,
     format::{Since0_3, Since0_3_1, Since0_4, Since0_4_1},
     sample::{self, Ladder},
@@ -483,6 +483,12 @@ pub struct Keep {
     /// The summaries that tuning has chosen outlive raw rows too, and not only the declared ones.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tuned: bool,
+    // This answers windows that slide across rolled-up days, which are otherwise refused. It is off because such an answer
+    // counts a row at another time than its own. Set it with `raw` for dashboards whose edges are not whole hours. See
+    // journal/roll-up.md.
+    /// A rolled-up row's time is the start of its bucket of this length.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grain: Option<Span>,
 }
 
 impl Keep {
@@ -493,6 +499,16 @@ impl Keep {
     /// The level of the densest sample that outlives raw rows, if any does.
     pub fn first_sample_level(&self) -> Option<u8> {
         sample::levels().skip(1).find(|level| 1 << level == self.sample.unwrap_or(Self::DEFAULT_SAMPLE))
+    }
+
+    /// The finest level that raw rows are rolled up to.
+    pub fn finest_level(&self) -> Level {
+        self.level_of_grain().unwrap_or(Level::Hour)
+    }
+
+    fn level_of_grain(&self) -> Option<Level> {
+        let grain = self.grain?;
+        Level::GRAINS.into_iter().find(|level| level.length() == Some(grain.0))
     }
 
     pub fn is_everything(&self) -> bool {
@@ -507,6 +523,10 @@ impl Keep {
         require!(
             self.sample == Some(0) || self.first_sample_level().is_some(),
             "keep.sample: use 64, 512, 4096 or a further power of 8 to keep one in so many rows, or 0 to keep none"
+        );
+        require!(
+            self.grain.is_none() || self.level_of_grain().is_some(),
+            "keep.grain: use 1m, 5m, 10m, 15m, 30m, 1h or 1d"
         );
         Ok(())
     }

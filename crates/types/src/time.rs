@@ -225,25 +225,61 @@ impl fmt::Display for Intervals {
     }
 }
 
-/// The resolutions at which summaries are kept, in UTC. Each bucket is made of whole buckets of the level before.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// The resolutions at which summaries are kept, in UTC. They are ordered by their length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Level {
     Minute,
     Hour,
     Day,
     Month,
+    /// Only rolled-up days have this one and the following, and only by a table's `keep.grain`.
+    FiveMinutes,
+    TenMinutes,
+    QuarterHour,
+    HalfHour,
+}
+
+impl Ord for Level {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let length = |level: &Self| level.length().unwrap_or(Millis::MAX);
+        length(self).cmp(&length(other))
+    }
+}
+
+impl PartialOrd for Level {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Level {
+    /// The levels of summaries above raw rows. Each bucket is made of whole buckets of the level before.
     pub const FINE_TO_COARSE: [Self; 4] = [Self::Minute, Self::Hour, Self::Day, Self::Month];
+    /// The levels that can be the finest of a rolled-up day.
+    pub const GRAINS: [Self; 7] =
+        [Self::Minute, Self::FiveMinutes, Self::TenMinutes, Self::QuarterHour, Self::HalfHour, Self::Hour, Self::Day];
+
+    /// `None` for months.
+    pub fn length(self) -> Option<Millis> {
+        Some(match self {
+            Self::Minute => MINUTE,
+            Self::FiveMinutes => 5 * MINUTE,
+            Self::TenMinutes => 10 * MINUTE,
+            Self::QuarterHour => 15 * MINUTE,
+            Self::HalfHour => 30 * MINUTE,
+            Self::Hour => HOUR,
+            Self::Day => DAY,
+            Self::Month => return None,
+        })
+    }
+
+    /// The levels of a rolled-up leaf in which this one is the finest, finest first. Hours serve the days of most time zones.
+    pub fn and_coarser_in_leaves(self) -> impl DoubleEndedIterator<Item = Self> + Clone {
+        std::iter::once(self).chain([Self::Hour, Self::Day].into_iter().filter(move |it| *it > self))
+    }
 
     pub fn grain(self) -> Grain {
-        match self {
-            Self::Minute => Grain::every(MINUTE),
-            Self::Hour => Grain::every(HOUR),
-            Self::Day => Grain::every(DAY),
-            Self::Month => Grain { period: Period::Months(1), zone: None },
-        }
+        self.length().map_or(Grain { period: Period::Months(1), zone: None }, Grain::every)
     }
 
     pub fn name(self) -> &'static str {
@@ -252,6 +288,10 @@ impl Level {
             Self::Hour => "hour",
             Self::Day => "day",
             Self::Month => "month",
+            Self::FiveMinutes => "5 minutes",
+            Self::TenMinutes => "10 minutes",
+            Self::QuarterHour => "15 minutes",
+            Self::HalfHour => "30 minutes",
         }
     }
 }

@@ -31,6 +31,8 @@ const NATIVE_QUERY_ID: HeaderName = HeaderName::from_static("x-druid-query-id");
 const EXACT: HeaderName = HeaderName::from_static("x-baton-exact");
 /// The header that has the list `stale` of `/v1/sql`, unless that is empty.
 const STALE: HeaderName = HeaderName::from_static("x-baton-stale");
+/// The same for the list `rolled_up`.
+const ROLLED_UP: HeaderName = HeaderName::from_static("x-baton-rolled-up");
 const HEADER_INCLUDED: HeaderName = HeaderName::from_static("x-druid-sql-header-included");
 
 /// The body of a Druid SQL request. Unknown fields are ignored, as in Druid, because some clients send them.
@@ -75,6 +77,8 @@ pub struct Context {
     estimate: Option<Json>,
     #[serde(alias = "estimate_rows")]
     estimate_rows: Option<Json>,
+    // This switch is explained at `counts_approximately` in crates/sql/src/lib.rs.
+    use_approximate_count_distinct: Option<Json>,
     sql_stringify_arrays: Option<Json>,
     sql_time_zone: Option<String>,
     sql_outer_limit: Option<Json>,
@@ -256,16 +260,25 @@ async fn answer(asker: Result<QueryCaller, ApiError>, http: axum::extract::Reque
     if let Some(context) = &request.context {
         context.apply(&mut query)?;
         query.row_limit = setting("sqlOuterLimit", &context.sql_outer_limit)?;
+        query.dialect.counts_approximately =
+            setting("useApproximateCountDistinct", &context.use_approximate_count_distinct)?.unwrap_or(false);
     }
     let zone = service.by_present_rules(query.time_zone);
     let parameters = request.parameters.iter().flatten().enumerate();
     let parameters = parameters.map(|(i, typed)| parameter(i, typed, zone)).collect::<Result<Vec<_>, _>>()?;
-    let Answer { value: rows, stale, .. } = statements::answer(&service, (parts, &body), &query, &parameters).await?;
+    let Answer { value: rows, stale, as_of, .. } =
+        statements::answer(&service, (parts, &body), &query, &parameters).await?;
     let is_exact = rows.accuracy.estimate().is_none();
     let body = encode::reply(rows, move |rows, out| format.write(rows, zone, out));
     let body = baton_types::cpu_usage::charged_to(credential.account(), body).await?;
 
-    let mut response = with_headers(message::respond(format.content_type(), body), QUERY_ID, &query, is_exact, &stale);
+    let mut response = with_headers(
+        message::respond(format.content_type(), body),
+        QUERY_ID,
+        &query,
+        is_exact,
+        (&stale, &as_of.at_grain),
+    );
     if format.header {
         response.headers_mut().insert(HEADER_INCLUDED, HeaderValue::from_static("yes"));
     }
@@ -281,8 +294,15 @@ pub async fn native(asker: Result<QueryCaller, ApiError>, body: Body) -> Respons
         let context = Option::<Context>::deserialize(&request["context"]).map_err(|it| Code::BadRequest.because(it))?;
         let (context, mut query) = (context.unwrap_or_default(), Query::new(&credential, &text));
         context.apply(&mut query)?;
-        let (body, is_exact, stale) = native::Request::read(request, held)?.answer(&service, &query).await?;
-        Ok(with_headers(message::respond("application/json", body), NATIVE_QUERY_ID, &query, is_exact, &stale))
+        let Answer { value: (body, is_exact), stale, as_of, .. } =
+            native::Request::read(request, held)?.answer(&service, &query).await?;
+        Ok(with_headers(
+            message::respond("application/json", body),
+            NATIVE_QUERY_ID,
+            &query,
+            is_exact,
+            (&stale, &as_of.at_grain),
+        ))
     };
     answer.await.unwrap_or_else(failure)
 }
@@ -292,8 +312,12 @@ fn with_headers(
     id_header: HeaderName,
     query: &Query,
     is_exact: bool,
-    stale: &[Stale],
+    (stale, at_grain): (&[Stale], &[baton_broker::AtGrain]),
 ) -> Response {
+    if !at_grain.is_empty() {
+        let list = HeaderValue::try_from(message::rolled_up(at_grain).to_string());
+        response.headers_mut().insert(ROLLED_UP, list.expect("tables' names and times are plain text"));
+    }
     if !stale.is_empty() {
         let list = HeaderValue::try_from(message::stale(stale).to_string());
         response.headers_mut().insert(STALE, list.expect("tables' names and the reasons are plain text"));

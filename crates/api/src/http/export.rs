@@ -104,7 +104,11 @@ async fn send_rows(
     let forward = baton_types::cpu_usage::charged_to(by.credential.account(), forward);
     let (stale, rows) = try_join(by.service.stream_sql(&query, parameters, batches), forward).await?;
     note_in_tables(by, lease, super::listed_name(&format!("{:?} {parameters:?}", query.text)), rows).await?;
-    Ok(Frame::End(json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)})))
+    let mut end = json!({"rows": rows, "version": lease.catalog.version.0, "stale": message::stale(&stale)});
+    if let at_grain @ [_, ..] = &lease.read_at_grain()[..] {
+        end["rolled_up"] = message::rolled_up(at_grain);
+    }
+    Ok(Frame::End(end))
 }
 
 /// Has each table that the user could replace watch the time that was read, so that loading the export back hides no later rows.

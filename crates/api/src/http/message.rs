@@ -330,6 +330,11 @@ pub fn missing(missing: &[Missing]) -> Value {
     missing.iter().map(one).collect()
 }
 
+pub fn rolled_up(read: &[baton_broker::AtGrain]) -> Value {
+    let one = |baton_broker::AtGrain { table, interval, grain }: &_| json!({"table": table, "from": time::format(interval.from), "to": time::format(interval.to), "grain": grain});
+    read.iter().map(one).collect()
+}
+
 pub fn stale(stale: &[Stale]) -> Value {
     let one = |Stale { table, fresh_to, lag, reason }: &Stale| {
         let lag_ms = lag.map(|lag| lag.as_millis() as u64);

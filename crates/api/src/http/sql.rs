@@ -62,6 +62,9 @@ pub struct Request<'a> {
     #[serde(default)]
     pub estimate: bool,
     estimate_rows: Option<NonZeroU64>,
+    // This switch is explained at `counts_approximately` in crates/sql/src/lib.rs.
+    #[serde(default)]
+    approximate_count_distinct: bool,
     #[serde(default, deserialize_with = "zone_by_name")]
     time_zone: Option<Zone>,
     label: Option<String>,
@@ -83,6 +86,7 @@ impl Request<'_> {
         query.options.allow_stale = self.allow_stale;
         query.join_rewrites = self.join_rewrites.unwrap_or(true);
         query.partitioned = self.partitioned;
+        query.dialect.counts_approximately = self.approximate_count_distinct;
         query.options.cache = self.cache.unwrap_or(true);
         query.options.summaries = self.summaries.unwrap_or(true);
         query
@@ -132,6 +136,9 @@ pub async fn write_answer(answer: Answer<Rows>, id: QueryId) -> Result<Bytes, Ap
         let (complete, missing, stale) = (missing.is_empty(), message::missing(&missing), message::stale(&stale));
         encode::formatted(format_args!(r#","complete":{complete},"missing":{missing},"stale":{stale},"as_of":"#), out);
         write_as_of(&as_of, out);
+        if !as_of.at_grain.is_empty() {
+            encode::formatted(format_args!(r#","rolled_up":{}"#, message::rolled_up(&as_of.at_grain)), out);
+        }
         write_stats(stats, out);
         encode::formatted(format_args!(r#","query_id":"{id}"}}"#), out);
         Ok(())
@@ -203,7 +210,7 @@ fn write_stats(stats: Option<Stats>, out: &mut Vec<u8>) {
     }
 }
 
-fn write_as_of(AsOf { now, catalog, tables, filtered_tables }: &AsOf, out: &mut Vec<u8>) {
+fn write_as_of(AsOf { now, catalog, tables, filtered_tables, .. }: &AsOf, out: &mut Vec<u8>) {
     encode::formatted(format_args!(r#"{{"version":{},"now":"#, catalog.version), out);
     encode::json_time(*now, out);
     let tables = || tables.iter().filter_map(|id| catalog.tables.get(id));

@@ -94,6 +94,7 @@ async fn change(
         catalog: by.caller.catalog.clone(),
         tables: Vec::new(),
         filtered_tables: Vec::new(),
+        at_grain: Vec::new(),
     };
     Ok(Answer { value: Rows::exact(row.schema(), vec![row]), missing: Vec::new(), stale, as_of, stats: None })
 }

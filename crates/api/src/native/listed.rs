@@ -24,6 +24,8 @@ pub fn druid_type(kind: ColumnType) -> &'static str {
         ColumnType::LongArray | ColumnType::BooleanArray => "ARRAY<LONG>",
         ColumnType::DoubleArray => "ARRAY<DOUBLE>",
         ColumnType::Json => "COMPLEX<json>",
+        ColumnType::Theta => "COMPLEX<thetaSketch>",
+        ColumnType::Hll => "COMPLEX<HLLSketch>",
     }
 }
 

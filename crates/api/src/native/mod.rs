@@ -14,6 +14,7 @@ use crate::{
     buffer::{INLINE_BYTES, ReplyBuffer, off_network_thread},
     encode,
 };
+use baton_broker::Answer;
 use baton_sql::{Options, Rows};
 use baton_types::{QueryError, Snapshot, TableSpec, ZoneRules, in_flight::Reservation};
 use parts::Scope;
@@ -224,7 +225,7 @@ impl Request {
         &self,
         service: &Service,
         query: &Query<'_>,
-    ) -> std::result::Result<(bytes::Bytes, bool, Vec<baton_broker::Stale>), ApiError> {
+    ) -> std::result::Result<Answer<(bytes::Bytes, bool)>, ApiError> {
         // The other query types list values or describe the table, so a sample would leave something out.
         let estimate = query.estimate && matches!(self.kind, Kind::Timeseries(_) | Kind::TopN(_) | Kind::GroupBy(_));
         let options = Options { time_zone: None, estimate, ..query.sql_options() };
@@ -242,8 +243,8 @@ impl Request {
             }
             Ok((translation, results, held))
         };
-        let answer = service.run(query, work).await?;
-        let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = answer.value;
+        let Answer { value, missing, stale, as_of, stats } = service.run(query, work).await?;
+        let (Translation { name_bytes, fills_gaps, reply, .. }, results, held) = value;
         let is_exact = results.iter().all(|rows| rows.accuracy.estimate().is_none());
         let expected = |rows: &Rows| encode::expected_bytes(rows) + rows.count() * name_bytes;
         // Even two rows can have any number of empty buckets between them, so such a reply is treated as large.
@@ -260,7 +261,7 @@ impl Request {
                 .map_err(|error| out.check().err().unwrap_or_else(|| Code::Overloaded.because(error)))
         };
         let body = baton_types::cpu_usage::charged_to(query.by.account(), encode::write_reply(expected_bytes, write));
-        Ok((body.await?, is_exact, answer.stale))
+        Ok(Answer { value: (body.await?, is_exact), missing, stale, as_of, stats })
     }
 }
 

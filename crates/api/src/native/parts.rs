@@ -185,6 +185,8 @@ pub struct Term {
     pub kind: ColumnType,
     /// Set if it is the milliseconds of a column of times or dates.
     pub times: Option<Times>,
+    /// If it is the estimate of a theta sketch or an HLL, the SQL of that sketch.
+    sketch: Option<String>,
 }
 
 #[derive(Clone)]
@@ -208,7 +210,7 @@ impl Term {
     }
 
     pub fn new(sql: String, kind: ColumnType) -> Self {
-        Self { sql, kind, times: None }
+        Self { sql, kind, times: None, sketch: None }
     }
 
     /// Refuses an array or JSON, whose text is not what a query means.
@@ -274,11 +276,12 @@ impl Columns<'_> {
             check_wrappings(given, "aggregator")?;
             let Filtered { _type, name, filter, aggregator } = read(given.clone())?;
             let ((own, inner), condition) = (self.aggregator(&aggregator)?, filter.sql(&|name| self.column(name))?);
-            let sql = match aggregator["type"] == "filtered" {
-                true => format!("{} AND {condition})", &inner.sql[..inner.sql.len() - 1]),
-                false => format!("{} FILTER (WHERE {condition})", inner.sql),
+            let filtered = |sql: &str| match aggregator["type"] == "filtered" {
+                true => format!("{} AND {condition})", &sql[..sql.len() - 1]),
+                false => format!("{sql} FILTER (WHERE {condition})"),
             };
-            return Ok((name.unwrap_or(own), Term::new(sql, inner.kind)));
+            let sketch = inner.sketch.as_deref().map(filtered);
+            return Ok((name.unwrap_or(own), Term { sketch, ..Term::new(filtered(&inner.sql), inner.kind) }));
         }
         let Aggregator { kind, name, field_name, fields, by_row, .. } = read(given.clone())?;
         let input = || match (&field_name, &fields[..]) {
@@ -297,7 +300,13 @@ impl Columns<'_> {
                 let marked = format!("COALESCE('=' || {}, '')", input()?.scalar()?.to(String).sql);
                 return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({marked})"), Long)));
             }
-            ("cardinality" | "hyperUnique" | "thetaSketch" | "HLLSketchBuild", _) => {
+            ("thetaSketch" | "HLLSketchBuild" | "HLLSketchMerge", _) => {
+                let family = if kind == "thetaSketch" { "THETA" } else { "HLL" };
+                let sketch = format!("DS_{family}({})", input()?.scalar()?.sql);
+                let count = Term::new(format!("APPROX_COUNT_DISTINCT_{sketch}"), Long);
+                return Ok((name, Term { sketch: Some(sketch), ..count }));
+            }
+            ("cardinality" | "hyperUnique", _) => {
                 return Ok((name, Term::new(format!("APPROX_COUNT_DISTINCT({})", input()?.scalar()?.sql), Long)));
             }
             (_, Some(("Sum", to))) => ("SUM", to),
@@ -418,6 +427,14 @@ pub struct PostAggregator {
     #[serde(rename = "fn")]
     operator: Option<String>,
     value: Option<serde_json::Number>,
+    /// These are of the post-aggregators of sketches, and the last two have no effect.
+    field: Option<Box<PostAggregator>>,
+    func: Option<String>,
+    round: Option<bool>,
+    #[serde(rename = "size", alias = "lgK")]
+    _size: Option<u64>,
+    #[serde(rename = "tgtHllType")]
+    _form: Option<String>,
     #[serde(flatten)]
     unknown: std::collections::BTreeMap<String, serde::de::IgnoredAny>,
 }
@@ -431,6 +448,29 @@ pub fn place(outputs: &Outputs, wanted: &str) -> Result<usize> {
 }
 
 impl PostAggregator {
+    /// An estimate, or a set operation. The latter is shown as its estimate too.
+    fn of_sketches(&self, known: &Outputs) -> Result<Term> {
+        let mut operands = String::new();
+        for field in self.field.as_deref().into_iter().chain(&self.fields) {
+            let sketch = field.term(known)?.sketch;
+            operands += if operands.is_empty() { "" } else { ", " };
+            operands += &sketch.ok_or_else(|| invalid(format!("the post-aggregator {} takes sketches", self.kind)))?;
+            check_sql(operands.len())?;
+        }
+        let (family, operation) = match (self.kind.as_str(), self.func.as_deref(), &self.fields[..]) {
+            _ if operands.is_empty() => return Err(invalid(format!("the post-aggregator {} needs fields", self.kind))),
+            ("thetaSketchEstimate", None, []) => ("THETA", None),
+            ("HLLSketchEstimate", None, []) => ("HLL", None),
+            ("thetaSketchSetOp", Some(func @ ("UNION" | "INTERSECT" | "NOT")), _) => ("THETA", Some(func)),
+            ("HLLSketchUnion", None, _) => ("HLL", Some("UNION")),
+            (kind, ..) => return Err(unsupported(format!("the post-aggregator {kind}, with these fields,"))),
+        };
+        let sketch = operation.map(|it| format!("{family}_SKETCH_{it}({operands})"));
+        let estimate = format!("{family}_SKETCH_ESTIMATE({})", sketch.as_ref().unwrap_or(&operands));
+        let sql = if self.round == Some(true) { format!("ROUND({estimate})") } else { estimate };
+        Ok(Term { sketch, ..Term::new(sql, ColumnType::Double) })
+    }
+
     pub fn term(&self, known: &Outputs) -> Result<Term> {
         use ColumnType::{Double, Long};
         let fold = |form: fn(String, String) -> String, kind| {
@@ -444,9 +484,16 @@ impl PostAggregator {
         if let Some(field) = self.unknown.keys().next() {
             return Err(unsupported(format!("the post-aggregator {}, with the unknown field `{field}`,", self.kind)));
         }
-        let given = [self.field_name.is_some(), self.value.is_some(), !self.fields.is_empty()];
-        if given.into_iter().filter(|it| *it).count() > 1 || self.operator.is_some() && self.kind != "arithmetic" {
+        let given = [self.field_name.is_some(), self.value.is_some(), !self.fields.is_empty(), self.field.is_some()];
+        let is_of_sketches = self.kind.contains("Sketch");
+        if given.into_iter().filter(|it| *it).count() > 1
+            || self.operator.is_some() && self.kind != "arithmetic"
+            || (self.func.is_some() || self.round.is_some()) && !is_of_sketches
+        {
             return Err(unsupported(format!("the post-aggregator {}, with these fields,", self.kind)));
+        }
+        if is_of_sketches {
+            return self.of_sketches(known);
         }
         match (self.kind.as_str(), &self.field_name, &self.value, self.operator.as_deref()) {
             ("fieldAccess" | "finalizingFieldAccess" | "hyperUniqueCardinality", Some(name), ..) => {

@@ -154,6 +154,7 @@ async fn admit<'a>(
         client,
         settings,
         stale: Vec::new(),
+        at_grain: Vec::new(),
         cancellation: Default::default(),
         started: tokio::time::Instant::now(),
     });

@@ -53,6 +53,8 @@ pub struct Runner {
     pub settings: Settings,
     /// The stale tables that the last query read, until the client has been told.
     pub stale: Vec<Stale>,
+    /// The same for the time that it read at a grain.
+    pub at_grain: Vec<baton_broker::AtGrain>,
     /// When the message that is being handled began.
     pub started: Instant,
     /// Holds for all that the client has sent together.
@@ -86,7 +88,7 @@ impl Runner {
     pub fn query<'a>(&'a self, sql: &'a str) -> Query<'a> {
         let (Client { credential, label, .. }, settings) = (&self.client, &self.settings.current);
         let mut query = Query { label: Some(label), time_zone: settings.zone, ..Query::new(credential, sql) };
-        query.dialect = Dialect::POSTGRES;
+        query.dialect = Dialect { counts_approximately: settings.approximate_count_distinct, ..Dialect::POSTGRES };
         query.estimate_rows = settings.estimate_rows;
         query.options.max_lag = settings.max_lag;
         query.options.allow_stale = settings.allow_stale;
@@ -206,7 +208,7 @@ impl Runner {
     }
 
     fn whole(&mut self, rows: Rows, as_of: AsOf, stale: Vec<Stale>) -> Result<Output, ApiError> {
-        self.stale = stale;
+        (self.stale, self.at_grain) = (stale, as_of.at_grain);
         let caller = self.service.authenticator.identify(&self.client.credential, as_of.catalog)?;
         Ok(Output { rows, rest: None, rights: Some(Rights(caller.rights_tag())) })
     }
@@ -236,7 +238,7 @@ impl Runner {
         let Some(stream) = rest else { return Ok(None) };
         let batch = self.within_limits(stream.next()).await??;
         self.stale.extend(stream.take_stale());
-        rest.take_if(|_| batch.is_none());
+        self.at_grain.extend(rest.take_if(|_| batch.is_none()).iter().flat_map(RowStream::read_at_grain));
         Ok(batch)
     }
 
@@ -293,6 +295,7 @@ impl Runner {
 
     /// Sends a notice for each stale table that the last query read, once.
     pub fn send_notices(&mut self, link: &mut Link) -> std::io::Result<()> {
+        self.at_grain.drain(..).try_for_each(|read| link.notice(&format!("rolled up: {read}")))?;
         self.stale.drain(..).try_for_each(|stale| link.notice(&format!("stale: {stale}")))
     }
 

@@ -60,6 +60,8 @@ pub struct Values {
     pub allow_stale: bool,
     /// The row budget of queries with `ESTIMATE(...)`.
     pub estimate_rows: Option<NonZeroU64>,
+    /// See [`baton_sql::Dialect::counts_approximately`].
+    pub approximate_count_distinct: bool,
     read_only: Option<bool>,
     pub default_read_only: bool,
     harmless: BTreeMap<&'static str, String>,
@@ -84,6 +86,10 @@ impl Values {
                 self.max_lag = Some(Duration::from_millis(millis?));
             }
             "allow_stale" => self.allow_stale = if is_default { defaults.allow_stale } else { boolean(value)? },
+            "approximate_count_distinct" if is_default => {
+                self.approximate_count_distinct = defaults.approximate_count_distinct
+            }
+            "approximate_count_distinct" => self.approximate_count_distinct = boolean(value)?,
             READ_ONLY => self.read_only = (!is_default).then(|| boolean(value)).transpose()?,
             DEFAULT_READ_ONLY if is_default => self.default_read_only = defaults.default_read_only,
             DEFAULT_READ_ONLY => self.default_read_only = boolean(value)?,
@@ -100,7 +106,8 @@ impl Values {
             _ if self.get(&name).is_ok_and(|fixed| is_default || plain(&fixed).starts_with(&plain(value))) => {}
             _ => {
                 return Err(Code::Unsupported.because(format!(
-                    "{name} cannot be set; TimeZone, statement_timeout, max_lag, allow_stale and estimate_rows can"
+                    "{name} cannot be set; TimeZone, statement_timeout, max_lag, allow_stale, estimate_rows and \
+                     approximate_count_distinct can"
                 )));
             }
         }
@@ -132,6 +139,7 @@ impl Values {
             ("statement_timeout", timeout),
             ("max_lag", self.max_lag.map(|it| format!("{}ms", it.as_millis()))),
             ("allow_stale", Some(on_or_off(self.allow_stale).into())),
+            ("approximate_count_distinct", Some(on_or_off(self.approximate_count_distinct).into())),
             (READ_ONLY, Some(on_or_off(self.is_read_only()).into())),
             ("estimate_rows", self.estimate_rows.map(|it| it.to_string())),
         ];

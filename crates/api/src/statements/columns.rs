@@ -154,6 +154,12 @@ fn convert(values: &ArrayRef, from: ColumnType, to: &DeclaredColumn, zone: Optio
     let are_arrays = from.element().is_some() && to.kind.element().is_some();
     let elements = || values.as_string::<i32>().iter().flatten().flat_map(json::elements).flatten();
     match (from, to.kind) {
+        (_, wanted) if let Some(kind) = wanted.sketch().filter(|_| [wanted, ColumnType::String].contains(&from)) => {
+            let checked =
+                |text: &str| kind.checked_text(text.as_bytes()).map_err(|why| invalid(format!("{}: {why}", to.name)));
+            let sketches = values.as_string::<i32>().iter().map(|text| text.map(checked).transpose());
+            Ok(Arc::new(sketches.collect::<Result<arrow_array::StringArray, _>>()?))
+        }
         _ if from == to.kind => Ok(values.clone()),
         _ if values.null_count() == values.len() => Ok(repeated(&Value::Null, to.kind, values.len())?),
         _ if are_arrays && elements().all(|it| it == "null") => Ok(values.clone()),

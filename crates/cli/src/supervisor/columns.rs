@@ -10,22 +10,23 @@ use serde_json::Value;
 use std::{cell::RefCell, collections::BTreeMap};
 
 /// The start of the names of Druid's aggregators, and the type of the values that each takes.
-const METRIC_TYPES: [(&str, ColumnType); 12] = [
+const METRIC_TYPES: [(&str, ColumnType); 13] = [
     ("long", ColumnType::Long),
     ("double", ColumnType::Double),
     ("float", ColumnType::Double),
     ("string", ColumnType::String),
+    ("thetaSketch", ColumnType::Theta),
+    ("HLLSketchBuild", ColumnType::Hll),
+    ("HLLSketchMerge", ColumnType::Hll),
     ("hyperUnique", ColumnType::String),
-    ("thetaSketch", ColumnType::String),
-    ("HLLSketchBuild", ColumnType::String),
     ("quantilesDoublesSketch", ColumnType::Double),
     ("Kll", ColumnType::Double),
     ("tDigestSketch", ColumnType::Double),
     ("approxHistogram", ColumnType::Double),
     ("fixedBucketsHistogram", ColumnType::Double),
 ];
-/// The first this many of those keep plain values, and the rest sketches.
-const PLAIN_METRICS: usize = 4;
+/// The first this many of those keep what a column can hold. The rest keep other sketches.
+const KNOWN_METRICS: usize = 7;
 
 #[derive(Clone, Serialize)]
 pub struct ConvertedColumn {
@@ -57,6 +58,8 @@ struct Wanted {
     kind: ColumnType,
     /// A field of the record, or a transform.
     input: String,
+    /// The function that makes its sketch of that input, if the input is a plain value.
+    sketched_by: Option<&'static str>,
 }
 
 struct Columns {
@@ -84,8 +87,12 @@ pub fn convert(schema: &mut Value, fields: Fields, notes: &mut Vec<String>) -> (
     table.add_time(part(schema, "timestampSpec"), notes);
     // The columns that are read as they are come first, so that expressions can use them.
     wanted.sort_by_key(|it| table.transforms.contains_key(&it.input));
-    for Wanted { name, kind, input } in wanted {
-        if let Err(why) = table.or_unchanged(|table| table.add(&name, kind, &input)) {
+    for Wanted { name, kind, input, sketched_by } in wanted {
+        let add = |table: &mut Columns| match sketched_by {
+            Some(function) => table.add_sketch(&name, kind, function, &input),
+            None => table.add(&name, kind, &input),
+        };
+        if let Err(why) = table.or_unchanged(add) {
             notes.push(lost(&format!("the column {name}"), &why));
         }
     }
@@ -97,7 +104,7 @@ pub fn convert(schema: &mut Value, fields: Fields, notes: &mut Vec<String>) -> (
             .push(lost("transformSpec.filter", &format!("{why}. Until you write source.where, all events are stored")));
         None
     });
-    let guessed = table.columns.iter().filter(|it| !it.stored && it.sql.is_none());
+    let guessed = table.columns.iter().filter(|it| !it.stored && it.sql.is_none() && it.kind != ColumnType::Json);
     notes.extend(guessed.map(|ConvertedColumn { name, kind, .. }| match kind {
         ColumnType::Double => format!(
             "make {name} a long if its values are whole, since Druid then divides and prints them without a fraction, and a \
@@ -133,7 +140,7 @@ fn dimensions(spec: &mut Value, notes: &mut Vec<String>) -> Vec<Wanted> {
                 ColumnType::Json
             }
         };
-        wanted.push(Wanted { name: name.into(), kind, input: name.into() });
+        wanted.push(Wanted { name: name.into(), kind, input: name.into(), sketched_by: None });
     }
     if wanted.iter().any(|it| it.kind == ColumnType::String) {
         notes.push("a spec does not say which dimensions have several values; give those the type string[]".into());
@@ -143,7 +150,7 @@ fn dimensions(spec: &mut Value, notes: &mut Vec<String>) -> Vec<Wanted> {
 
 fn metric(kind: &str, name: &str, metric: &Value, notes: &mut Vec<String>) -> Option<Wanted> {
     let position = METRIC_TYPES.iter().position(|(start, _)| kind.starts_with(start));
-    let takes_sketches = ["isInputHyperUnique", "isInputThetaSketch"].iter().any(|flag| metric[flag] == true);
+    let takes_sketches = metric["isInputHyperUnique"] == true;
     let (Some(position), Some(input), false) = (position, metric["fieldName"].as_str(), takes_sketches) else {
         notes.push(lost(
             &format!("the {kind} metric {name}"),
@@ -151,10 +158,23 @@ fn metric(kind: &str, name: &str, metric: &Value, notes: &mut Vec<String>) -> Op
         ));
         return None;
     };
-    if position >= PLAIN_METRICS {
+    if position >= KNOWN_METRICS {
         notes.push(lost(&format!("the {kind} sketch of {name}"), &format!("that column holds the values of {input}")));
     }
-    Some(Wanted { name: name.into(), kind: METRIC_TYPES[position].1, input: input.into() })
+    let is_other_size = |(field, default): (&str, u64)| metric[field].as_u64().is_some_and(|size| size != default);
+    let column_type = METRIC_TYPES[position].1;
+    if column_type.sketch().is_some() && [("size", 16_384), ("lgK", 12)].into_iter().any(is_other_size) {
+        notes.push(lost(&format!("the size of the sketch {name}"), "sketches are united at Druid's default size"));
+    }
+    let sketched_by = match kind {
+        "thetaSketch" if metric["isInputThetaSketch"] != true => Some("TO_THETA"),
+        "HLLSketchBuild" if metric["stringEncoding"].as_str().is_some_and(|it| it.eq_ignore_ascii_case("utf8")) => {
+            Some("TO_HLL_UTF8")
+        }
+        "HLLSketchBuild" => Some("TO_HLL"),
+        _ => None,
+    };
+    Some(Wanted { name: name.into(), kind: column_type, input: input.into(), sketched_by })
 }
 
 impl Columns {
@@ -203,6 +223,22 @@ impl Columns {
             None => self.reading(name, kind, input, None)?,
         };
         self.columns.push(ConvertedColumn { stored: true, ..column });
+        Ok(())
+    }
+
+    /// Adds a column with a sketch of a field or a transform. Druid hashes the number 7 and the string "7" differently, so a
+    /// field is read as JSON, which keeps each event's own type.
+    fn add_sketch(&mut self, name: &str, kind: ColumnType, function: &str, input: &str) -> Result<(), String> {
+        let value = match self.transforms.get(input).cloned() {
+            Some(text) => self.translate(&text, None, Self::field)?.sql,
+            None => {
+                let helper = self.free_name(input);
+                let column = self.reading(&helper, ColumnType::Json, input, None)?;
+                self.columns.push(ConvertedColumn { field: None, ..column });
+                format!("\"{helper}\"")
+            }
+        };
+        self.columns.push(ConvertedColumn::computed(name, kind, format!("{function}({value})")));
         Ok(())
     }
 

@@ -87,7 +87,8 @@ fn note_granularity(granularity: Value, notes: &mut Vec<String>) {
     }
     let query = &granularity["queryGranularity"];
     if !query.as_str().or(query["type"].as_str()).is_none_or(|it| it.eq_ignore_ascii_case("none")) {
-        notes.push(lost("queryGranularity", "times keep their milliseconds"));
+        notes
+            .push(lost("queryGranularity", "times keep their milliseconds until keep.raw rolls them up to keep.grain"));
     }
     if !granularity["segmentGranularity"].is_null() {
         notes.push(lost("segmentGranularity", "Baton sizes its segments itself"));

@@ -17,6 +17,7 @@ mod native;
 mod outages;
 mod problems;
 mod repeats;
+mod rolled_up;
 mod round_trip;
 mod routes;
 mod secured;

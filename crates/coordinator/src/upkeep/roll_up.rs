@@ -1,7 +1,7 @@
 //! Decides when raw rows are rolled up into leaves, and when leaves are merged and purged. All three are one kind of job.
 
 use super::{UpkeepContext, UpkeepPolicy, UpkeepTask, Work, erase, has_tombstones, runs, sample, tier};
-use baton_catalog::{Closing, SegmentEntry, SegmentPiece, Table};
+use baton_catalog::{SegmentEntry, SegmentPiece, Table};
 use baton_types::{Interval, Intervals, Level, Millis, SegmentMeta, SummaryId, TenantRange};
 use baton_wire::{Job, LeafSource, SampleSource};
 use std::{collections::BTreeMap, sync::Arc};
@@ -74,8 +74,12 @@ pub(super) fn due(context: &UpkeepContext, segments: &[&SegmentEntry]) -> Vec<Up
         for samples in by_consecutive_days(samples, &rolled_up) {
             tasks.extend(due_for_samples(context, samples, days, is_last));
         }
-        for leaves in by_consecutive_days(leaves, &rolled_up) {
-            tasks.extend(due_for_leaves(context, leaves, days));
+        for mut leaves in by_consecutive_days(leaves, &rolled_up) {
+            // A leaf keeps its grain, whatever the table file says later.
+            leaves.sort_by_key(|leaf| leaf.finest_level());
+            for alike in leaves.chunk_by(|one, next| one.finest_level() == next.finest_level()) {
+                tasks.extend(due_for_leaves(context, alike.to_vec(), days));
+            }
         }
     }
     tasks
@@ -132,7 +136,7 @@ fn due_for_leaves(context: &UpkeepContext, leaves: Vec<&SegmentEntry>, days: Int
 
 /// The start of the hour in which the segment starts. Leaves that start in the same hour have many of the same cells.
 fn first_hour(segment: &SegmentEntry) -> Millis {
-    Closing::LEVELS[0].grain().floor(segment.file.spans.hull().from)
+    Level::Hour.grain().floor(segment.file.spans.hull().from)
 }
 
 /// The share of what one job can build that a leaf takes. A job is safe if its inputs' shares add up to 1 at most.
@@ -227,7 +231,7 @@ fn first_days(table: &Table, segment: &SegmentEntry, left_raw: &Intervals) -> Op
 }
 
 /// The job that rolls up the segments' rows within `days`, all of which keep the same summaries. Their other rows stay raw.
-/// The segments are all raw, all leaves of summaries, or all leaves of one sample.
+/// The segments are all raw, all leaves of summaries with one finest level, or all leaves of one sample.
 pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval) -> (Job, Vec<SampleSource>) {
     let (_, list) = table.closing.closed_days_at(days.from).expect("planned");
     let (samples, summaries): (Vec<_>, Vec<_>) = list.iter().partition(|it| it.definition.is_sample());
@@ -246,12 +250,12 @@ pub(super) fn job(table: &Table, segments: &[&Arc<SegmentEntry>], days: Interval
         return (Job::OnlySamples, samples);
     }
 
-    let finest = Closing::LEVELS[0];
     let sources = summaries.iter().map(|summary| {
         let input = |(segment, piece): &(&Arc<SegmentEntry>, SegmentPiece)| {
             if !segment.is_rolled_up() {
                 return Some(piece.clone());
             }
+            let finest = segment.finest_level()?;
             let section =
                 segment.sections().iter().position(|it| it.summary == summary.id && it.level == Some(finest))?;
             let intervals = segment.file.spans.intersect(&piece.intervals).widen(&finest.grain());

@@ -90,7 +90,7 @@ fn extent(groups: &[RowGroupMetaData]) -> Range<u64> {
 
 fn converts(found: &DataType, kind: ColumnType) -> bool {
     match (found, kind) {
-        _ if kind.is_nested() => false,
+        _ if kind.is_nested() || kind.sketch().is_some() => false,
         (DataType::Dictionary(_, values), _) => converts(values, kind),
         (DataType::Timestamp(..) | DataType::Date32 | DataType::Int64, ColumnType::Timestamp | ColumnType::Date) => {
             true

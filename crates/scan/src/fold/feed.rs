@@ -37,6 +37,9 @@ pub(super) const AGGREGATE_NANOS: usize = 5;
 pub(super) const AGGREGATE_BYTES: usize = 32;
 /// Sets and sketches take this much longer.
 const SKETCH_NANOS: usize = 50;
+/// One of Apache's sketches takes this much for a group's first value.
+const APACHE_NANOS: usize = 300;
+const APACHE_BYTES: usize = 768;
 /// A stored sketch is up to this many times larger once it has been read.
 const SKETCH_GROWTH: usize = 4;
 
@@ -235,6 +238,9 @@ impl<'a> Feed<'a> {
                 | Function::Moments(..)
         ) {
             cost.add(SKETCH_NANOS, AGGREGATE_BYTES);
+        }
+        if matches!(function, Function::Sketch(..)) {
+            cost.add(APACHE_NANOS, APACHE_BYTES);
         }
         if let Some(filter) = &mut self.filter {
             filter.add_cost(cost);

@@ -122,6 +122,8 @@ impl<'a> CostModel<'a> {
             Function::Moments(..) => 2.0 * PER_VALUE,
             Function::Comoments(..) | Function::Earliest(_) | Function::Latest(_) => PER_SLOW_VALUE,
             Function::Funnel(..) => 2.0 * PER_SLOW_VALUE,
+            Function::Sketch(_, how) if how.of_sketches => 20.0 * PER_SLOW_VALUE,
+            Function::Sketch(..) => 4.0 * PER_SLOW_VALUE,
             Function::FirstRow(..) => PER_SLOW_VALUE,
             _ => PER_VALUE,
         };

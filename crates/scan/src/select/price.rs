@@ -12,7 +12,7 @@ use crate::LookupTable;
 use baton_segment::Kind;
 use baton_types::{
     ColumnType, Value, functions,
-    scan::{Aggregate, Expr, Filter, Function, Output},
+    scan::{Aggregate, Expr, Filter, Output},
 };
 
 /// The lengths that strings may be taken to have, longest first, each with the fewest rows that a step must then afford.
@@ -58,7 +58,7 @@ impl Price {
         };
         for Aggregate { function, filter } in aggregates {
             self.add_filter(filter)?;
-            if is_of_summary && matches!(function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
+            if is_of_summary && function.has_large_state() {
                 self.cost.add_text(longest_of(Kind::Binary, self.longest));
             }
         }

@@ -4,6 +4,7 @@
 //! caches and summaries give the very same estimate. The exceptions are a summary's coarse sketch of [`quantiles`], and
 //! the last digits of [`moments`].
 
+mod apache;
 mod distinct;
 mod exact;
 mod extreme;
@@ -13,6 +14,7 @@ mod quantiles;
 mod total;
 mod word_set;
 
+pub(crate) use apache::Apache;
 pub(crate) use distinct::{Distinct, hash_of_entry, hash_text, hash_word, sparse_entry};
 pub(crate) use exact::Exact;
 pub(crate) use extreme::ExtremeText;

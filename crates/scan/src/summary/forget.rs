@@ -11,6 +11,7 @@ use crate::{
 use baton_segment::{BLOCK, Mask, Section};
 use baton_types::{
     HiddenRows, Interval, Level, Summary, Value,
+    datasketch::{Item, Removal},
     scan::{Expr, Filter, Function, Output, Scan},
 };
 use std::ops::Bound;
@@ -46,7 +47,9 @@ impl Blanker<'_> {
 
     /// A column that is still bare is no key. A sketch of it can lose the values that a deletion has listed: see [`Forgotten`].
     fn sketch(self, function: &mut Function) {
-        let Function::ApproxDistinct(value @ Expr::Column(_)) = function else { return };
+        let (true, [value @ Expr::Column(_)]) = (function.sketched_values().is_some(), function.arguments_mut()) else {
+            return;
+        };
         let column = value.as_column().expect("it was matched");
         let arm = |hidden: &HiddenRows| {
             let listed = hidden.filter.values_of(&column.name).filter(|_| hidden.blank.contains(&column.name))?;
@@ -88,7 +91,38 @@ fn cells_within(Interval { from, to }: Interval) -> Filter {
 /// Takes forgotten values out of a column's stored sketches as they are read. A small sketch keeps enough of each value's hash to
 /// recognise it. A large one has only registers, which hold no value, and stays as it is.
 #[derive(Default)]
-pub(crate) struct Forgotten<'a>(Vec<(Predicate<'a>, Vec<u32>)>);
+pub(crate) struct Forgotten<'a>(Vec<(Predicate<'a>, Removed)>);
+
+/// The values to take out, as the sketch knows them.
+enum Removed {
+    /// In order.
+    Entries(Vec<u32>),
+    Apache(Removal),
+}
+
+impl Removed {
+    fn of(function: &Function, values: &[Value]) -> Self {
+        if let Function::Sketch(_, how) = function {
+            return Self::Apache(Removal::of(how.kind, &Vec::from_iter(values.iter().filter_map(item))));
+        }
+        let mut entries: Vec<_> = values.iter().filter_map(hash).map(sparse_entry).collect();
+        entries.sort_unstable();
+        Self::Entries(entries)
+    }
+
+    /// Writes a stored sketch without the values. `None` if it is to stay as it is. The merge reports one that is malformed.
+    fn write_without(&self, sketch: &[u8], to: &mut Writer) -> Option<()> {
+        match self {
+            Self::Apache(removal) => to.bytes(&removal.apply(Reader(sketch).bytes().ok()?).ok()?),
+            Self::Entries(removed) => {
+                let Distinct::Sparse(mut entries) = Distinct::read(&mut Reader(sketch)).ok()? else { return None };
+                entries.retain(|entry| removed.binary_search(entry).is_err());
+                Distinct::Sparse(entries).write(to);
+            }
+        }
+        Some(())
+    }
+}
 
 impl<'a> Forgotten<'a> {
     /// If `function` is a sketch that [`blank_columns`] has wrapped, the function that is stored, and what it is to lose.
@@ -97,8 +131,9 @@ impl<'a> Forgotten<'a> {
         section: &'a Section,
         columns: Columns<'a>,
     ) -> Result<Option<(Function, Self)>> {
-        let Function::ApproxDistinct(Expr::Case(arms, column)) = function else { return Ok(None) };
-        let plain = Function::ApproxDistinct(Expr::clone(column));
+        let Some(Expr::Case(arms, column)) = function.sketched_values() else { return Ok(None) };
+        let mut plain = function.clone();
+        plain.arguments_mut()[0] = Expr::clone(column);
         // Of a key, the `CASE` is computed like any other.
         let is_key = section.definition().is_some_and(|summary| summary.keys().contains(column));
         if is_key || super::stored_in(section, &plain)?.is_none() {
@@ -111,9 +146,7 @@ impl<'a> Forgotten<'a> {
                     "a summary was asked for a CASE of a column that it only sketches".into(),
                 ));
             };
-            let mut entries: Vec<_> = values.iter().filter_map(hash).map(sparse_entry).collect();
-            entries.sort_unstable();
-            Ok((Predicate::bind(within, columns)?, entries))
+            Ok((Predicate::bind(within, columns)?, Removed::of(function, values)))
         };
         Ok(Some((plain, Self(arms.iter().map(bind).collect::<Result<_>>()?))))
     }
@@ -123,13 +156,9 @@ impl<'a> Forgotten<'a> {
         for (within, removed) in &mut self.0 {
             let (affected, mut kept, mut ends) = (within.passing(batch, present)?, Writer::default(), Vec::new());
             for (row, cell) in present.list(&mut [0; BLOCK]).iter().enumerate() {
-                match Distinct::read(&mut Reader(sketches.text(row))) {
-                    Ok(Distinct::Sparse(mut entries)) if affected.contains(*cell as usize) => {
-                        entries.retain(|entry| removed.binary_search(entry).is_err());
-                        Distinct::Sparse(entries).write(&mut kept);
-                    }
-                    // The merge reports one that is malformed.
-                    _ => kept.0.extend(sketches.text(row)),
+                if !affected.contains(*cell as usize) || removed.write_without(sketches.text(row), &mut kept).is_none()
+                {
+                    kept.0.extend(sketches.text(row));
                 }
                 ends.push(kept.0.len() as i64);
             }
@@ -147,5 +176,15 @@ fn hash(value: &Value) -> Option<u64> {
         Value::Long(value) => hash_word(*value),
         Value::Double(value) => hash_word(to_word(*value)),
         Value::String(text) => hash_text(text.as_bytes()),
+    })
+}
+
+fn item(value: &Value) -> Option<Item<'_>> {
+    Some(match value {
+        Value::Null => return None,
+        Value::Boolean(value) => Item::Long((*value).into()),
+        Value::Long(value) => Item::Long(*value),
+        Value::Double(value) => Item::Double(*value),
+        Value::String(text) => Item::Text(text.as_bytes()),
     })
 }

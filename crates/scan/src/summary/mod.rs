@@ -1,7 +1,7 @@
 //! Which scans a summary answers, how it is built, and how its columns are named.
 //!
 //! A summary's section has its keys, `__time`, `COUNT(*)`, and for each column `x` that it aggregates `NULLS(x)`
-//! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)`, `QUANTILES(x)` and `MOMENTS(x)` it keeps. No table's column
+//! and whichever of `SUM(x)`, `MIN(x)`, `MAX(x)`, `DISTINCT(x)`, `THETA(x)`, `HLL(x)`, `QUANTILES(x)` and `MOMENTS(x)` it keeps. No table's column
 //! has a bracket in its name. Counting nulls rather than values makes that column a constant, and free, when there are none.
 //!
 //! A sum of doubles may have [`remainders`] beside it, with which it is exact.
@@ -27,6 +27,7 @@ use arrow_array::{ArrayRef, BinaryArray, Int64Array, RecordBatch};
 use baton_segment::{Field, Kind, MAX_SECTION_ROWS, Rows, Section, SummaryWriter};
 use baton_types::{
     Column, ColumnType, DRAW, Level, QueryError, Summary, SummaryId, SummaryShape, TIME,
+    datasketch::SketchKind,
     json::path_column,
     scan::{Aggregate, Expr, Function, Output, Scan},
 };
@@ -57,6 +58,12 @@ fn state_field(function: &Function, column: &Column) -> Option<Field> {
         Function::Min(_) => ("MIN", column.kind.into()),
         Function::Max(_) => ("MAX", column.kind.into()),
         Function::ApproxDistinct(_) => ("DISTINCT", Kind::Binary),
+        Function::Sketch(_, how) => match (how.kind, how.of_sketches) {
+            (SketchKind::Theta, false) => ("THETA", Kind::Binary),
+            (SketchKind::Theta, true) => ("THETA_UNION", Kind::Binary),
+            (SketchKind::Hll, false) => ("HLL", Kind::Binary),
+            (SketchKind::Hll, true) => ("HLL_UNION", Kind::Binary),
+        },
         Function::ApproxQuantile(..) => ("QUANTILES", Kind::Binary),
         Function::Moments(..) | Function::Comoments(..) => ("MOMENTS", Kind::Binary),
         Function::Earliest(_) => ("EARLIEST", Kind::Binary),
@@ -77,7 +84,10 @@ pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option
     let nulls = named("NULLS", &column.name);
     // Segments leave out columns that are all null. So a key may be absent too, but then it needs no state.
     let is_key = column.name != TIME && section.column(&column.name)?.is_some();
-    Ok((!is_key && section.column(&nulls)?.is_some()).then(|| (nulls, state_field(function, column))))
+    let state = state_field(function, column);
+    // Under a grain, a function of the time that the summary does not keep is one of its cells' times.
+    let is_of_cells = column.name == TIME && state.as_ref().is_some_and(|it| !section.has_column(&it.name));
+    Ok((!is_key && !is_of_cells && section.column(&nulls)?.is_some()).then_some((nulls, state)))
 }
 
 /// The column under whose name a summary stores an aggregate: the aggregate's own column, or else `VALUE(n)`.
@@ -171,7 +181,9 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
             continue;
         };
         let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
-            let rewritten = if is_plain(summary) && !picks { None } else { rewrite::rewrite(summary, scan) };
+            let by_cells_times = || rewrite::rewrite(&summary.with_time_as_key()?, scan);
+            let needs_rewriting = picks || !is_plain(summary);
+            let rewritten = needs_rewriting.then(|| rewrite::rewrite(summary, scan).or_else(by_cells_times)).flatten();
             known.push((id, rewritten.map(Arc::new)));
             known.len() - 1
         });

@@ -6,6 +6,7 @@ use baton_scan::Input;
 use baton_segment::{Compression, Rows, Split};
 use baton_types::{
     Column, ColumnType, DRAW, Grain, HiddenRows, Interval, Level, OFFSET, Offset, Summary, TIME, TableSpec, Value,
+    datasketch::{SketchKind, SketchResult, Sketching},
     sample::{DrawGenerator, Method, Sampling, Weight},
     scan::{Aggregate, Expr, Filter, Function, Order, Output, Precision, Scan, SetForm, Statistic, Top},
     time::{DAY, HOUR, MINUTE, Period},
@@ -319,6 +320,12 @@ impl Draw {
                     8 => self.picking(|_| [value, time_column()]),
                     _ => Function::Max(value),
                 };
+                if let (Function::ApproxDistinct(value), false) = (&function, self.has_released_forms) {
+                    aggregates.extend(SketchKind::ALL.map(|kind| {
+                        let how = Sketching { kind, of_sketches: false, result: SketchResult::Count };
+                        Aggregate { function: Function::Sketch(value.clone(), how), filter: filter.clone() }
+                    }));
+                }
                 aggregates.push(Aggregate { function, filter: filter.clone() });
             }
         }

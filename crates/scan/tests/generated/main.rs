@@ -131,7 +131,7 @@ fn check(seed: u64, scan: &Scan, rows: &[&Row], partial: Result<Partial, QueryEr
 fn assert_same_estimates(scan: &Scan, results: [Option<Vec<Vec<Value>>>; 2]) {
     let (Output::Groups { keys, aggregates }, [Some(a), Some(b)]) = (&scan.output, results) else { return };
     for (column, aggregate) in (keys.len()..).zip(aggregates) {
-        if matches!(aggregate.function, Function::ApproxDistinct(_) | Function::ApproxQuantile(..)) {
+        if aggregate.function.has_large_state() {
             assert!(a.iter().zip(&b).all(|(a, b)| a[column] == b[column]), "{scan:?}");
         }
     }

@@ -1,7 +1,9 @@
 //! What a scan means, one row at a time.
 
 use baton_types::{
-    ColumnType, TIME, Value, sample,
+    ColumnType, TIME, Value,
+    datasketch::SketchKind,
+    sample,
     scan::SampleFunction,
     scan::{Aggregate, Direction, Expr, Filter, Function, Funnel, Operator, Output, Precision, Scan, Statistic, Top},
 };
@@ -153,6 +155,10 @@ fn aggregate(Aggregate { function, filter }: &Aggregate, rows: &[&Row]) -> Resul
         Function::Rows | Function::Count(_) => (Value::Long(count as i64), 0.0),
         Function::CountDistinct(..) => (Value::Long(distinct as i64), 0.0),
         Function::ApproxDistinct(_) => (Value::Long(distinct as i64), distinct as f64 * 0.04),
+        Function::Sketch(_, how) => {
+            let counted = (distinct - usize::from(values.contains(&Value::String(String::new())))) as f64;
+            (Value::Long(counted as i64), if how.kind == SketchKind::Theta { 0.0 } else { counted * 0.06 })
+        }
         Function::Funnel(_, funnel) => (steps_taken(&arguments, *funnel), 0.0),
         Function::FirstRow(..) if arguments.is_empty() => (Value::Null, 0.0),
         Function::FirstRow(order, place) => (first_row(&arguments, &order.directions).swap_remove(*place), 0.0),

@@ -61,6 +61,13 @@ fn holds_only(column: &Column, kind: ColumnType) -> bool {
     match kind {
         ColumnType::Timestamp => Interval::ALL.contains(column.min()) && Interval::ALL.contains(column.max()),
         ColumnType::Date => keys(column).flatten().all(time::is_date),
+        _ if let Some(sketch) = kind.sketch() => {
+            let (dictionary, mut are_sound) = (column.dictionary(), true);
+            dictionary.for_each(dictionary.codes(), |_, text| {
+                are_sound &= sketch.checked_text(text).is_ok_and(|it| it.as_bytes() == text);
+            });
+            are_sound
+        }
         _ if kind.is_nested() => {
             let (dictionary, mut are_canonical) = (column.dictionary(), true);
             dictionary.for_each(dictionary.codes(), |_, text| {

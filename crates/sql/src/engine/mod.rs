@@ -159,7 +159,15 @@ impl Engine {
         let unchecked = (snapshot.format() >= baton_types::Format::V0_4_1).then_some(unchecked);
         let of_0_4 = crate::Dialect { reads_summaries_of_0_4: true, ..options.dialect };
         let in_other_dialects = unchecked.into_iter().chain([of_0_4]).map(|dialect| Options { dialect, ..uncached });
-        let attempts: Vec<_> = options.plan_cache.then_some(uncached).into_iter().chain(in_other_dialects).collect();
+        let is_sketch =
+            |it: &baton_types::scan::Aggregate| matches!(it.function, baton_types::scan::Function::Sketch(..));
+        let kept = missing.iter().take(1).flat_map(|it| snapshot.kept_summaries(&it.table));
+        let keeps_sketches = kept.into_iter().any(|summary| summary.aggregates().iter().any(is_sketch));
+        let dialect = crate::Dialect { combines_sketches: true, ..options.dialect };
+        let as_given = [Options { dialect, ..options }, uncached, Options { dialect, ..uncached }].into_iter();
+        let as_given = as_given.zip([keeps_sketches && options.plan_cache, options.plan_cache, keeps_sketches]);
+        let attempts: Vec<_> =
+            as_given.filter_map(|(it, is_due)| is_due.then_some(it)).chain(in_other_dialects).collect();
         for options in attempts {
             match Box::pin(self.run_once(sql, parameters, options, snapshot.clone())).await {
                 Err(QueryError::RowsGone(_) | QueryError::Unsupported(_)) => {}

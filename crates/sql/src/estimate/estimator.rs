@@ -146,6 +146,7 @@ impl SampleScan<'_> {
             | Function::Earliest(_)
             | Function::Latest(_)
             | Function::Funnel(..)
+            | Function::Sketch(..)
             | Function::FirstRow(..) => {
                 return Err(Obstacle::AlwaysExact);
             }

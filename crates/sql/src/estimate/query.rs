@@ -180,6 +180,7 @@ fn need(function: &Function) -> Result<Need, Obstacle> {
         | Function::Earliest(_)
         | Function::Latest(_)
         | Function::Funnel(..)
+        | Function::Sketch(..)
         | Function::FirstRow(..) => Err(Obstacle::AlwaysExact),
         Function::ApproxDistinct(value) => value
             .as_column()

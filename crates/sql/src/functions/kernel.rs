@@ -4,6 +4,7 @@ use super::{Library, address, calendar::parse_zone, printf, regexp, scalar::MAX_
 use crate::{error::classify, typing::values};
 use baton_types::{
     ColumnType, QueryError, Value, Zone,
+    datasketch::MAX_UNION_TEXT_BYTES,
     functions::{Kernel, WorstCase},
     json::{self, Path},
     scan::{Call, Expr},
@@ -35,7 +36,7 @@ const TOTAL: &str = "acos array_contains array_element array_first_match array_l
     digits_to_equal_long digits_to_long digits_to_long_ceil digits_to_long_floor json_equality_key first_known text_to_double \
     ascii md5 octet_length sha256 to_hex url_decode url_extract_fragment url_extract_host url_extract_parameter url_extract_path \
     url_extract_port url_extract_protocol url_extract_query json_scalar_equality_key json_scalar_sort_key json_scalar_of_sort_key \
-    json_scalar_comparison try_fit_decimal try_millis_to_timestamp";
+    json_scalar_comparison try_fit_decimal try_millis_to_timestamp to_theta to_hll to_hll_utf8";
 
 /// Arithmetic on a position in a string cannot overflow if the position is at most this.
 const MAX_STRING_POSITION: i64 = 1 << 30;
@@ -257,6 +258,10 @@ impl BoundCall {
             "concat" => capped(bytes.iter().sum()),
             "concat_ws" => capped(bytes.iter().sum::<usize>().saturating_add(text.saturating_mul(bytes.len()))),
             "md5" | "sha256" => DIGEST_BYTES,
+            "to_theta" | "to_hll" | "to_hll_utf8" => DIGEST_BYTES,
+            // Each two bytes of an array can become a hash of eight, and a few coupons the registers of an HLL.
+            name if super::sketch_values::defines(name) => (NUMBER_BYTES + NESTED_GROWTH * bytes.iter().sum::<usize>())
+                .min(MAX_UNION_TEXT_BYTES.max(NESTED_GROWTH * text)),
             "url_encode" => capped(3 * text),
             super::series::OF_LONGS | super::series::OF_TIMES => super::series::MAX_BYTES,
             "repeat" => capped(text.saturating_mul(count)),
@@ -324,6 +329,7 @@ impl Kernel for BoundCall {
                 regexp::usual_nanos(bytes[0], pattern) + if divides_matches { CALL_NANOS * bytes[0] } else { 0 }
             }
             _ if is_nested(name) => NESTED_BYTE_NANOS * bytes.iter().sum::<usize>(),
+            _ if super::sketch_values::defines(name) => SLOW_CALL_NANOS,
             _ if super::time::defines(name) => SLOW_CALL_NANOS,
             _ => 0,
         };

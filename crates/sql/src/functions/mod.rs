@@ -26,6 +26,8 @@ mod rounding;
 mod scalar;
 pub mod series;
 mod simple_pattern;
+pub mod sketch_union;
+pub mod sketch_values;
 mod text;
 pub mod time;
 pub mod to_char;
@@ -124,6 +126,7 @@ impl Library {
                     .filter(|it| listed(AGGREGATES, it.name()))
                     .chain([distinct, funnel::aggregate()])
                     .chain(ordered_set::aggregates())
+                    .chain(sketch_union::aggregates())
             ),
             windows: by_name!(SessionStateDefaults::default_window_functions().into_iter()),
             planners: SessionStateDefaults::default_expr_planners(),
@@ -145,6 +148,7 @@ fn definitions() -> impl Iterator<Item = &'static Definition> {
         json::FUNCTIONS,
         series::FUNCTIONS,
         url::FUNCTIONS,
+        sketch_values::FUNCTIONS,
     ]
     .into_iter()
     .flatten()

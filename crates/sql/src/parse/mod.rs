@@ -35,6 +35,7 @@ pub enum Mode {
 }
 
 /// A parsed query. Its placeholders are numbered from 1: first the client's parameters, then the lifted literals.
+#[derive(Clone)]
 pub struct Parsed {
     pub mode: Mode,
     pub query: Box<Query>,

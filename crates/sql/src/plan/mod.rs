@@ -37,7 +37,7 @@ use crate::{
         views::{self, ViewPlans, listing},
         with_names,
     },
-    rewrite::{self, Now, aggregate_names, relations::DruidRelations},
+    rewrite::{self, Now, SketchForms, aggregate_names, relations::DruidRelations},
     run::{
         direct::{self, DirectPlan},
         partitioned::gate,
@@ -153,8 +153,7 @@ struct Scope<'a> {
     /// The types of the placeholders.
     slots: Vec<Option<FieldRef>>,
     views: ViewPlans,
-    has_fine_times: bool,
-    is_summary: bool,
+    dialect: Dialect,
 }
 
 /// One text whose names are resolved.
@@ -253,7 +252,12 @@ impl Planner {
         dialect: Dialect,
         snapshot: &dyn Snapshot,
     ) -> Result<Description> {
-        let dialect = Dialect { is_postgres: dialect.is_postgres, ..Dialect::BATON }.under(snapshot.format());
+        let dialect = Dialect {
+            is_postgres: dialect.is_postgres,
+            counts_approximately: dialect.counts_approximately,
+            ..Dialect::BATON
+        }
+        .under(snapshot.format());
         let known = |place: usize| known.get(place).copied().flatten();
         let count = parse::query(&text, false)?.parameters;
         let parameters = (0..count).map(known).map(Argument::Slot).collect();
@@ -323,7 +327,7 @@ impl Planner {
         if parse::slips::may_subtract_from_interval(&expression) {
             parse::slips::refuse_column_called_interval(&schema)?;
         }
-        rewrite::apply(&mut expression, &[], Now::Refused, Calendar::UTC)?;
+        rewrite::apply(&mut expression, &[], Now::Refused, Calendar::UTC, &SketchForms::default())?;
         let names = self.names(Calendar::UTC, None);
         let expression = SqlToRel::new(&names).sql_to_expr(expression, &schema, &mut PlannerContext::new())?;
         let rows = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema });
@@ -435,16 +439,7 @@ impl Planner {
         let (mode, lists_columns) = (parsed.mode, parsed.lists_columns);
         let now = now.map_or(Now::Slot(slots.len()), Now::Known);
         let naming = if query.dialect.has_names_of_0_4 { Naming::Lenient } else { Naming::Strict };
-        let has_fine_times = query.dialect.fine_places != crate::FinePlaces::NONE;
-        let scope = Scope {
-            snapshot,
-            calendar,
-            now,
-            slots,
-            views: ViewPlans::default(),
-            has_fine_times,
-            is_summary: query.dialect.is_summary,
-        };
+        let scope = Scope { snapshot, calendar, now, slots, views: ViewPlans::default(), dialect: query.dialect };
         let ResolvedText { is_plain, mut logical, tables, named } =
             self.resolve_text(parsed, &query.parameters, None, naming, &scope)?;
         if lists_columns {
@@ -462,13 +457,35 @@ impl Planner {
     /// Resolves the names of a query or of a view.
     fn resolve_text(
         &self,
-        mut parsed: parse::Parsed,
+        parsed: parse::Parsed,
         parameters: &[Argument],
         view: Option<&ViewSpec>,
         naming: Naming,
         scope: &Scope,
     ) -> Result<ResolvedText> {
-        let &Scope { snapshot, calendar, now, ref slots, ref views, has_fine_times, is_summary } = scope;
+        let resolve =
+            |parsed, forms: &SketchForms| self.resolve_in_forms(parsed, parameters, view, naming, forms, scope);
+        let forms = if pushdown::has_functions_of_0_5() && SketchForms::needs_probe(&parsed.query) {
+            // Counts have always taken some texts that are ill-typed as sketches.
+            let probe = resolve(parsed.clone(), &SketchForms::probe());
+            probe.and_then(|it| SketchForms::found_in(&it.logical, &it.tables, scope.dialect)).ok()
+        } else {
+            None
+        };
+        resolve(parsed, &forms.unwrap_or_else(|| SketchForms::plain(scope.dialect)))
+    }
+
+    fn resolve_in_forms(
+        &self,
+        mut parsed: parse::Parsed,
+        parameters: &[Argument],
+        view: Option<&ViewSpec>,
+        naming: Naming,
+        sketch_forms: &SketchForms,
+        scope: &Scope,
+    ) -> Result<ResolvedText> {
+        let &Scope { snapshot, calendar, now, ref slots, ref views, dialect } = scope;
+        let (has_fine_times, is_summary) = (dialect.fine_places != crate::FinePlaces::NONE, dialect.is_summary);
         let is_postgres = view.map_or(calendar.is_postgres, |it| it.dialect == ViewDialect::Postgres);
         let calendar = Calendar { is_postgres, ..calendar };
         let plan_view = |view| {
@@ -499,7 +516,7 @@ impl Planner {
         if has_fine_times {
             typing::fine_times::spell_out_cuts(&mut parsed.query);
         }
-        rewrite::apply(&mut parsed.query, parameters, now, calendar)?;
+        rewrite::apply(&mut parsed.query, parameters, now, calendar, sketch_forms)?;
         let is_plain = parse::is_plain(&parsed.query);
         let notes_numerics = is_postgres && rewrite::may_round(&parsed.query);
         aggregate_names::keep_apart(&mut parsed.query);

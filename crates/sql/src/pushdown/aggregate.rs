@@ -3,7 +3,7 @@
 use super::{OperatorChain, Outputs, Translator};
 use crate::{
     definitions::summary::Kept,
-    functions::{APPROX_DISTINCT, funnel, quantile},
+    functions::{APPROX_DISTINCT, funnel, quantile, sketch_union},
     pushdown::template,
 };
 use baton_types::{
@@ -74,7 +74,7 @@ pub fn translate(call: &AggregateFunction, table: Translator) -> Option<(Functio
 }
 
 fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Function, Filter)> {
-    let (name, call) = (call.func.name(), &call.params);
+    let (name, sketching, call) = (call.func.name(), sketch_union::of(&call.func), &call.params);
     let filter = call.filter.as_ref().map_or(Some(Filter::TRUE), |filter| table.filter(filter))?;
     let number = |expr| table.value(expr).filter(|value| value.kind().is_number());
     // Averages and quantiles take longs without the cast to double. That is more exact, and it is what a summary
@@ -88,6 +88,7 @@ fn in_newest_format(call: &AggregateFunction, table: Translator) -> Option<(Func
         ("min" | "bool_and", [value], _) => Function::Min(table.value(value)?),
         ("max" | "bool_or", [value], _) => Function::Max(table.value(value)?),
         (APPROX_DISTINCT, [value], _) => Function::ApproxDistinct(table.value(value)?),
+        (_, [value], _) if let Some(how) = sketching => Function::Sketch(table.value(value)?, how),
         (quantile::NAME, [value, fraction, ..], false) => Function::ApproxQuantile(
             uncast(value)?,
             quantile::millionths(fraction, &call.order_by)?,
@@ -159,6 +160,7 @@ fn without_case(mut function: Function, mut filter: Filter) -> (Function, Filter
     | Max(value)
     | CountDistinct(value, _)
     | ApproxDistinct(value)
+    | Sketch(value, _)
     | Moments(value, _)
     | ApproxQuantile(value, ..) = &mut function
         && let Some((when, then, Value::Null)) = single_branch(value)

@@ -8,10 +8,12 @@ use super::{
     DistinctCount, OperatorChain, Regrouping, Translator, aggregate, column, output, place_in, project_as,
     totals::Total, translate,
 };
-use crate::functions::{APPROX_DISTINCT, moments, ordered_set, percentile};
+use crate::functions::{APPROX_DISTINCT, moments, ordered_set, percentile, sketch_union};
 use crate::typing::Type;
 use baton_types::{
-    ColumnType, json,
+    ColumnType,
+    datasketch::{SketchResult, Sketching},
+    json,
     scan::{self, Filter, Function, Statistic},
 };
 use datafusion::{
@@ -166,6 +168,7 @@ fn step(expr: Expr, chain: &OperatorChain) -> Option<Step> {
         ("min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "first_value" | APPROX_DISTINCT, _) => {
             Step::Reapply(call)
         }
+        _ if sketch_union::of(&call.func).is_some() => Step::Reapply(call),
         ("count" | "sum" | "avg" | "string_agg" | "array_agg", true) => Step::Reapply(call),
         ("count" | "sum" | "avg", false) if call.params.args.len() == 1 => Step::Weighted(call),
         (_, false) if let Some(of_counts) = percentile::of_counts(&call) => Step::Percentile(call, of_counts),
@@ -254,6 +257,12 @@ impl SecondStep {
             Step::Merge(Function::Comoments(pair, statistic), filter, above) => {
                 let states = self.chain.outputs.aggregate(Function::Comoments(pair, Statistic::State), filter);
                 Ok(self.add(moments::aggregate(statistic, 2).call(vec![states]), above))
+            }
+            Step::Merge(Function::Sketch(value, how), filter, above) => {
+                let of_group = Function::Sketch(value, Sketching { result: SketchResult::Sketch, ..how });
+                let sketches = self.chain.outputs.aggregate(of_group, filter);
+                Ok(self
+                    .add(sketch_union::aggregate(Sketching { of_sketches: true, ..how }).call(vec![sketches]), above))
             }
             Step::Merge(function, filter, above) if let Some(extreme) = function.picking_extreme() => {
                 let is_earliest = matches!(function, Function::Earliest(_));

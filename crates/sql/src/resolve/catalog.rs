@@ -153,6 +153,7 @@ impl ContextProvider for NameResolver<'_> {
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
         let ours = calls::function(name).or_else(|| functions::scalar(name, self.zone));
         ours.or_else(|| self.library.scalars.get(name).cloned())
+            .or_else(|| crate::typing::sketch_marker(name))
             .or_else(|| {
                 lookup_calls::function(name, |table| {
                     self.snapshot.ok_or_else(lookup_calls::misplaced)?;

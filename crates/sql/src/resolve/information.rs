@@ -135,6 +135,8 @@ fn column(field: &Field, place: i64) -> Row {
         ColumnType::Boolean => (kind.sql_name(), 16, Vec::new()),
         // These are Druid's names, which its clients look for.
         ColumnType::Json => ("COMPLEX<json>", 1111, Vec::new()),
+        ColumnType::Theta => ("COMPLEX<thetaSketch>", 1111, Vec::new()),
+        ColumnType::Hll => ("COMPLEX<HLLSketch>", 1111, Vec::new()),
         _ => ("ARRAY", 2003, Vec::new()),
     };
     row.extend([

@@ -48,6 +48,7 @@ pub fn postgres_type(kind: ColumnType) -> Type {
         ColumnType::Boolean => Type::BOOL,
         ColumnType::Date => Type::DATE,
         ColumnType::Json => Type::JSON,
+        ColumnType::Theta | ColumnType::Hll => Type::TEXT,
         ColumnType::StringArray => Type::TEXT.array(),
         ColumnType::LongArray => Type::INT8.array(),
         ColumnType::DoubleArray => Type::FLOAT8.array(),

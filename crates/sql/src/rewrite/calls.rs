@@ -1,10 +1,12 @@
 //! Rewrites calls of the functions that DataFusion lacks, or knows with another meaning.
 
-use super::{Now, Rewriter, arguments, clauses, intervals, is_string, lookup_calls, sketches, string, take, text};
+use super::{
+    Now, Rewriter, arguments, clauses, intervals, is_string, lookup_calls, sketch_calls, sketches, string, take, text,
+};
 use crate::{
     Parameter,
     error::{invalid, unsupported},
-    functions::{EMPTY_TO_NULL, REPLACE_ANY_GROUP},
+    functions::{APPROX_DISTINCT, EMPTY_TO_NULL, REPLACE_ANY_GROUP},
     parse::{grammar, walk},
     typing::{nested, numerics::NUMERIC},
 };
@@ -50,6 +52,7 @@ const MACROS: &[Macro] = &[
     (&["arg_min"], &[2], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 ASC NULLS LAST) IGNORE NULLS"),
     (&["arg_max"], &[2], "first_value(CASE WHEN $2 IS NOT NULL THEN $1 END ORDER BY $2 DESC NULLS LAST) IGNORE NULLS"),
     (&["every"], &[1], "bool_and($1)"),
+    (&[sketches::EXACT_COUNT], &[1], "count($1)"),
     (&["sign"], &[1], "signum($1)"),
     (
         &["make_date"],
@@ -130,6 +133,15 @@ impl Rewriter<'_> {
             ("now" | "transaction_timestamp" | "statement_timestamp", [])
             | ("current_timestamp" | "localtimestamp", [] | [Expr::Value(_)]) => return self.now(),
             (name, _) if sketches::OPAQUE.split(' ').any(|opaque| opaque == name) => return Err(sketches::refusal()),
+            (name, _) if sketch_calls::is_of_sketches(name) => return self.sketch_call(name, function),
+            ("count", [value]) if self.sketch_forms.counts_approximately && !matches!(value, Expr::Tuple(_)) => {
+                if let (FunctionArguments::List(list), None) = (&mut function.args, &function.over)
+                    && list.duplicate_treatment.take_if(|it| *it == ast::DuplicateTreatment::Distinct).is_some()
+                {
+                    function.name = vec![ast::Ident::new(APPROX_DISTINCT)].into();
+                }
+                return Ok(Expr::Function(function));
+            }
             // The SQL that is written for a scan has this call already.
             (EMPTY_TO_NULL, [Expr::Function(inner)]) if inner.name.to_string() == EMPTY_TO_NULL => {
                 return Ok(Expr::Function(inner.clone()));

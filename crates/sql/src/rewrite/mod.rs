@@ -12,6 +12,8 @@ mod output;
 pub mod patterns;
 pub mod relations;
 mod series;
+mod sketch_calls;
+mod sketch_forms;
 mod sketches;
 mod sort_keys;
 mod templates;
@@ -22,6 +24,7 @@ mod zones;
 pub use calls::{call_pi, function_behind};
 pub use casts::nearest_type;
 pub use output::REPEATED;
+pub use sketch_forms::SketchForms;
 
 use crate::{
     Dialect, Parameter,
@@ -63,13 +66,21 @@ pub enum Now {
 /// Makes plain literals of the known parameters and of strings between `$$`. Nothing may check or rewrite a tree before this, or
 /// a parameter would not mean what its literal means.
 pub fn fill_in(tree: &mut impl VisitMut, parameters: &[Argument]) -> Result<()> {
-    let mut rewriter = Rewriter { parameters, now: Now::Refused, calendar: Calendar::UTC, depth: 0, copied: 0 };
+    let sketch_forms = &SketchForms::default();
+    let mut rewriter =
+        Rewriter { parameters, now: Now::Refused, calendar: Calendar::UTC, sketch_forms, depth: 0, copied: 0 };
     walk::visit_expressions_mut(tree, |expr| flow(rewriter.make_plain_literal(expr))).break_value().map_or(Ok(()), Err)
 }
 
 /// Rewrites a tree that has been [filled in](fill_in). The current time becomes what `now` says.
-pub fn apply(tree: &mut impl VisitMut, parameters: &[Argument], now: Now, calendar: Calendar) -> Result<()> {
-    let mut rewriter = Rewriter { parameters, now, calendar, depth: 0, copied: 0 };
+pub fn apply(
+    tree: &mut impl VisitMut,
+    parameters: &[Argument],
+    now: Now,
+    calendar: Calendar,
+    sketch_forms: &SketchForms,
+) -> Result<()> {
+    let mut rewriter = Rewriter { parameters, now, calendar, sketch_forms, depth: 0, copied: 0 };
     series::apply(tree)?;
     nested::syntax::apply(tree, if calendar.is_druids { Dialect::DRUID } else { Dialect::BATON })?;
     walk::visit_mut(tree, &mut rewriter).break_value().map_or(Ok(()), Err)
@@ -91,6 +102,7 @@ struct Rewriter<'a> {
     parameters: &'a [Argument],
     now: Now,
     calendar: Calendar,
+    sketch_forms: &'a SketchForms,
     depth: usize,
     /// The terms that macros have repeated.
     copied: usize,

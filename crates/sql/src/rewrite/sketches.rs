@@ -1,19 +1,20 @@
 //! Druid's functions of sketches, where the sketch is made and read in one expression.
 //!
-//! A sketch is not a value here. `THETA_SKETCH_ESTIMATE(DS_THETA(x))` and the like become the aggregates that give the
-//! same number, which run where the data is.
+//! `THETA_SKETCH_ESTIMATE(DS_THETA(x))` and the like become the aggregates that give that number, which run where the
+//! data is. A sketch of quantiles is never a value. The others are, unless [counts serve better](super::sketch_forms).
 
-use super::{Rewriter, arguments, digits, number, take, text};
+use super::{Rewriter, arguments, digits, number, sketch_calls::kind_of_aggregate, take, text};
 use crate::error::{invalid, unsupported};
+use baton_types::datasketch::{SketchKind, SketchResult};
 use datafusion::{
     error::{DataFusionError, Result},
     sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator},
 };
 
-/// The functions that give a sketch, or that show one.
-pub const OPAQUE: &str = "ds_hll ds_theta ds_quantiles_sketch ds_quantile_summary hll_sketch_union hll_sketch_to_string \
-    hll_sketch_estimate_with_error_bounds theta_sketch_union theta_sketch_intersect theta_sketch_not \
-    theta_sketch_estimate_with_error_bounds tdigest_generate_sketch";
+/// The functions that give a sketch of quantiles, or that show a sketch.
+pub const OPAQUE: &str = "ds_quantiles_sketch ds_quantile_summary hll_sketch_to_string tdigest_generate_sketch";
+/// A `COUNT` that no setting makes approximate.
+pub const EXACT_COUNT: &str = "exact_count";
 /// The most sketches in one set expression. The limit is low because every subset of the sketches is enumerated.
 const MAX_SKETCHES: usize = 10;
 /// The most unions that one set expression may count, each with a `COUNT(DISTINCT)`. An intersection of five sets needs
@@ -38,8 +39,8 @@ fn signed_number(expr: &Expr) -> Option<f64> {
 
 pub fn refusal() -> DataFusionError {
     unsupported(
-        "a sketch cannot be a result, or pass from one query to another; make it and read it in one expression, \
-        as in THETA_SKETCH_ESTIMATE(DS_THETA(x))",
+        "a sketch of quantiles cannot be a result, or pass from one query to another, and no sketch is described; make it and \
+        read it in one expression, as in DS_GET_QUANTILE(DS_QUANTILES_SKETCH(x), 0.5)",
     )
 }
 
@@ -123,9 +124,35 @@ impl Rewriter<'_> {
         let Expr::Function(call) = expr else { return Ok(()) };
         let name = call.name.to_string().to_lowercase();
         let mut arguments = arguments(call);
+        let (kind, is_unary) =
+            (if name.contains("theta") { SketchKind::Theta } else { SketchKind::Hll }, arguments.len() == 1);
         let quantiles = |sketch: &mut Expr| Sketch::of(sketch, &["ds_quantiles_sketch", "tdigest_generate_sketch"]);
         *expr = match (name.as_str(), &mut arguments[..]) {
-            ("hll_sketch_estimate", [set] | [set, _]) | ("theta_sketch_estimate", [set]) => self.set_size(set)?,
+            ("hll_sketch_estimate", [set] | [set, _]) | ("theta_sketch_estimate", [set]) => {
+                let copy = self.copy(set)?;
+                match (self.set_size(kind, copy)?, &mut **set) {
+                    (Some(size), _) => size,
+                    // The estimate of one aggregate is made where its groups are, so that they can be ranked there.
+                    (None, Expr::Function(inner))
+                        if is_unary && kind_of_aggregate(&inner.name.to_string().to_lowercase()) == Some(kind) =>
+                    {
+                        self.make_aggregate(inner, kind, SketchResult::Estimate);
+                        take(set)
+                    }
+                    _ => return Ok(()),
+                }
+            }
+            ("approx_count_distinct_ds_theta" | "approx_count_distinct_ds_hll", [value, sizes @ ..])
+                if sizes.iter().all(|it| matches!(it, Expr::Value(_)))
+                    && self.sketch_forms.makes_sketches(kind, value, true) =>
+            {
+                self.make_aggregate(call, kind, SketchResult::Count);
+                return Ok(());
+            }
+            ("ds_theta" | "ds_hll", _) => {
+                self.make_aggregate(call, kind, SketchResult::Sketch);
+                return Ok(());
+            }
             ("ds_get_quantile", [sketch, fraction]) => self.read(&quantiles(sketch)?, QUANTILE, &[fraction])?,
             ("ds_rank", [sketch, value]) => self.read(&quantiles(sketch)?, RANK, &[value])?,
             ("ds_get_quantiles", [sketch, fractions @ ..]) if !fractions.is_empty() => {
@@ -177,20 +204,20 @@ impl Rewriter<'_> {
         self.expand(&format!("concat('[', {}, ']')", places.join(", ',', ")), items)
     }
 
-    fn set_size(&mut self, set: &mut Expr) -> Result<Expr> {
+    /// The size of a set in terms of distinct counts. `None` if it is to be computed with sketches.
+    fn set_size(&mut self, kind: SketchKind, mut set: Expr) -> Result<Option<Expr>> {
         let mut sketches = Vec::new();
-        let set = Set::of(set, &mut sketches)?;
-        if sketches.iter().any(|sketch| sketch.value != sketches[0].value) {
-            return Err(unsupported(
-                "the sketches of one set expression must be of the same value, and differ by FILTER",
-            ));
+        let Ok(set) = Set::of(&mut set, &mut sketches) else { return Ok(None) };
+        if sketches.len() > MAX_SKETCHES || sketches.iter().any(|sketch| sketch.value != sketches[0].value) {
+            return Ok(None);
         }
-        let unions = (sketches.len() <= MAX_SKETCHES).then(|| set.as_unions(sketches.len()));
-        let Some(unions) = unions.filter(|unions| unions.len() <= MAX_UNIONS) else {
-            return Err(unsupported("this set expression has too many sketches; a union takes ten, and others five"));
-        };
+        let unions = set.as_unions(sketches.len());
+        if unions.len() > MAX_UNIONS || self.sketch_forms.makes_sketches(kind, &sketches[0].value, unions.len() == 1) {
+            return Ok(None);
+        }
         // The errors of estimates that are subtracted could exceed the result, so those unions are counted exactly.
-        let count = if unions.len() == 1 { "approx_count_distinct($1)" } else { "COUNT(DISTINCT $1)" };
+        let count =
+            if unions.len() == 1 { "approx_count_distinct($1)" } else { &format!("{EXACT_COUNT}(DISTINCT $1)") };
         let mut size = self.expand("0 * COUNT(*)", [])?;
         for (place, (union, weight)) in unions.into_iter().enumerate() {
             let members = sketches.iter().enumerate().filter(|(place, _)| union >> place & 1 == 1);
@@ -204,6 +231,6 @@ impl Rewriter<'_> {
                 _ => self.expand("$1 + $2 * $3", [size, number(weight.to_string()), counted])?,
             };
         }
-        self.expand("CAST($1 AS DOUBLE)", [size])
+        self.expand("CAST($1 AS DOUBLE)", [size]).map(Some)
     }
 }

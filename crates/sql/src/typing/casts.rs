@@ -8,6 +8,7 @@ use crate::{
     functions::{
         NAMED,
         conversion::{TEXT_TO_BOOLEAN, TRY_TEXT_TO_BOOLEAN},
+        sketch_values,
         time::{
             CALENDAR_DAY, ROUND_DOWN, TRY_MILLIS_TO_TIME, WALL_TIME, WITHOUT_ZONE, WRITTEN_CLOCK, WRITTEN_DAY,
             WRITTEN_MIDNIGHT, ZONED_TIME,
@@ -42,6 +43,13 @@ impl Calendar {
         Ok(match (Type::of(from), Type::of(to)) {
             (Text, other) if other != Text && *from != Text.arrow() => via(Text, value)?,
             (Time | Local | Date | Midnight, Text) if *to != Text.arrow() => via(Text, value)?,
+            (Sketch(own), Sketch(other)) if own == other => value,
+            (Sketch(_), Text) => self.cast(value, &Text.arrow(), to, kind)?,
+            (Null, Sketch(_)) => cast(value, Text.arrow()),
+            (Text, Sketch(wanted)) => self.call(sketch_values::checked(wanted), vec![value]),
+            (Sketch(_), _) | (_, Sketch(_)) => {
+                return Err(invalid(format!("a {} cannot be cast to {}", shown_kind(from), shown_kind(to))));
+            }
             (Local, _) if is_nested(to) => via(Time, value)?,
             (_, Local) if is_nested(from) => via(Time, value)?,
             (own, other) if (is_nested(from) || is_nested(to)) && !own.is_day() && !other.is_day() => {

@@ -3,7 +3,7 @@
 
 use super::{
     Calendar, JSON, Type, casts::CastKind, comparisons::is_constant, element_of, frames, is_nested, is_retyped,
-    lowered_type, map_keeping_names, shown_kind,
+    lowered_type, map_keeping_names, shown_kind, sketches,
 };
 use crate::{
     definitions::summary::Kept,
@@ -78,7 +78,8 @@ pub fn lower(mut plan: LogicalPlan, calendar: Calendar, is_summary: bool) -> Res
 
 /// Whether only the planner has this type. Intervals are left to [`crate::optimizer::exact`].
 fn is_planners(kind: &DataType) -> bool {
-    matches!(Type::of(kind), Type::Local | Type::Date | Type::Midnight | Type::DayCount) || is_nested(kind)
+    matches!(Type::of(kind), Type::Local | Type::Date | Type::Midnight | Type::DayCount | Type::Sketch(_))
+        || is_nested(kind)
 }
 
 fn needs_lowering(plan: &LogicalPlan) -> Result<bool> {
@@ -293,6 +294,7 @@ impl Lowering<'_> {
 
     fn expr(self, mut expr: Expr) -> Result<Expr> {
         use Operator::{Gt, GtEq, Lt, LtEq};
+        sketches::choose_function(&mut expr, self.schema)?;
         match &mut expr {
             Expr::ScalarFunction(call) if let Some(function) = TypedFunction::of(call) => {
                 let arguments = call.args.iter().cloned().map(|mut argument| {

@@ -33,6 +33,7 @@ pub mod parameters;
 pub mod pass;
 pub mod ratios;
 mod series;
+mod sketches;
 pub mod stored;
 pub mod strings;
 pub mod subtypes;

@@ -1,7 +1,7 @@
 //! The types of a query's values, and the Arrow types that stand for them while it is planned.
 
 use crate::{error::unsupported, typing::values};
-use baton_types::ColumnType;
+use baton_types::{ColumnType, datasketch::SketchKind};
 use datafusion::{
     arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, Schema, SchemaRef, TimeUnit},
     common::DFSchema,
@@ -15,6 +15,9 @@ use std::sync::Arc;
 
 /// The Arrow type of [`Type::Json`]. DataFusion casts between it and strings where they meet.
 pub const JSON: DataType = DataType::LargeBinary;
+/// The same for the two kinds of [`Type::Sketch`].
+const THETA: DataType = DataType::Binary;
+const HLL: DataType = DataType::BinaryView;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Type {
@@ -41,6 +44,8 @@ pub enum Type {
     /// An interval that may have both days and an exact part.
     Interval,
     Json,
+    /// It is lowered to its Base64.
+    Sketch(SketchKind),
     /// An array, a tuple, or a number that only DataFusion uses.
     Other,
 }
@@ -62,6 +67,8 @@ impl Type {
             DataType::Duration(_) => Self::Duration,
             DataType::Interval(_) => Self::Interval,
             &JSON => Self::Json,
+            &THETA => Self::Sketch(SketchKind::Theta),
+            &HLL => Self::Sketch(SketchKind::Hll),
             _ => Self::Other,
         }
     }
@@ -89,6 +96,8 @@ impl Type {
             Self::Duration => DataType::Duration(TimeUnit::Millisecond),
             Self::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Self::Json => JSON,
+            Self::Sketch(SketchKind::Theta) => THETA,
+            Self::Sketch(SketchKind::Hll) => HLL,
         }
     }
 
@@ -125,6 +134,8 @@ pub fn is_nested(kind: &DataType) -> bool {
 pub fn planned_type(kind: ColumnType) -> DataType {
     match kind {
         ColumnType::Json => JSON,
+        ColumnType::Theta => THETA,
+        ColumnType::Hll => HLL,
         ColumnType::Date => Type::Date.arrow(),
         _ => kind.element().map_or_else(|| kind.arrow(), |element| list_of(element.arrow())),
     }
@@ -143,6 +154,7 @@ pub fn lowered_type(kind: &DataType) -> DataType {
     match Type::of(kind) {
         Type::Time | Type::Local | Type::Date | Type::Midnight => Type::Time.arrow(),
         Type::DayCount => Type::Long.arrow(),
+        Type::Sketch(_) => Type::Text.arrow(),
         _ if is_nested(kind) => Type::Text.arrow(),
         _ => kind.clone(),
     }
@@ -153,6 +165,7 @@ pub fn shown_kind(kind: &DataType) -> ColumnType {
     match (Type::of(kind), element_of(kind)) {
         (_, Some(element)) => shown_kind(element).array().unwrap_or(ColumnType::Json),
         (Type::Json, _) => ColumnType::Json,
+        (Type::Sketch(kind), _) => kind.column_type(),
         (Type::Date, _) => ColumnType::Date,
         _ => values::nearest_kind(kind),
     }
@@ -195,6 +208,17 @@ pub fn retyped_as(value: Expr, kind: DataType) -> Expr {
     Marker::call(format!("{RETYPED}{kind}"), kind, vec![value])
 }
 
+/// The name of the call by which the rewriter says that a text is a sketch of this kind.
+pub fn as_sketch(kind: SketchKind) -> String {
+    format!("{RETYPED}{}", kind.name())
+}
+
+/// The function that [`as_sketch`] names.
+pub fn sketch_marker(name: &str) -> Option<Arc<ScalarUDF>> {
+    let kind = SketchKind::ALL.into_iter().find(|it| name.strip_prefix(RETYPED) == Some(it.name()))?;
+    Some(Arc::new(Marker::function(name.into(), Type::Sketch(kind).arrow())))
+}
+
 /// Whether a term turns a value into one of this type.
 pub fn converts_to(term: &Expr, kind: Type) -> bool {
     match term {
@@ -225,7 +249,11 @@ struct Marker {
 
 impl Marker {
     fn call(name: String, gives: DataType, arguments: Vec<Expr>) -> Expr {
-        ScalarUDF::from(Self { name, gives, signature: Signature::variadic_any(Volatility::Immutable) }).call(arguments)
+        Self::function(name, gives).call(arguments)
+    }
+
+    fn function(name: String, gives: DataType) -> ScalarUDF {
+        ScalarUDF::from(Self { name, gives, signature: Signature::variadic_any(Volatility::Immutable) })
     }
 }
 

@@ -1,7 +1,7 @@
 //! The aggregate functions of a scan.
 
 use super::Expr;
-use crate::ColumnType;
+use crate::{ColumnType, datasketch::Sketching};
 use serde::{Deserialize, Serialize};
 
 /// An aggregate function. Unless it says otherwise, it skips nulls. Over no values the counts give 0 and the others null.
@@ -33,6 +33,8 @@ pub enum Function {
     Funnel(Box<[Expr; 2]>, Funnel),
     /// The value at this place in the order, of the row that comes first by it. It skips no nulls.
     FirstRow(RowOrder, usize),
+    /// One of Druid's sketches of distinct values, or its estimate. It is never null.
+    Sketch(Expr, Sketching),
 }
 
 /// Rows take the steps in order, each strictly later than the one before, and all less than `within_ms` after the first.
@@ -165,6 +167,7 @@ impl Function {
             | CountDistinct(it, _)
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
+            | Sketch(it, _)
             | Moments(it, _) => std::slice::from_ref(it),
             Comoments(pair, _) | Earliest(pair) | Latest(pair) | Funnel(pair, _) => &**pair,
             FirstRow(order, _) => &order.values,
@@ -183,6 +186,7 @@ impl Function {
             | CountDistinct(it, _)
             | ApproxDistinct(it)
             | ApproxQuantile(it, ..)
+            | Sketch(it, _)
             | Moments(it, _) => std::slice::from_mut(it),
             Comoments(pair, _) | Earliest(pair) | Latest(pair) | Funnel(pair, _) => &mut **pair,
             FirstRow(order, _) => &mut order.values,
@@ -208,7 +212,20 @@ impl Function {
             Self::Min(value) | Self::Max(value) => value.kind() != ColumnType::String,
             Self::CountDistinct(..) | Self::ApproxDistinct(_) | Self::ApproxQuantile(..) => false,
             Self::Moments(..) | Self::Comoments(..) | Self::Earliest(_) | Self::Latest(_) => false,
-            Self::Funnel(..) | Self::FirstRow(..) => false,
+            Self::Funnel(..) | Self::FirstRow(..) | Self::Sketch(..) => false,
+        }
+    }
+
+    /// Whether its state in a summary can take kilobytes for each cell.
+    pub fn has_large_state(&self) -> bool {
+        matches!(self, Self::ApproxDistinct(_) | Self::ApproxQuantile(..) | Self::Sketch(..))
+    }
+
+    /// For a sketch of distinct values, those values. Some of them can be taken out of it again.
+    pub fn sketched_values(&self) -> Option<&Expr> {
+        match self {
+            Self::ApproxDistinct(value) | Self::Sketch(value, Sketching { of_sketches: false, .. }) => Some(value),
+            _ => None,
         }
     }
 
@@ -216,6 +233,7 @@ impl Function {
     pub fn is_well_formed(&self) -> bool {
         match self {
             Self::Funnel(_, funnel) => funnel.is_valid(),
+            Self::Sketch(value, how) => !how.of_sketches || value.kind() == ColumnType::String,
             Self::FirstRow(RowOrder { values, directions }, place) => {
                 (place.saturating_add(1)..=RowOrder::MAX_VALUES).contains(&values.len())
                     && directions.len() == values.len()
@@ -231,6 +249,7 @@ impl Function {
             Self::Avg(_) | Self::ApproxQuantile(..) | Self::Moments(..) | Self::Comoments(..) => ColumnType::Double,
             Self::Earliest(pair) | Self::Latest(pair) => pair[0].kind(),
             Self::Funnel(..) => ColumnType::Long,
+            Self::Sketch(_, how) => how.result.stored_type(),
             Self::FirstRow(order, place) => order.values.get(*place).map_or(ColumnType::Long, Expr::kind),
             Self::Sum(value) | Self::Min(value) | Self::Max(value) => value.kind(),
         }

@@ -50,6 +50,7 @@ impl Style {
             Function::Max(_) => format!("MAX({argument})"),
             Function::CountDistinct(..) => format!("COUNT(DISTINCT {argument})"),
             Function::ApproxDistinct(_) => format!("APPROX_COUNT_DISTINCT({argument})"),
+            Function::Sketch(_, how) => format!("{}({argument})", how.name().to_uppercase()),
             Function::Moments(_, statistic) | Function::Comoments(_, statistic) => {
                 format!("{}({argument})", statistic.name(function.arguments().len()).to_uppercase())
             }

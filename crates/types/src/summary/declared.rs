@@ -3,6 +3,7 @@
 use super::{Summary, SummaryShape};
 use crate::{
     SpecError, TableSpec,
+    datasketch::{SketchKind, SketchResult, Sketching},
     scan::{Aggregate, Expr, Filter, Function, Sql, Statistic},
     shaping::DeclaredColumn,
     table::require,
@@ -116,6 +117,15 @@ impl DeclaredSummary {
             return Ok(None);
         };
         let (name, argument) = (name.trim().to_ascii_uppercase(), argument.trim());
+        let unquoted = argument.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(argument);
+        if let Some(column) = table.columns.find(unquoted).filter(|it| !it.kind.is_nested())
+            && let Some(kind) =
+                SketchKind::ALL.into_iter().find(|it| name == format!("DS_{}", it.name().to_uppercase()))
+            && column.kind.sketch().is_none_or(|own| own == kind)
+        {
+            let how = Sketching { kind, of_sketches: column.kind.sketch().is_some(), result: SketchResult::Sketch };
+            return Ok(Some(Aggregate { function: Function::Sketch(column.value(), how), filter: Filter::TRUE }));
+        }
         let function: fn(Expr) -> Function = match name.as_str() {
             "COUNT" if argument == "*" || argument == "1" => {
                 return Ok(Some(Aggregate { function: Function::Rows, filter: Filter::TRUE }));
@@ -134,7 +144,6 @@ impl DeclaredSummary {
             }
             _ => return Ok(None),
         };
-        let unquoted = argument.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(argument);
         let value = Self::plain_key(unquoted, table)?;
         Ok(value.map(|value| Aggregate { function: function(value), filter: Filter::TRUE }))
     }

@@ -7,7 +7,9 @@ pub use clustering::Clustering;
 pub use declared::DeclaredSummary;
 
 use crate::{
-    Column, ColumnType, Interval, Intervals, Layout, SpecError, SummaryId, TIME, TableSpec, format,
+    Column, ColumnType, Interval, Intervals, Layout, SpecError, SummaryId, TIME, TableSpec,
+    datasketch::{SketchResult, Sketching},
+    format,
     sample::Sampling,
     scan::{Aggregate, Expr, Filter, Function, Scan, Statistic},
     table::require,
@@ -110,6 +112,9 @@ impl Summary {
             }
             Function::Moments(value, _) => Function::Moments(value.clone(), Statistic::SampleVariance),
             Function::Comoments(pair, _) => Function::Comoments(pair.clone(), Statistic::SampleVariance),
+            Function::Sketch(value, how) => {
+                Function::Sketch(value.clone(), Sketching { result: SketchResult::Sketch, ..*how })
+            }
             other => other.clone(),
         }
     }
@@ -139,6 +144,15 @@ impl Summary {
         let SummaryShape::Clustered { cluster_by, .. } = &self.shape else { return None };
         let time_level = self.has_rounded_times().then(|| Clustering::time_level_for(spans));
         Some(Clustering { by: cluster_by.clone(), time_level })
+    }
+
+    /// The summary of groups as it is under `keep.grain`, where `__time` is that of its cells. `None` for any other shape.
+    pub fn with_time_as_key(&self) -> Option<Self> {
+        let SummaryShape::Groups { keys, aggregates } = &self.shape else { return None };
+        let keys =
+            keys.iter().cloned().chain([Expr::Column(Column { name: TIME.into(), kind: ColumnType::Timestamp })]);
+        let shape = SummaryShape::Groups { keys: keys.collect(), aggregates: aggregates.clone() };
+        Some(Self { filter: self.filter.clone(), shape })
     }
 
     /// The keys that it groups by. A copy or a sample has none.

@@ -183,6 +183,7 @@ impl Session {
             };
             // Those of a statement that has failed must not be taken for the next one's.
             self.runner.stale.clear();
+            self.runner.at_grain.clear();
             if let Err(failure) = &outcome {
                 self.transaction.fail(&mut self.runner.settings);
                 if self.transaction.state == State::Implicit {

@@ -36,6 +36,7 @@ impl AggregateState {
             (Accumulator::LeastText(mine), Accumulator::LeastText(theirs)) => mine.merge(theirs, targets),
             (Accumulator::GreatestText(mine), Accumulator::GreatestText(theirs)) => mine.merge(theirs, targets),
             (Accumulator::Distinct(mine), Accumulator::Distinct(theirs)) => mine.merge(theirs, targets),
+            (Accumulator::Apache(mine, ..), Accumulator::Apache(theirs, ..)) => mine.merge(theirs, targets),
             (Accumulator::Quantiles { sketches: mine, .. }, Accumulator::Quantiles { sketches, .. }) => {
                 mine.merge(sketches, targets)
             }
@@ -87,6 +88,7 @@ impl AggregateState {
             (LeastText(mine), LeastText(theirs)) => each(mine, theirs, moves),
             (GreatestText(mine), GreatestText(theirs)) => each(mine, theirs, moves),
             (Distinct(mine), Distinct(theirs)) => each(mine, theirs, moves),
+            (Apache(mine, ..), Apache(theirs, ..)) => each(mine, theirs, moves),
             (Quantiles { sketches: mine, .. }, Quantiles { sketches: theirs, .. }) => each(mine, theirs, moves),
             (Moments(mine, _), Moments(theirs, _)) => each(mine, theirs, moves),
             (Comoments(mine, _), Comoments(theirs, _)) => each(mine, theirs, moves),

@@ -15,7 +15,7 @@ use super::{
 use crate::{
     codec::{Malformed, Writer},
     sketch::{
-        Distinct, Exact, ExactMoments, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet,
+        Apache, Distinct, Exact, ExactMoments, ExtremeText, Moments, Picked, Quantiles, Sketch, Sketches, WordSet,
         hash_of_entry, hash_text, hash_word, quantile_key,
     },
     vector::{Cell, Vector, to_double, to_word},
@@ -23,6 +23,7 @@ use crate::{
 use baton_segment::{BLOCK, vectorized};
 use baton_types::{
     ColumnType, QueryError,
+    datasketch::Sketching,
     scan::{Aggregate, Expr, Function, Precision, SetForm},
 };
 
@@ -68,6 +69,8 @@ enum Accumulator {
     /// The same in [`SetForm::Bitmaps`], with the sum of the sets' weights.
     Words(Sketches<WordSet>, usize),
     Distinct(Sketches<Distinct>),
+    /// With whether its argument is a double.
+    Apache(Sketches<Apache>, Sketching, bool),
     Quantiles {
         sketches: Sketches<Quantiles>,
         of_doubles: bool,
@@ -96,6 +99,7 @@ macro_rules! match_accumulator {
             Accumulator::GreatestText($sketches) => $then,
             Accumulator::Words($sketches, _) => $then,
             Accumulator::Distinct($sketches) => $then,
+            Accumulator::Apache($sketches, ..) => $then,
             Accumulator::Quantiles { sketches: $sketches, .. } => $then,
             Accumulator::Moments($sketches, _) => $then,
             Accumulator::Comoments($sketches, _) => $then,
@@ -212,6 +216,7 @@ impl AggregateState {
                 Accumulator::Values(Box::new((Dictionary::new(kind), Pairs::default())))
             }
             (Function::ApproxDistinct(_), _) => Accumulator::Distinct(Sketches::default()),
+            (&Function::Sketch(_, how), _) => Accumulator::Apache(Sketches::default(), how, kind == ColumnType::Double),
             (Function::Moments(..), _) => Accumulator::Moments(Sketches::default(), [kind == ColumnType::Double]),
             (Function::Comoments(pair, _), _) => {
                 Accumulator::Comoments(Sketches::default(), pair.each_ref().map(|it| it.kind() == ColumnType::Double))
@@ -279,6 +284,9 @@ impl AggregateState {
                 add_hashes(each, targets, &hashes, |hash| hash);
             }
             Accumulator::Distinct(each) => add_hashes(each, targets, words, hash_word),
+            Accumulator::Apache(each, how, is_double) => {
+                targets.for_each(|row, group| each.change(group, |it| it.add(*how, values.get(row), *is_double)));
+            }
             Accumulator::Quantiles { sketches, of_doubles: true, precision } => {
                 add_to_quantiles(sketches, targets, (words, to_double), weights, *precision);
             }
@@ -389,6 +397,13 @@ impl AggregateState {
         }
         match &mut self.accumulator {
             Accumulator::Distinct(each) => merge(each, targets, stored, |_| ()),
+            Accumulator::Apache(each, ..) => {
+                let mut outcome = Ok(());
+                targets.for_each(|row, group| {
+                    each.change(group, |it| outcome = outcome.and(it.add_stored(stored.text(row))))
+                });
+                outcome
+            }
             Accumulator::Quantiles { sketches, precision, .. } => {
                 merge(sketches, targets, stored, |it| it.limit_to(*precision))
             }
@@ -417,6 +432,7 @@ impl AggregateState {
         }
         match &self.accumulator {
             Accumulator::Distinct(each) => Ok(encoded(each, groups)),
+            Accumulator::Apache(each, ..) => Ok(encoded(each, groups)),
             Accumulator::Quantiles { sketches, .. } => Ok(encoded(sketches, groups)),
             Accumulator::Moments(each, _) => Ok(encoded(each, groups)),
             Accumulator::Comoments(each, _) => Ok(encoded(each, groups)),
@@ -472,6 +488,10 @@ impl AggregateState {
             }
             Accumulator::Words(each, _) => out.words.extend(groups.map(|group| each.get(group).len() as i64)),
             Accumulator::Distinct(each) => out.words.extend(groups.map(|group| each.get(group).estimate())),
+            Accumulator::Apache(each, ..) => {
+                let &Function::Sketch(_, how) = function else { panic!("finished with another scan") };
+                groups.into_iter().try_for_each(|group| each.get(group).finish(how, &mut out))?;
+            }
             Accumulator::Quantiles { sketches, .. } => {
                 let &Function::ApproxQuantile(_, fraction, _) = function else { panic!("finished with another scan") };
                 let estimate = |group| sketches.get(group).estimate(fraction).map(to_word);

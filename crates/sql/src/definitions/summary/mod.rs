@@ -160,11 +160,11 @@ impl Compiler<'_> {
     }
 }
 
-/// Whether only the planner knows what a summary's text means. Without it, `MIN`, `MAX` and `APPROX_COUNT_DISTINCT` of JSON go by
-/// the text.
+/// Whether only the planner knows what a summary's text means. Without it, `MIN`, `MAX` and `APPROX_COUNT_DISTINCT` of JSON or of sketches
+/// go by the text.
 fn needs_planner(declared: &DeclaredSummary, table: &TableSpec) -> bool {
-    let is_json =
-        |value: &Expr| table.columns.queryable().any(|it| it.kind == ColumnType::Json && it.value() == *value);
+    let is_opaque = |kind: ColumnType| kind == ColumnType::Json || kind.sketch().is_some();
+    let is_json = |value: &Expr| table.columns.queryable().any(|it| is_opaque(it.kind) && it.value() == *value);
     let compares_json = |it: &Aggregate| matches!(&it.function, Function::Min(it) | Function::Max(it) | Function::ApproxDistinct(it) if is_json(it));
     let plain = declared.definition(table).ok().flatten().filter(|_| declared.compiled.is_none());
     plain.is_none_or(|plain| plain.aggregates().iter().any(compares_json))
