@@ -26,7 +26,7 @@ use tokio::time::{Instant, timeout};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 16;
-/// An id that the registry does not know is asked for again after this long, since a replica may lag behind its leader.
+/// An id that the registry does not know within this long of its record's arrival is asked for again, since a replica may lag.
 const REPLICA_LAG: Duration = Duration::from_secs(1);
 /// A node asks for a schema that it has at most this often. The partitions that need it meanwhile share the next answer.
 const CHECK_INTERVAL: Duration = Duration::from_millis(125);
@@ -160,22 +160,30 @@ impl Registry {
             self.check_again(&connection, due).await;
         }
         schemas.by_id.extend(ids.iter().map(|&id| (id, self.cached(&key(id)))));
-        for pause in [Duration::ZERO, REPLICA_LAG] {
-            let missing: Vec<_> = schemas.by_id.iter().filter(|(_, it)| it.is_none()).map(|(id, _)| *id).collect();
+        // An answer is final if it was asked for when every replica must have had the id.
+        let (began, mut open) = (Instant::now(), ids);
+        open.retain(|id| schemas.by_id[id].is_none());
+        let final_from = began + REPLICA_LAG;
+        for not_before in [began, final_from] {
+            let missing = std::mem::take(&mut open);
             let Some(&first) = missing.first() else { break };
-            tokio::time::sleep(pause).await;
+            tokio::time::sleep_until(not_before).await;
             let failed = |id, why| RegistryError { url: url.clone(), id, why };
             let connection = &Connection::new(url, &source.credentials).map_err(|why| failed(first, why))?;
             let fetch = |id| async move {
+                let is_final = Instant::now() >= final_from;
                 match self.fetch(connection, id).await {
-                    Ok(schema) => Ok((id, Ok(schema))),
-                    Err(Failure::Refused(status)) => Ok((id, Err(status))),
+                    Ok(schema) => Ok((id, is_final, Ok(schema))),
+                    Err(Failure::Refused(status)) => Ok((id, is_final, Err(status))),
                     Err(Failure::Other(why)) => Err(failed(id, why)),
                 }
             };
             let mut fetched = stream::iter(missing).map(fetch).buffer_unordered(REQUESTS_AT_ONCE);
             let mut refused = Vec::new();
-            while let Some((id, schema)) = fetched.try_next().await? {
+            while let Some((id, is_final, schema)) = fetched.try_next().await? {
+                if !is_final && !matches!(schema, Ok(Some(_))) {
+                    open.insert(id);
+                }
                 match schema {
                     Ok(None) => {}
                     Ok(Some(schema)) => {
@@ -195,10 +203,9 @@ impl Registry {
             {
                 return Err(failed(id, explain_status(status)));
             }
-            if pause == REPLICA_LAG {
-                let why = |status| format!("the registry gives others, but for this one {}", explain_status(status));
-                schemas.by_id.extend(refused.into_iter().map(|(id, status)| (id, Some(Err(why(status))))));
-            }
+            refused.retain(|(id, _)| !open.contains(id));
+            let why = |status| format!("the registry gives others, but for this one {}", explain_status(status));
+            schemas.by_id.extend(refused.into_iter().map(|(id, status)| (id, Some(Err(why(status))))));
         }
         Ok(schemas)
     }
