@@ -24,6 +24,8 @@ pub struct Stamps {
     /// Each `within` that the table has had.
     windows: Vec<Millis>,
     stored: BTreeMap<TenantAndId, Vec<Original>>,
+    /// When the latest record that each partition has read was logged.
+    read_up_to: BTreeMap<Partition, Millis>,
     violation: Option<Violation>,
 }
 
@@ -50,13 +52,16 @@ impl Stamps {
         is_dropped: bool,
     ) -> Fate {
         let (stamp, logged_at, window) = (record.timestamp, record.at.as_millis() as Millis, self.windows.len() - 1);
+        // A record that a skip reads again comes after all that were read before that skip. Any other comes when it was logged.
+        let came_at = self.read_up_to.entry(partition).or_default();
+        *came_at = logged_at.max(*came_at);
         let stored = self.stored.entry(id).or_default();
         let counts = |it: &&Original| is_rerouting || it.partition == partition;
         let originals = stored.iter().filter(counts).filter(|it| (it.stamp - stamp).abs() <= self.windows[window]);
         let originals = Vec::from_iter(originals);
         // What a short window has forgotten stays forgotten when it is lengthened.
         let is_timely = |it: &&Original| {
-            self.windows[it.window..].iter().all(|within| logged_at - it.logged_at <= within + DELIVERY)
+            self.windows[it.window..].iter().all(|within| *came_at - it.logged_at <= within + DELIVERY)
         };
         let is_right = if is_dropped { !originals.is_empty() } else { !originals.iter().any(is_timely) };
         if !is_right && self.violation.is_none() {
