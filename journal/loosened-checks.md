@@ -293,3 +293,28 @@ These have had no second reader. Each limit was moved before the test's first co
 
 `ops_restart_reads_the_whole_topic_again` allowed 16 MB for a partition of 60 batches of 1 MB. No client can meet that and see every changed run of a 127th, which the guide promises ([why](restarts-and-kafka.md#the-landmarks)).
 The limit of 16 MB now holds for batches of 16 KiB. **For batches of 1 MB it is more lenient,** at 76 MB, where 0.4.1 read over 200. `known_kafka_rewritten_under_a_kept_offset` is new, and holds the promise.
+
+## A third reading of the last two batches
+
+The reader had written none of these tests. The changes in the second table are the reader's own.
+
+| Check | Verdict |
+|---|---|
+| `damage_is_repaired_or_reported_and_never_taken_for_the_head` | **Restored.** It has a paused clock, and requires both commits from one read again |
+| `a_refresh_from_live_shards_asks_one_node` | **Weaker than at first, by design.** A missed guess costs a second request, which is bounded and may repeat no tick. Only giving up the overlapped pin would restore it |
+| `scripts/queries/routes.py` | **Still weaker, in one corner.** A query is skipped only if it has parameters and also PostgreSQL's numbers. A view cannot have parameters, and no oracle has that dialect with Baton's functions |
+| `postgres/dashboards.py` | **Cannot be restored.** The former demand needed a rounded bound, which gave wrong answers |
+| The simulation's `dedupe` under format 10 | **Still missing there.** `promise_live_path.py --upgrade-from` judges that rule on real processes, with repeats on which both rules agree |
+| `connect_objects_of_a_folder` without dying brokers | **As strict.** Both scenarios lost a comparison of rows that a driver held in memory. `check_folders` now refuses by names before any part runs, so no driver holds anything. The other 35 scripts were not compared again |
+| `a_query_that_asks_one_node_makes_one_round_trip_whichever_node_is_slow` | **As strict for its claim.** The queries before the load only fill a server's memory. No test bounds a first read from disk, and no document promises one |
+| `broker_panels_computed_again`, `a_broker_falls_ill`, the fleet's balancer | **The second reading stands.** Each follows a rule that the manual states, and none excuses a wrong answer |
+| The three limits of `overload_scripts.rs`, and those of `storms/shards.rs` | **They guard against regressions, and show no aim.** They replaced no stricter test. The parts that are promises have no slack: no query fails, no partition moves, and events are under 15 s late |
+| The order in which `promise_live_path` ends a storm's faults | **As strict.** Every fault still overlaps the others for its whole time. Only the end of a drain no longer falls into an outage of the catalog, where the script hung |
+
+| Test | What came of it |
+|---|---|
+| `keys_rebuild_of_ids_misses_stamps` | It failed in one of two runs at a load average of 70. Its query came 1.7 s after the restart, before the lost checkpoint was rebuilt, and got `missing_data`, which is the promised error. It now judges the first answer, and **fails** if none comes in 60 s, where it could not tell |
+| `known_unknown_schema_ids` | The script is unchanged. Baton asked twice for every unknown id, although an answer that is asked for a second after the record's arrival is final. It now makes 20,684 requests for 40,004, and the wait fell from 56 to 30 s, in one run each |
+| `ops_restore_replays_discarded_events` | **The cause is still not found,** and the script is unchanged. It passed 21 runs at the lowest priority, up to six at once on one core of a full machine. The failed run's logs are gone |
+| The simulation's model of repeats | A record that a skip reads again no longer counts as a copy that has come in time. [The reason](disasters.md#a-lost-part-of-deep-storage) is with its seed. For a record's first reading nothing changes |
+| The guard in `plan_by_border` | `live_late_events_hide_rolled_up_days` requires `rows_gone` while shards seal late events of rolled-up days. `Update::is_live` has a second guard, so only the loss of both shows |

@@ -17,5 +17,15 @@ A second reading found that a bookmark which has been voided stands for the form
 **The first version broke skips,** and five other seeds failed at once. A skip compares a stop's bookmarks with the tail's, to tell a gap from another history. A lull depends on the order in which bookmarks were joined,
 and a stop may lack it, so a gap by retention passed for another history and its offsets were mapped differently. That comparison now leaves lulls out. Two readers had missed this.
 
-**Left.** A stamp that lies further in the past than the other lies in the future takes the longest lull for itself. New records that are backdated among the old ones stay invisible,
-as [the guide](../../docs/guides/log.md#what-cannot-be-seen) says. Records that were read before format 11 have no lull.
+**Why no rule ends the rest.** A stamp that lies further in the past than the other lies in the future takes the longest lull for itself. So does the time between two producers that are both ahead.
+The question is whether the records that compaction has left are among those that were read. No summary of a fixed size answers that for every set: it takes some bits for each record.
+
+| Option | What still hides new records |
+|---|---|
+| Keep the two longest lulls, or any number | One more wrong clock than that |
+| Count only the part of a lull that lies in the future | Producers that are an hour and a year ahead. It also needs a clock |
+| Keep the lull around the time of reading | A producer that is 50 ms ahead ends it, and the next join of bookmarks then has none |
+| Stop whenever the last record is gone | Nothing. But every healthy compacted topic would stop after a long enough pause of its reader |
+
+So it is a limit, which [the guide](../../docs/guides/log.md#what-cannot-be-seen) states. It takes a loss within one leader epoch, no loss of committed offsets, and a compaction before Baton next connects.
+Records that were read before format 11 have no lull.

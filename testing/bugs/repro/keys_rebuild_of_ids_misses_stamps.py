@@ -9,7 +9,7 @@ import signal
 from pathlib import Path
 
 from _keys_kit import SMALL, Kafka, has_saved, send, status_of
-from harness import Cluster, need, now_ms, promised, run, time
+from harness import Cluster, need, now_ms, promised, run, time, until
 
 MINUTE = 60_000
 
@@ -38,7 +38,10 @@ def count_after_loss(seal_lag, checkpoints, repeats):
         for node in c.role("ingester"):
             c.restart(node, wipe=True)
         promised(is_read(repeats), f"the partition does not read on: {status_of(c, 't')['problem']}")
-        return c.rows("SELECT COUNT(*) FROM t")[0][0]
+        # The lost checkpoints are rebuilt beside the reading, and a query fails until they are. Its first answer is judged.
+        answer = until(lambda: (got := c.sql("SELECT COUNT(*) FROM t"))[0] == 200 and got[1], 60)
+        need(promised(answer, f"the lost rows are not rebuilt: {status_of(c, 't')['problem']}"), "no answer")
+        return answer["rows"][0][0]
 
 
 def main():

@@ -136,7 +136,7 @@ fn pauses_at_every_step_across_a_trim_fool_nobody() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)] // A read that has taken long returns what it has, and a repair waits for the disk.
 async fn damage_is_repaired_or_reported_and_never_taken_for_the_head() {
     let damages: [fn(&Path); 4] = [
         |file| fs::remove_file(file).unwrap(),
@@ -155,13 +155,7 @@ async fn damage_is_repaired_or_reported_and_never_taken_for_the_head() {
         copies.iter().for_each(|copy| damage(&dir.path().join(format!("sequence/commits/{:016}.{copy}", 2))));
         for sequence in [running, in_dir(dir.path()).await] {
             let expected = (copies.len() == 1).then(|| at_head([2, 3].map(commit)));
-            let read = sequence.read(Version(2)).await.ok();
-            // A repair waits for the disk, and a read that has taken long returns what it has.
-            if expected.is_some() && read == Some(Read::Commits { commits: vec![commit(2)], head: false }) {
-                assert_eq!(sequence.read(Version(3)).await, Ok(at_head([commit(3)])));
-            } else {
-                assert_eq!(read, expected);
-            }
+            assert_eq!(sequence.read(Version(2)).await.ok(), expected);
             assert_ne!(sequence.append(Version(2), "other".into()).await, Ok(Appended::Yes));
         }
     }
