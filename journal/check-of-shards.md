@@ -13,7 +13,7 @@ A model that wrote none of it listed the promises, recorded clients under faults
 
 No wrong answer was found. As in [the last check](check-of-the-live-path.md), the one loss came from asking what the code assumes, and not from random faults.
 
-One gap is left in that fix, by reading. If the former etcd returns during the command, and the command is interrupted between replacing the owner and storing its second snapshot, a second run no longer looks at the former owner's notes.
+That fix left two gaps, which [a fence](disasters.md#a-lost-etcd) has closed since.
 
 ## How to reach shards on one machine
 

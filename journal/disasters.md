@@ -21,9 +21,23 @@ stores it as a snapshot, takes deep storage over, and gives an empty etcd its he
 A busy cluster pays for 1.3 million more writes a month, about $6.50. Copies are deleted with the commits that they copy, so an erased value lasts no longer there. They begin at format 11, since an older leader would never delete them.
 A change is still confirmed if its copy fails, as it is if its note does, so that a table can be dropped from a full store. If the note is there and the commit is nowhere, the command refuses.
 
-**A wrong guess.** At first the command only refused while a coordinator could read the former etcd. An independent check let a paused etcd answer again just afterwards: the running nodes confirmed deletions for 2 s more,
-and the new catalog lacked them. Now a node writes its note, and then looks for a later owner before it confirms. The command replaces the owner, and then reads the notes and copies again. That costs each change one read.
-Nodes that reach the former etcd but not deep storage can still confirm changes that are lost.
+**Two wrong guesses.** At first the command only refused while a coordinator could read the former etcd. An independent check let a paused etcd answer again just afterwards: the running nodes confirmed deletions for 2 s more,
+and the new catalog lacked them. Then a node looked for a later owner before it confirmed, and the command read the notes again after it had replaced the owner. That left two losses. A command that was interrupted
+between those steps forgot the former owner, and a node that could not read deep storage confirmed all the same. `durable_former_etcd_confirms_during_recovery` showed both at the first try.
+
+**The rule now.** The command first writes a *fence*, an empty file that names the former owner. Then it searches deep storage and the nodes, and only then replaces the owner. A broker confirms a change only
+if it has read, after the commit, that there is no fence. So each confirmed change precedes the search, and a second run either repeats the search or starts from its result.
+
+| Option | Why, or why not |
+|---|---|
+| A second run also reads the owners before the last | The replacement stops the former nodes, which alone have a change whose copy failed. A fence leaves them running |
+| Confirm without deep storage if most nodes agree | The command must then reach most nodes, and cannot tell dead ones from a zone that is cut off. It would refuse after a loss of power |
+| Confirm for some time after the last read of deep storage, and have the command wait that long | It covers only short outages, and rests on clocks |
+| Let the leader look for the fence | A leader that alone has lost deep storage would confirm nothing, and each failure would make it resign. Leases and other bookkeeping would wait too |
+| Lift the fence when the command refuses | A second command may be relying on it. `baton catalog take-over` with the former etcd is the way back |
+| **The broker reads the fence, and confirms nothing if it cannot** | Chosen. It costs each change one read. While deep storage is down, a revocation still takes effect, but its sender gets `outcome_unknown` |
+
+A store that is full can still be read, so changes are confirmed there, and only the nodes have them. They are lost if etcd and all those nodes are lost too. The command names the nodes that did not answer.
 
 ## A lost note
 
@@ -61,6 +75,9 @@ deep storage lacks it, so that question now starts a listing. Probing random fil
 The partition still waits if the log no longer has the records, if a rerouting, a changed `where` or the retention had a part in the verdicts, or if an original lies over 5 million offsets before the file.
 
 The simulation now also loses a third of the replaceable files at once. That happened 24 times in 150 seeds, of which one failed without any damaged file: a repeat was stored after a log had diverged.
+That was seed 4587814 of a build that was never committed, and 300 seeds around it passed later. With far more divergences, 70% of them within one leader epoch, 7 of 600 seeds stored a repeat.
+In the two that were traced, a skip had gone back over events in doubt. The stop says that those may count twice, but the model took them for copies that had come in time, though their ids had rightly been forgotten.
+No rule can keep every id that a skip may ever need. The guide to `dedupe` now says so, and the model lets such a record arrive after all that were read before it. All seven seeds pass with that alone.
 The rate of the uploads was not measured, and they do not slow down when deep storage is busy.
 
 ## A restore after a topic gained partitions
@@ -79,8 +96,5 @@ It does not work if Kafka allows no groups, or if the nodes start more than a da
 ## What is left
 
 - None of this has run under load, or on many machines. The loss of etcd and of a note have scripts, and no place in the simulation or the audit.
-- If `baton catalog recover` is interrupted just after it has replaced the owner, a second run reads only the new owner's files. It then misses the changes that a returning etcd confirmed in those moments. It should read the former owner's notes too.
-- While this was being built, seed 4587814 stored a repeat, in a run whose log diverged. The cause was not found. The seed passes at 520e5873, which proves nothing, since it is another run there.
 - A recovery restarts every node. A catalog in files has no such command.
 - A file of ids that cannot be rebuilt has up to 5 million records read again at each attempt.
-- `keys_rebuild_of_ids_misses_stamps` can fail on a busy machine, as it did before these changes: its query may come before a lost checkpoint has been put back.

@@ -44,6 +44,7 @@ impl Service {
             }
             let (version, subject) = (outcome?, by.credential.subject().map(tracing::field::debug));
             tracing::info!(user = by.name.as_deref(), subject, %version, "{what}");
+            self.broker.require_unfenced().await?;
             return Ok(version);
         }
     }

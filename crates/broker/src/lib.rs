@@ -604,7 +604,15 @@ impl Broker {
 
     /// Notes a committed version as the leader does, before a client is told of its change by a receipt.
     pub async fn confirm(&self, version: Version) -> Result<(), CallError> {
-        self.replica.confirm(version).await.map_err(CallError::unnoted)
+        self.replica.confirm(version).await.map_err(CallError::unnoted)?;
+        self.require_unfenced().await
+    }
+
+    /// Fails if a recovery of etcd could miss a change that has been committed. No client may then be told that it is made.
+    pub async fn require_unfenced(&self) -> Result<(), CallError> {
+        let unconfirmed =
+            |cause| CallError::Failed(format!("the change is committed, but cannot be confirmed: {cause}"));
+        self.replica.require_unfenced().await.map_err(unconfirmed)
     }
 
     /// How many rows of these raw segments a query of `catalog` would count: those that no tombstone or expiry hides.

@@ -265,6 +265,11 @@ impl Replica {
         self.sequence.confirm(version).await
     }
 
+    /// See [`Sequence::require_unfenced`].
+    pub async fn require_unfenced(&self) -> Result<(), StoreError> {
+        self.sequence.require_unfenced().await
+    }
+
     /// Makes sure that deep storage has all commits up to this version, should etcd be lost. Calls that wait together share one
     /// write. It may hang, so the caller sets a deadline.
     pub async fn copy_commits(&self, catalog: &Catalog) -> Result<(), CatalogError> {

@@ -34,7 +34,7 @@ use tokio::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A place that takes longer than this is done without, so that changes can be made while deep storage hangs.
+/// A place that takes longer than this is done without, so that changes take effect while deep storage hangs.
 pub(super) const NOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Older notes are deleted with one in this many, since that takes a listing.
 const NOTES_PER_CLEANUP: u64 = 16;
@@ -383,20 +383,14 @@ impl Sequence for ConfirmingSequence {
         };
         let (deep, own, _) =
             tokio::join!(self.deep.note(position), self.own.note(position), timeout(NOTE_TIMEOUT, twin));
-        // A recovery replaces the owner, and then reads the notes. So either it finds this one, or the change is not confirmed.
-        if !self.is_in_files {
-            let guard = &self.copier.guard;
-            if deep.is_ok() {
-                _ = timeout(NOTE_TIMEOUT, guard.look_for_successor()).await;
-            }
-            if guard.is_taken_over() {
-                return Err(StoreError::Failed(Mismatch::TakenOver.to_string()));
-            }
-        }
         if deep.is_ok() && own.is_ok() {
             _ = self.copier.copied.note(position).await;
         }
         deep.or(own)
+    }
+
+    async fn require_unfenced(&self) -> Result<(), StoreError> {
+        if self.is_in_files { Ok(()) } else { self.copier.guard.require_unfenced().await }
     }
 
     fn newest_note(&self) -> Option<Version> {

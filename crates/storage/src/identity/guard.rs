@@ -31,6 +31,8 @@ const WATCHES_PER_LISTING: u64 = 30;
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A read gets twice the time of the one before if that is more, up to this, so that a slow store is not taken for a hung one.
 const MAX_READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// A client's change is reported as of unknown outcome if deep storage takes longer than this to say that it is still ours.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A pulse that hangs is given up after this long, so that the next one can be tried.
 const PULSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pauses before a deletion that has failed is sent again. The store's client does not repeat those of segments.
@@ -119,16 +121,17 @@ impl GuardedStore {
         super::read_checked_line(&ours).as_ref() == Some(&self.identity) && self.require_ownership().is_ok()
     }
 
-    /// Gives up the ownership if a read that begins now finds the record of a later owner.
-    pub(super) async fn look_for_successor(&self) {
-        let successor = Identity { generation: self.identity.generation + 1, ..self.identity.clone() };
-        if let Ok(Some(_)) = self.inner.get_if_exists(&successor.owner_path()).await {
-            self.give_up(Mismatch::TakenOver);
-        }
-    }
-
-    pub(super) fn is_taken_over(&self) -> bool {
-        *self.ownership.lock() == Ownership::Lost(Mismatch::TakenOver)
+    /// Fails unless a read that begins now shows that no recovery has begun to replace this catalog.
+    pub(super) async fn require_unfenced(&self) -> Result<(), StoreError> {
+        let why = match timeout(FENCE_TIMEOUT, self.identity.is_fenced(&*self.inner)).await {
+            Ok(Ok(false)) => return Ok(()),
+            Ok(Ok(true)) => {
+                "`baton catalog recover` has begun to replace this catalog; if it was interrupted, run it again".into()
+            }
+            Ok(Err(error)) => format!("deep storage cannot be read: {error}"),
+            Err(_) => "deep storage does not answer".into(),
+        };
+        Err(StoreError::Failed(why))
     }
 
     /// Leaves pulses for as long as the process lives, if it has an etcd. `location` is its `--deep-storage`, and

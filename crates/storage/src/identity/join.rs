@@ -277,13 +277,18 @@ impl Takeover {
         home.set_identity(deep, &self.next).await
     }
 
-    /// Ends a takeover by an empty etcd, after [`Self::replace_owner`]. It goes on from the snapshot of `version`.
-    pub async fn begin_empty(&self, etcd: &EtcdSequence, version: Version) -> Result<(), StoreError> {
+    /// Like [`Self::commit`], for an empty etcd that is to go on from the snapshot of `version`. After a failure it is still empty.
+    pub async fn commit_to_empty(
+        &self,
+        deep: &dyn Store,
+        etcd: &EtcdSequence,
+        version: Version,
+    ) -> Result<(), StoreError> {
+        self.replace_owner(deep).await?;
         etcd.begin_after(version, checked_line(&self.next)).await
     }
 
-    /// The first half of [`Self::commit`]. From now on, the nodes of a former owner in etcd confirm no change that has no note yet.
-    pub async fn replace_owner(&self, deep: &dyn Store) -> Result<(), StoreError> {
+    async fn replace_owner(&self, deep: &dyn Store) -> Result<(), StoreError> {
         add_owner(deep, &self.next).await?;
         if Owner::of(deep).await?.identity.as_ref() != Some(&self.next) {
             return Err(StoreError::Failed("another takeover of this deep storage came first".into()));

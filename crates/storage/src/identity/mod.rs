@@ -3,6 +3,7 @@
 //! ```text
 //! deep storage     cluster/owners/N         the record with the highest N names the catalog that owns these files
 //!                  cluster/takeovers/TOKEN  the record that a takeover meant to add, whether or not it got that far
+//!                  cluster/fences/TOKEN     a recovery has begun to replace this owner, which confirms no more changes
 //!                  cluster/pulses/TOKEN/    counts that this catalog has reached, if it is in etcd (`pulse`)
 //!                  cluster/deleting/, cluster/spare/   deletions that are under way, and copies against them (`deletions`)
 //!                  cluster/locations/       where these files have been used, before they were copied too (`confirmations`)
@@ -36,6 +37,7 @@ pub const FIRST_SNAPSHOTS: &str = "catalog/snapshots";
 /// The folder of the owners' records. It is never replaced, so it is the [anchor](Store::anchor) of deep storage.
 pub const OWNERS: &str = "cluster/owners";
 const TAKEOVERS: &str = "cluster/takeovers";
+const FENCES: &str = "cluster/fences";
 const PULSES: &str = "cluster/pulses";
 const LOCATIONS: &str = "cluster/locations";
 const CONFIRMATIONS: &str = "confirmations";
@@ -240,6 +242,19 @@ impl Identity {
     /// The highest version that deep storage knows to have been confirmed to a client, or 0.
     pub async fn newest_note(&self, deep: &dyn Store) -> Result<Version, StoreError> {
         Ok(crate::sequence::files::highest(&deep.list(&self.confirmation_folder()).await?))
+    }
+
+    /// Ends this owner's confirmations for good. Each change that it has confirmed was committed before this call returned.
+    pub async fn fence(&self, deep: &dyn Store) -> Result<(), StoreError> {
+        deep.restore(&self.fence_path(), Bytes::new()).await
+    }
+
+    pub async fn is_fenced(&self, deep: &dyn Store) -> Result<bool, StoreError> {
+        Ok(deep.get_if_exists(&self.fence_path()).await?.is_some())
+    }
+
+    fn fence_path(&self) -> String {
+        format!("{FENCES}/{:016x}", self.membership.token)
     }
 
     pub fn commit_copies_folder(&self) -> String {

@@ -64,6 +64,12 @@ pub trait Sequence: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Fails unless any recovery of this catalog is yet to look for the commits that have been made so far. This is the last step
+    /// before a client is told of its change. See [`crate::Identity::fence`].
+    async fn require_unfenced(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// The highest confirmed position that deep storage has a note of. `None` unless this node has just looked at the notes,
     /// and found nothing wrong.
     fn newest_note(&self) -> Option<Version> {
