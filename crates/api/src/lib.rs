@@ -2,7 +2,7 @@
 //!
 //! [`Service`] runs queries and knows no protocol. `access` authenticates callers and looks up their rights, and `view`
 //! restricts a query to the tables and rows that its caller may read. `stream` gives results of any size, and
-//! `statements` runs the SQL that changes tables and views. Every client's change goes through `commit`.
+//! `statements` runs the SQL that changes tables and views, and `refresh` keeps materialized views current. Every client's change goes through `commit`.
 //! Each protocol is a module beside it: `http` has `/v1` and Druid's routes, `native` turns Druid's JSON queries into
 //! SQL, `encode` writes their results, and `postgres` is PostgreSQL's protocol.
 
@@ -11,6 +11,7 @@ mod buffer;
 mod cancellation;
 mod commit;
 mod connections;
+mod deletion;
 mod encode;
 mod error;
 pub mod export;
@@ -18,6 +19,7 @@ pub mod http;
 mod leases;
 mod native;
 pub mod postgres;
+mod refresh;
 mod running;
 mod service;
 mod signed;

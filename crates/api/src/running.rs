@@ -148,7 +148,12 @@ impl Registry {
         if self.broker.newest().format < Format::V0_4_1 {
             return Op::Table(table, TableOp::BeginLoad { load, replace: None });
         }
-        let insert = Insert {
+        Op::Table(table, TableOp::BeginInsert { load, insert: self.insert_of(query) })
+    }
+
+    /// What the load of a statement keeps of it.
+    pub fn insert_of(&self, query: &Query) -> Arc<Insert> {
+        Arc::new(Insert {
             query: query.options.id,
             label: query.label.map(QueryRecord::shorten),
             user: query.by.name().map(|name| QueryRecord::shorten(name)),
@@ -156,8 +161,7 @@ impl Registry {
             started: SystemEnv.now(),
             broker: self.broker.name().into(),
             incarnation: self.broker.incarnation(),
-        };
-        Op::Table(table, TableOp::BeginInsert { load, insert: insert.into() })
+        })
     }
 
     pub fn is_running(&self, id: QueryId) -> bool {
@@ -239,7 +243,13 @@ fn open_inserts(catalog: &Catalog, owners: Owners) -> impl Iterator<Item = (&str
         Owners::Token(hash) => insert.token == baton_broker::user_tag(&hash),
     };
     catalog.tables.values().flat_map(move |table| {
-        table.loads.values().filter_map(|load| load.insert.as_deref()).filter(is_shown).map(|insert| {
+        table.loads.values().filter_map(move |load| {
+            let insert = load.insert.as_deref().filter(is_shown)?;
+            let statement = match catalog.materialized_view(table.id) {
+                Some(_) => "REFRESH MATERIALIZED VIEW",
+                None if load.is_replace_statement() => "REPLACE INTO",
+                None => "INSERT INTO",
+            };
             let listed = ListedQuery {
                 id: insert.query,
                 label: insert.label.clone(),
@@ -248,10 +258,10 @@ fn open_inserts(catalog: &Catalog, owners: Owners) -> impl Iterator<Item = (&str
                 started: insert.started,
                 took: Duration::from_millis(SystemEnv.now().saturating_sub(insert.started).max(0) as u64),
                 rows_read: None,
-                text: format!("INSERT INTO {}", table.spec.name).into(),
+                text: format!("{statement} {}", table.spec.name).into(),
                 subject: None,
             };
-            (insert.broker.as_str(), listed)
+            Some((insert.broker.as_str(), listed))
         })
     })
 }

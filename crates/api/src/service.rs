@@ -169,6 +169,7 @@ impl Service {
             overloaded: metrics::counter!("baton_queries_total", "outcome" => Code::Overloaded.name()),
         });
         tokio::spawn(Self::keep_forgetting(Arc::downgrade(&service)));
+        tokio::spawn(crate::refresh::keep_refreshing(Arc::downgrade(&service)));
         service
     }
 

@@ -3,7 +3,7 @@
 use crate::{ApiError, Code, Query, Service, leases};
 use arrow_array::RecordBatch;
 use baton_broker::{Lease, QueryOptions, Stale};
-use baton_catalog::QueryOp;
+use baton_catalog::{Catalog, Op, QueryOp};
 use baton_sql::Parameter;
 use baton_types::QueryError;
 use std::{sync::Arc, time::Duration};
@@ -19,6 +19,8 @@ const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct RowStream {
     batches: mpsc::Receiver<RecordBatch>,
     ending: oneshot::Receiver<Result<(), ApiError>>,
+    /// A batch that has been taken and put back.
+    ahead: Option<RecordBatch>,
     /// How the query ended, once all its batches have been taken.
     end: Option<Result<(), ApiError>>,
     /// The [`crate::Caller::rights_tag`] that the rows are read with.
@@ -43,40 +45,61 @@ impl RowStream {
         let (service, parameters) = (service.clone(), parameters.to_vec());
         let (by, text, label) = (query.by.clone(), query.text.to_owned(), query.label.map(String::from));
         let Query { time_zone, estimate_rows, dialect, join_rewrites, partitioned, options, .. } = *query;
+        let mut caller = service.identify(&by).await?;
+        let (lease, begin) = service.prepare_lease(Query { lease: None, ..*query }, &parameters, &mut caller).await?;
+        let (runner, leased) = (service.clone(), Some(lease.clone()));
+        let run = async move |to| {
+            let (label, options) = (label.as_deref(), QueryOptions { timeout: time_limit, ..options });
+            let query = Query {
+                label,
+                time_zone,
+                estimate_rows,
+                dialect,
+                join_rewrites,
+                partitioned,
+                options,
+                lease: leased,
+                ..Query::new(&by, &text)
+            };
+            runner.stream_sql(&query, &parameters, to).await.map(drop)
+        };
+        Ok(Self { rights: caller.rights_tag(), ..Self::on_lease(&service, lease, begin, run).await? })
+    }
+
+    /// Commits `begin`, which records the lease, and then has `run` send the batches.
+    pub async fn on_lease<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
+        service: &Arc<Service>,
+        lease: Arc<Lease>,
+        begin: Op,
+        run: impl FnOnce(mpsc::Sender<RecordBatch>) -> F,
+    ) -> Result<Self, ApiError> {
         let ((to, batches), (to_opener, opened), (to_reader, ending)) =
             (mpsc::channel(1), oneshot::channel(), oneshot::channel());
+        let (service, id, run) = (service.clone(), lease.id, run(to.clone()));
         // A task of its own renews the lease while the consumer is slow, and reads ahead while it is busy.
         tokio::spawn(async move {
-            let (label, plain) = (label.as_deref(), || Query::new(&by, &text));
-            let query =
-                || Query { label, time_zone, estimate_rows, dialect, join_rewrites, partitioned, options, ..plain() };
-            let prepare = async {
-                let mut caller = service.identify(&by).await?;
-                service.prepare_lease(query(), &parameters, &mut caller).await.map(|it| (it, caller.rights_tag()))
-            };
-            let ((lease, begin), rights) = match prepare.await {
-                Ok(prepared) => prepared,
-                Err(error) => return drop(to_opener.send(Err(error))),
-            };
             let begun = match timeout(LEASE_TIMEOUT, service.broker.propose(begin)).await {
-                Ok(Ok(_)) => Ok((rights, lease.clone())),
+                Ok(Ok(_)) => Ok(()),
                 Ok(Err(refusal @ baton_wire::CallError::Refused(_))) => Err(leases::refusal(refusal.into())),
                 _ => Err(Code::Unavailable.because("no coordinator has recorded the query; try again")),
             };
             _ = to_opener.send(begun.clone());
             if begun.is_ok() {
-                let query =
-                    Query { lease: Some(lease), options: QueryOptions { timeout: time_limit, ..options }, ..query() };
                 tokio::select! {
-                    end = service.stream_sql(&query, &parameters, to.clone()) => drop(to_reader.send(end.map(drop))),
+                    end = run => drop(to_reader.send(end)),
                     () = to.closed() => {}
                 }
             }
             drop(to);
-            leases::commit(&service, options.id, QueryOp::Forget).await;
+            leases::commit(&service, id, QueryOp::Forget).await;
         });
-        let (rights, lease) = opened.await.map_err(lost)??;
-        Ok(Self { batches, ending, end: None, rights, lease: Some(lease), stale_taken: 0 })
+        opened.await.map_err(lost)??;
+        Ok(Self { batches, ending, ahead: None, end: None, rights: 0, lease: Some(lease), stale_taken: 0 })
+    }
+
+    /// The version that it reads. A stream that has been opened has one.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.lease.as_ref().map(|lease| lease.catalog.clone()).unwrap_or_default()
     }
 
     /// The first batch that has rows, or an empty one if the result has none.
@@ -92,6 +115,9 @@ impl RowStream {
 
     /// `None` says that the result was whole. After an error, every call gives that error.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>, ApiError> {
+        if self.ahead.is_some() {
+            return Ok(self.ahead.take());
+        }
         loop {
             if let Some(end) = &self.end {
                 return end.as_ref().map(|_| None).map_err(ApiError::clone);
@@ -103,6 +129,11 @@ impl RowStream {
         }
     }
 
+    /// Makes the batch that was taken last the next one.
+    pub fn put_back(&mut self, batch: RecordBatch) {
+        self.ahead = Some(batch);
+    }
+
     pub fn is_open(&self) -> bool {
         self.end.is_none()
     }
@@ -112,6 +143,7 @@ impl RowStream {
         Self {
             batches: mpsc::channel(1).1,
             ending: oneshot::channel().1,
+            ahead: None,
             end: Some(Err(why)),
             rights: 0,
             lease: None,
@@ -123,7 +155,18 @@ impl RowStream {
     #[cfg(test)]
     pub fn endless() -> (Self, mpsc::Sender<RecordBatch>) {
         let (to, batches) = mpsc::channel(1);
-        (Self { batches, ending: oneshot::channel().1, end: None, rights: 0, lease: None, stale_taken: 0 }, to)
+        (
+            Self {
+                batches,
+                ending: oneshot::channel().1,
+                ahead: None,
+                end: None,
+                rights: 0,
+                lease: None,
+                stale_taken: 0,
+            },
+            to,
+        )
     }
 
     pub fn read_at_grain(&self) -> Vec<baton_broker::AtGrain> {

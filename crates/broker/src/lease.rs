@@ -2,13 +2,13 @@
 
 use crate::{Broker, Stale};
 use baton_catalog::{Catalog, Op, QueryOp, QueryState, Refusal};
-use baton_types::{Intervals, Millis, QueryError, QueryId, TableId};
+use baton_types::{Intervals, Millis, QueryError, QueryId, TableId, ViewSpec};
 use baton_wire::CallError;
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -37,6 +37,8 @@ pub struct Lease {
     scanned: Mutex<BTreeMap<TableId, Intervals>>,
     /// The time and the number of rows of a scan that has given all rows of that time, with all columns.
     whole_scan: Mutex<Option<(Intervals, u64)>>,
+    /// A view that only this lease's queries can read.
+    view: OnceLock<Arc<ViewSpec>>,
     planned_rows: AtomicU64,
     read_rows: AtomicU64,
     /// In thousandths. A query with several scans plans more rows as it goes, but its progress never falls.
@@ -61,6 +63,15 @@ impl Lease {
         lease
     }
 
+    /// Lets its queries read the query of a materialized view as a plain view. It can have one.
+    pub fn define_view(&self, view: ViewSpec) -> Arc<ViewSpec> {
+        self.view.get_or_init(|| view.into()).clone()
+    }
+
+    pub(crate) fn view(&self, name: &str) -> Option<&Arc<ViewSpec>> {
+        self.view.get().filter(|view| view.name == name)
+    }
+
     pub fn fresh_tables(&self) -> BTreeSet<TableId> {
         self.fresh.lock().clone()
     }
@@ -83,6 +94,7 @@ impl Lease {
             fresh,
             scanned,
             whole_scan,
+            view: OnceLock::new(),
             planned_rows,
             read_rows,
             highest_progress,

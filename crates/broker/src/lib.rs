@@ -42,6 +42,7 @@ mod strategy;
 mod system;
 mod trace;
 mod tuning;
+mod views;
 mod vitals;
 
 use arrow_array::{cast::AsArray, types::Int64Type};
@@ -79,6 +80,7 @@ pub use pin::{PinConfig, PinnedVersion};
 pub use quota::Quota;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
+pub use views::outlasts_roll_up;
 
 /// A broker's settings.
 #[derive(Clone, Debug)]
@@ -593,7 +595,11 @@ impl Broker {
         receipt: Option<Receipt>,
         premises: Option<baton_catalog::Premises>,
     ) -> Result<Version, CallError> {
-        let loads = matches!(op, Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_)));
+        let loads = matches!(
+            op,
+            Op::Table(_, TableOp::FinishLoad { .. } | TableOp::FinishReplay(_))
+                | Op::View(baton_catalog::ViewOp::Finish { .. })
+        );
         let head = self.read_head().await?;
         // A leader of an earlier release does not know what is new, so it cannot be the one to refuse it.
         head.format.check(&op).map_err(|error| baton_catalog::Refusal::Invalid(error.to_string()))?;

@@ -353,7 +353,7 @@ impl Snapshot for Pinned {
     }
 
     fn view(&self, name: &str) -> Option<Arc<baton_types::ViewSpec>> {
-        self.catalog.view(name).cloned()
+        self.catalog.view(name).or_else(|| self.lease.as_ref()?.view(name)).cloned()
     }
 
     fn definitions_mark(&self) -> u64 {

@@ -56,12 +56,13 @@ const SEGMENT_ROW_BYTES: usize = 400;
 /// A reader of the query log has this broker's sample and that of the others.
 const LOG_COPIES: usize = 2;
 
-const TABLES: [(&str, Builder); 10] = [
+const TABLES: [(&str, Builder); 11] = [
     ("segments", Builder::Catalog(segments)),
     ("masks", Builder::Catalog(tombstones)),
     ("rejected", Builder::Rejects(rejected)),
     ("ingestion", Builder::Catalog(ingestion)),
     ("skips", Builder::Catalog(skips)),
+    ("materialized_views", Builder::Catalog(crate::views::table)),
     ("partitions", Builder::Status(partitions)),
     ("nodes", Builder::Status(nodes)),
     ("jobs", Builder::Status(jobs)),

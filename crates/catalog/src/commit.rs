@@ -94,6 +94,7 @@ pub enum Op {
     CreateTableAgain(Arc<TableSpec>, TableIdentity),
     /// Announces the next quorum, or lets it take over. Before that, the announcement must be held.
     SetQuorum(crate::Quorum),
+    View(crate::ViewOp),
 }
 
 /// One change to a table.
@@ -340,6 +341,11 @@ pub enum TableOp {
     SealShards(crate::ShardSeal),
     /// Puts off the rerouting that the same commit has begun, until these offsets of the log are saved. `None` begins it then.
     DelayRerouting(Option<Vec<Offset>>),
+    /// As [`Self::BeginLoad`], for the rows of a `REPLACE`.
+    BeginReplace {
+        load: LoadId,
+        replace: crate::Replace,
+    },
 }
 
 /// Why an op changed nothing.
@@ -476,6 +482,7 @@ impl Catalog {
     /// Applies one op. A refusal may leave `self` half changed, so callers work on a clone.
     pub(crate) fn perform(&mut self, op: Op, nonce: u64, retired: &mut Vec<FileRef>) -> Result<(), Refusal> {
         let no_table = || Refusal::NotFound("the table has been dropped".into());
+        let unsettles_views = self.may_unsettle_views(&op);
         match op {
             Op::Lead { address } => {
                 self.epoch = Epoch(self.epoch.0.saturating_add(1));
@@ -582,6 +589,7 @@ impl Catalog {
                 }
             }
             Op::Relation(op) => self.change_relation(op, nonce, retired)?,
+            Op::View(op) => self.change_view(op, nonce, retired)?,
             Op::Require(_) => {}
             Op::SummariesRestated => self.is_restatement_due = false,
             Op::User(name, op) => self.change_user(name, op)?,
@@ -596,7 +604,7 @@ impl Catalog {
                 self.settle_unfinished(id, nonce, retired)?;
             }
         }
-        Ok(())
+        if unsettles_views { self.settle_views() } else { Ok(()) }
     }
 }
 

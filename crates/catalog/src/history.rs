@@ -163,6 +163,7 @@ impl Table {
             return Err(Refusal::Repeated(version));
         }
         self.require_own_version(step)?;
+        self.require_unrevised(id)?;
         let end = LoadEnd::Finished { version: step.version, files: expected };
         let Load { replace, sampled, fence, files, began, .. } = self.end_load(id, end)?;
         require!(files.len() as u64 == expected, Invalid, "{} files were staged, not {expected}", files.len());
@@ -340,7 +341,9 @@ impl Table {
         (0..self.tombstones.len()).filter(move |&position| {
             let tombstone = &self.tombstones[position];
             let may_wait = format >= Format::V0_4 && !tombstone.filter.is_true();
-            self.is_obsolete(tombstone) && !(may_wait && first_awaiting.is_some_and(|first| first < position))
+            !self.is_kept_for_views(tombstone)
+                && self.is_obsolete(tombstone)
+                && !(may_wait && first_awaiting.is_some_and(|first| first < position))
         })
     }
 

@@ -12,7 +12,7 @@ use baton_types::{
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     sync::Arc,
 };
@@ -28,6 +28,9 @@ pub struct Relations {
     pub views_changed_at: Version,
     #[serde(deserialize_with = "crate::codec::map")]
     unfinished: OrdMap<TableId, UnfinishedTable>,
+    /// The tables that are materialized views.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub(crate) materialized: BTreeMap<TableId, Arc<crate::MaterializedView>>,
 }
 
 /// A table under a stand-in name. The commit that finishes `load` names it, and one that aborts `load` drops it.
@@ -118,21 +121,22 @@ impl Catalog {
         match op {
             RelationOp::CreateView { view, .. } => {
                 crate::encode_change(view)?;
-                let view = &self.with_known_columns(view.clone());
-                let others = self.relations.views.values().filter(|other| other.name != view.name);
-                let bytes: usize = others.chain([view]).map(memory_bytes).sum();
-                require!(
-                    bytes <= MAX_VIEW_BYTES,
-                    Stale,
-                    "views would take over {} MiB; drop some",
-                    MAX_VIEW_BYTES >> 20
-                );
+                self.require_room_for_view(view)?;
                 TableSpec::validate_name(&view.name).map_err(invalid)
             }
             RelationOp::BeginTable { spec, .. } => crate::rules::check(self, &Op::CreateTable(spec.clone())),
             RelationOp::Rename { to, .. } => TableSpec::validate_name(to).map_err(invalid),
             RelationOp::Drop { .. } => Ok(()),
         }
+    }
+
+    pub(crate) fn require_room_for_view(&self, view: &Arc<ViewSpec>) -> Result<(), Refusal> {
+        let view = &self.with_known_columns(view.clone());
+        let others = self.relations.views.values().filter(|other| other.name != view.name);
+        let materialized = self.relations.materialized.values().map(|it| &it.definition.query);
+        let bytes: usize = others.chain(materialized).chain([view]).map(memory_bytes).sum();
+        require!(bytes <= MAX_VIEW_BYTES, Stale, "views would take over {} MiB; drop some", MAX_VIEW_BYTES >> 20);
+        Ok(())
     }
 
     pub(crate) fn change_relation(
@@ -173,6 +177,15 @@ impl Catalog {
                         self.remove_view(&reader);
                         dropped.push(reader);
                     }
+                    for (id, reader) in self.materialized_readers(&name) {
+                        require!(
+                            cascades,
+                            Stale,
+                            "the materialized view {reader} reads {name}; drop it first, or add CASCADE"
+                        );
+                        self.perform(Op::DropTable(id), nonce, retired)?;
+                        dropped.push(reader);
+                    }
                 }
                 match relation {
                     Relation::Table(id) => self.perform(Op::DropTable(id), nonce, retired),
@@ -183,7 +196,7 @@ impl Catalog {
     }
 
     /// Fills in [`ViewSpec::known_columns`] from the present definitions.
-    fn with_known_columns(&self, mut view: Arc<ViewSpec>) -> Arc<ViewSpec> {
+    pub(crate) fn with_known_columns(&self, mut view: Arc<ViewSpec>) -> Arc<ViewSpec> {
         let of_table = |table: &TableSpec| {
             table.columns.queryable().map(|it| Column { name: it.name.clone(), kind: it.kind }).collect()
         };

@@ -33,6 +33,7 @@ pub(crate) fn invalid(error: SpecError) -> Refusal {
 /// Whether `op` may be added to a draft that has made `catalog` so far. `perform` refuses ops on what does not exist.
 pub(crate) fn check(catalog: &Catalog, op: &Op) -> Result<(), Refusal> {
     catalog.format.check(op).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    catalog.check_for_views(op)?;
     if let Op::CreateTable(spec)
     | Op::CreateTableAgain(spec, _)
     | Op::Table(_, TableOp::Update(spec) | TableOp::UpdateIfUnchanged { spec, .. }) = op
@@ -155,7 +156,10 @@ fn check_table_op(catalog: &Catalog, table: &Table, op: &TableOp) -> Result<(), 
             table.require_current(filter)?;
             check_stored_filter(filter)
         }
-        TableOp::BeginLoad { .. } | TableOp::BeginSampledLoad { .. } | TableOp::BeginInsert { .. } => {
+        TableOp::BeginLoad { .. }
+        | TableOp::BeginSampledLoad { .. }
+        | TableOp::BeginInsert { .. }
+        | TableOp::BeginReplace { .. } => {
             require!(
                 table.loads.len() < MOST_OPEN_LOADS,
                 Stale,

@@ -51,6 +51,7 @@ impl Part {
             BeginLoad { .. }
             | BeginSampledLoad { .. }
             | BeginInsert { .. }
+            | BeginReplace { .. }
             | Stage { .. }
             | StageOnce { .. }
             | StagePart { .. } => (Self::Loads, 0),
@@ -124,6 +125,7 @@ pub(crate) fn check(before: &Catalog, after: &Catalog, op: &Op) -> Result<(), Re
         Op::CreateTable(_)
         | Op::CreateTableAgain(..)
         | Op::Relation(RelationOp::BeginTable { .. })
+        | Op::View(crate::ViewOp::Create { .. })
         | Op::User(_, UserOp::Grant(_, Some(_))) => {
             let bytes = total_bytes(after);
             require!(

@@ -3,6 +3,7 @@
 use crate::{
     Closing, EarlierDefinition, Expiry, KeptRejects, Keyed, Live, NewTick, Origin, Physical, RecordFile, Refusal,
     RequestKey, Rerouting, RoutingCheck, SampledLoad, SampledTime, SegmentEntry, TableOp, Tail, Timeline, Tombstone,
+    changed_time::ForgottenChanges,
     commit::{Step, require},
     loaded_objects::{LoadedObjects, ObjectTags},
     receipt::{ENDED_LOADS_KEPT, LoadEnd, RecentMap},
@@ -113,6 +114,9 @@ pub struct Table {
     pub(crate) changes: Changes,
     /// How the latest loads ended, for clients that lost the reply to a finish or an abort.
     pub(crate) ended_loads: RecentMap<LoadId, LoadEnd, ENDED_LOADS_KEPT>,
+    /// Set while materialized views are made of it.
+    #[serde(with = "Since0_5")]
+    pub(crate) kept_for_views: Option<crate::materialized::KeptForViews>,
 }
 
 /// A load whose files are still arriving. Queries do not see it.
@@ -130,7 +134,7 @@ pub struct Load {
     pub uploads: OrdMap<RequestKey, Version>,
     /// When the load began or last staged a file.
     pub at: Millis,
-    /// The version at which it began.
+    /// The version at which it began, or that the query of its `REPLACE` reads.
     #[serde(with = "Since0_3_1")]
     pub began: Version,
     /// The objects in buckets that it reads.
@@ -201,6 +205,7 @@ impl Table {
             rolled_back_at: Version::default(),
             changes: Changes::default(),
             ended_loads: RecentMap::default(),
+            kept_for_views: None,
         };
         table.grow(spec.source.builtin_partitions().unwrap_or(0));
         Ok(table)
@@ -375,6 +380,7 @@ impl Table {
             TableOp::BeginLoad { load, replace } => self.begin_load(load, replace, None, step),
             TableOp::BeginSampledLoad { load, replace, sampled } => self.begin_load(load, replace, Some(sampled), step),
             TableOp::BeginInsert { load, insert } => self.begin_insert(load, insert, step),
+            TableOp::BeginReplace { load, replace } => self.begin_replace(load, replace, step),
             TableOp::Stage { load, files } => self.stage(load, files, step),
             TableOp::StageOnce { load, key, file } => self.stage_once(load, key, vec![file], step),
             TableOp::StagePart { load, key, files } => self.stage_once(load, key, files, step),
@@ -433,6 +439,9 @@ pub(crate) struct Changes {
     /// These are kept up to date for longer than the changes themselves are kept.
     #[serde(with = "Since0_5")]
     pub exports: crate::exports::Exports,
+    /// What has left `recent`, once somebody has had a use for it.
+    #[serde(with = "Since0_5")]
+    pub forgotten: Option<Arc<ForgottenChanges>>,
 }
 
 /// One change to the rows that a table has.
@@ -531,8 +540,19 @@ impl Changes {
             && let Some(change) = self.recent.pop_front()
         {
             self.complete_after = change.version;
+            self.forgotten.iter_mut().for_each(|it| Arc::make_mut(it).note(&change));
             bytes = bytes.saturating_sub(change.bytes());
         }
+    }
+
+    /// From now on, the time of a change is remembered after the change itself. Only an op of format 11 may call this.
+    pub fn keep_forgotten(&mut self) {
+        self.forgotten.get_or_insert_with(|| ForgottenChanges::unknown_until(self.complete_after).into());
+    }
+
+    /// Whether any change has come after `version`.
+    pub fn has_any_after(&self, version: Version) -> bool {
+        self.recent.back().map_or(self.complete_after, |last| last.version) > version
     }
 
     pub fn partitions(&self) -> impl Iterator<Item = Partition> {
@@ -551,7 +571,7 @@ impl Changes {
     }
 
     /// As [`Self::after`], for a reader to whom some of the changes are better than none.
-    fn remembered_after(&self, version: Version) -> impl Iterator<Item = &Change> {
+    pub fn remembered_after(&self, version: Version) -> impl Iterator<Item = &Change> {
         self.recent.iter().rev().take_while(move |it| it.version > version)
     }
 }

@@ -168,7 +168,9 @@ fn note_lost_names(base: &Catalog, next: &Catalog) {
 fn note_creations(base: &Catalog, draft: &Draft) {
     let next = draft.catalog();
     let has = |catalog: &Catalog, id| catalog.tables.contains_key(&id) && !catalog.is_unfinished(id);
-    for table in next.tables.values().filter(|table| !has(base, table.id) && has(next, table.id)) {
+    let created = next.tables.values().filter(|table| !has(base, table.id) && has(next, table.id));
+    // A materialized view is made again by its statement, as a plain one is.
+    for table in created.filter(|table| next.materialized_view(table.id).is_none()) {
         note_table(table, "creation", next.version, draft.nonce());
     }
 }

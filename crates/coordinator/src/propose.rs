@@ -91,10 +91,14 @@ pub(crate) async fn run(
         Op::Table(
             table,
             TableOp::FinishLoad { load, files } | TableOp::FinishReplay(baton_catalog::Replay { load, files, .. }),
-        ) => term.during(loads::finish(loader, ops, table, load, files)).await?,
+        )
+        | Op::View(baton_catalog::ViewOp::Finish { table, load, files, .. }) => {
+            term.during(loads::finish(loader, ops, table, load, files)).await?
+        }
         Op::CreateTable(_)
         | Op::CreateTableAgain(..)
         | Op::Relation(baton_catalog::RelationOp::BeginTable { .. })
+        | Op::View(baton_catalog::ViewOp::Create { .. })
         | Op::Table(_, TableOp::Update(_) | TableOp::UpdateIfUnchanged { .. }) => {
             term.during(declare(term, ops, op, clock)).await?
         }

@@ -44,6 +44,7 @@ pub use functions::{
     kernel::{install_functions, scan_function_names},
     time::is_field as is_time_field,
 };
+pub use plan::inspect::{Inspection, Variation};
 pub use resolve::{pg_catalog, views::system_tables_in};
 pub use run::{process, refusal::ESTIMATE_ADVICE};
 pub use typing::{fine_times::FinePlaces, nested::lists::with_arrow_types, values::repeated};

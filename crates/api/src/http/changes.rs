@@ -4,19 +4,13 @@ use super::{
     guard::TableAdmin,
     message::{self, IfMatch, Json, Options, Reply},
 };
-use crate::{ApiError, Code, Query};
-use arrow_array::{cast::AsArray, types::Int64Type};
-use baton_broker::QueryOptions;
-use baton_catalog::{Cause, Forget, ForgetOutcome, Op, Table, TableOp, Tail, check_stored_filter};
-use baton_types::{
-    Column, Env, Interval, Intervals, Offset, Partition, SystemEnv, TableScan, Version,
-    scan::{Filter, Scan},
-    time,
-};
+use crate::{ApiError, Code, deletion};
+use baton_catalog::{Cause, Forget, ForgetOutcome, Op, Table, TableOp, Tail};
+use baton_types::{Column, Env, Interval, Intervals, Offset, Partition, SystemEnv, Version, scan::Filter, time};
 use baton_wire::{CallError, Ingestion, PartitionReport};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 use tokio::time::timeout;
 
 /// How long the dry run of a drop tries to count exactly.
@@ -68,16 +62,7 @@ pub(super) async fn count(
     time: impl Into<Intervals>,
     filter: Filter,
 ) -> Result<i64, ApiError> {
-    let scan = Arc::new(Scan::count(filter));
-    let scan =
-        &TableScan { table: table.spec.name.clone(), intervals: time.into(), scan, stages: Vec::new(), planned: None };
-    let mut query = Query::new(&by.credential, "the count for a dry run");
-    query.options.timeout = QueryOptions::LONGEST;
-    query.options.is_of_stored_rows = true;
-    // Its condition may name the very value that is about to be erased.
-    query.options.is_logged = false;
-    let counted = by.service.run(&query, |snapshot| async move { snapshot.scan(scan).await }).await?;
-    Ok(counted.value.column(0).as_primitive::<Int64Type>().value(0))
+    by.service.count_stored((&by.credential, "the count for a dry run"), table, time.into(), filter).await
 }
 
 /// The `rows` of a dry run, which are null if some cannot be read. Removing those is the way to recover from their loss.
@@ -131,10 +116,7 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         Some(text) => access.service.engine.untrusted_filter(text, &access.table.spec).await?,
         None => Filter::TRUE,
     };
-    // The commit makes the final checks. Checking here too lets a dry run report the refusal, and saves probing for a
-    // deletion that would be refused.
-    check_stored_filter(&filter).map_err(CallError::from)?;
-    access.table.require_time_for(interval).map_err(CallError::from)?;
+    deletion::check_any(&access.caller.catalog, &access.table, interval, &filter)?;
     if let Some(names) = what.forget {
         let mut columns = Vec::new();
         for name in names {
@@ -149,8 +131,7 @@ pub async fn delete(access: TableAdmin, Options(mode): Options<Mode>, Json(what)
         )
         .await;
     }
-    access.table.require_applicable(interval, &filter).map_err(CallError::from)?;
-    access.table.choices_lost_to(interval, &filter, false).map_err(CallError::from)?;
+    deletion::check_rolled_up_days(&access.table, interval, &filter)?;
     if mode.dry_run {
         return Ok(json!({"rows": unless_missing(count(&access, interval, filter).await)?}).into());
     }
@@ -175,13 +156,10 @@ fn stored_as(table: &Table, name: &str) -> Result<Vec<String>, ApiError> {
     Ok(stored)
 }
 
-/// Commits a deletion, and finishes its probe in the background. The client need not wait for that, since the probe
-/// only saves later work.
 async fn commit_deletion(access: &TableAdmin, deletion: TableOp, reply: Value) -> Reply {
     let reply = access.change_with_reply("a deletion", deletion, reply).await?;
     if let Some(version) = reply["version"].as_u64() {
-        let (broker, table) = (access.service.broker.clone(), access.table.id);
-        tokio::spawn(async move { broker.finish_probe(table, Version(version)).await });
+        access.service.finish_probe_in_background(access.table.id, Version(version));
     }
     Ok(reply)
 }

@@ -45,6 +45,7 @@ pub async fn append(
     headers: HeaderMap,
     body: Body,
 ) -> Reply {
+    by.caller.catalog.require_own_rows(&table).map_err(baton_wire::CallError::from)?;
     let (name, refuse) = (&table.spec.name, |why: String| Err(Code::BadRequest.because(why)));
     let mut refusal = (table.spec.source.kafka.is_some())
         .then(|| format!("table {name} reads from Kafka; produce to its topic {} instead", table.spec.topic()));

@@ -61,7 +61,7 @@ async fn change(
         let reply = json!({"rows": rows, "note": note, "stale": stale, "no_effect": has_no_effect});
         Some(keyed.as_ref()?.receipt(&reply, &by.caller))
     };
-    let query = Query { text: text.unwrap_or_default(), lease: None, ..*whole };
+    let query = Query { text: text.as_deref().unwrap_or_default(), lease: None, ..*whole };
     let statement = Statement {
         service,
         change: &change,
@@ -81,7 +81,8 @@ async fn change(
             outcome => outcome,
         },
     };
-    let Changed { rows, version, stale, note, .. } = changed.map_err(|error| placed_in(whole.text, text, error))?;
+    let Changed { rows, version, stale, note, .. } =
+        changed.map_err(|error| placed_in(whole.text, text.as_deref(), error))?;
     let columns: [(_, ArrayRef); 4] = [
         ("statement", Arc::new(StringArray::from(vec![change.action.tag()]))),
         ("rows", Arc::new(Int64Array::from(vec![rows as i64]))),

@@ -123,8 +123,10 @@ impl Command {
         }
         if is_change(text) {
             let (change, query) = Change::read(text)?;
-            let fills = (change.action == Action::Insert).then(|| change.clone().into());
-            return Ok(Self::Change(change.into(), query.map(|query| Sql { fills, ..Sql::new(query) })));
+            let fills = (change.action == Action::Insert
+                || matches!(change.action, Action::Replace { .. }) && !change.columns.is_empty())
+            .then(|| change.clone().into());
+            return Ok(Self::Change(change.into(), query.map(|query| Sql { fills, ..Sql::new(&query) })));
         }
         let mut eat = |choices: &[&str]| tokens.eat_any(choices);
         let command = match () {

@@ -287,7 +287,8 @@ impl Runner {
             .map_err(|error| ApiError { message: error.message.replace(MAY_YET_HAPPEN, LOOK_FIRST), ..error })?;
         let tag = match change.action {
             Action::Insert => format!("INSERT 0 {}", changed.rows),
-            Action::CreateTable { .. } => format!("SELECT {}", changed.rows),
+            Action::CreateTable { .. } | Action::CreateMaterializedView { .. } => format!("SELECT {}", changed.rows),
+            Action::Delete | Action::Replace { .. } => format!("{} {}", change.action.tag(), changed.rows),
             _ => change.action.tag().into(),
         };
         Ok((tag, changed))

@@ -135,6 +135,11 @@ impl Mapping {
         Ok(Self { targets, constants, zone, fine_times })
     }
 
+    /// For a result whose columns have the names of the table's.
+    pub fn by_name(result: &Schema, table: &TableSpec) -> Result<Self, ApiError> {
+        Self::new(&of_result(result, &[])?, table, None, FineTimes::of(table))
+    }
+
     pub fn apply(&self, rows: &RecordBatch) -> Result<RecordBatch, ApiError> {
         let mut stored = Vec::new();
         for ((values, field), to) in rows.columns().iter().zip(rows.schema_ref().fields()).zip(&self.targets) {

@@ -4,12 +4,15 @@
 //! than [`Code::OutcomeUnknown`].
 
 mod columns;
+mod correct;
 mod fine_times;
+mod materialized;
 mod syntax;
 mod write;
 
-pub use columns::destinations;
+pub use columns::{Mapping, destinations};
 pub use syntax::{Action, Change, is_change};
+pub(crate) use write::OpenLoad;
 
 use crate::{
     ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service,
@@ -18,13 +21,12 @@ use crate::{
     http::{wait_until_saved, was_just_restored},
 };
 use baton_broker::{QueryOptions, Stale};
-use baton_catalog::{Op, QueryOp, Receipt, Relation, RelationOp, Right};
+use baton_catalog::{Op, QueryOp, Receipt, RelationOp, Right, TableOp};
 use baton_sql::Parameter;
 use baton_types::{Format, Version, ViewDialect, ViewSpec};
 use std::{pin::pin, sync::Arc, time::Duration};
 use syntax::Kind;
 use tokio::time::{Instant, timeout};
-use write::OpenLoad;
 
 /// How long a statement that is stopped during its commit waits to learn whether that was made.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,7 +34,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(3);
 /// What a statement has done.
 #[derive(Default)]
 pub struct Changed {
-    /// How many rows it has added.
+    /// How many rows it has added, or has found to delete.
     pub rows: u64,
     /// Whether `IF EXISTS` or `IF NOT EXISTS` left nothing to do.
     pub has_no_effect: bool,
@@ -108,24 +110,41 @@ impl Statement<'_> {
         let Change { action, name, .. } = self.change;
         match action {
             Action::Insert => drop(caller.rows(name, Right::Write)?),
+            Action::Replace { .. } | Action::Delete | Action::Refresh => drop(caller.rows(name, Right::Admin)?),
             _ => caller.require_admin()?,
         }
+        let table = || &**caller.catalog.table(name).expect("its kind has been checked");
         match (action, caller.catalog.relation(name)) {
-            (&Action::CreateView { may_replace }, _) => self.create_view(may_replace, caller.catalog.format).await,
-            (Action::CreateTable { if_absent: true }, Some(_)) => Ok(nothing_done(format!("{name} exists"))),
+            (&Action::CreateView { may_replace }, _) => {
+                Ok(RelationOp::CreateView { view: self.view(caller.catalog.format).await?, may_replace }.into())
+            }
+            (
+                Action::CreateTable { if_absent: true } | Action::CreateMaterializedView { if_absent: true, .. },
+                Some(_),
+            ) => Ok(nothing_done(format!("{name} exists"))),
+            (Action::CreateMaterializedView { options, .. }, _) => self.create_materialized_view(caller, options).await,
             (Action::CreateTable { .. }, _) => self.create_table(caller).await,
             (Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. }, None) => {
                 Ok(nothing_done(format!("there is no {name}")))
             }
             (_, None) => Err(invalid(format!("there is no table or view {name}; SHOW TABLES lists them"))),
-            (Action::Insert | Action::Drop { kind: Kind::Table, .. }, Some(Relation::View(_))) => {
-                Err(invalid(format!("{name} is a view, not a table")))
+            (_, Some(relation))
+                if let Some(wanted) = action.kind()
+                    && let found = Kind::of(&relation, &caller.catalog)
+                    && found != wanted =>
+            {
+                let advice = match action {
+                    Action::Insert | Action::Replace { .. } | Action::Delete if found == Kind::MaterializedView => {
+                        "; change the tables that it reads"
+                    }
+                    _ => "",
+                };
+                Err(invalid(format!("{name} is a {found}, not a {wanted}{advice}")))
             }
-            (
-                Action::Drop { kind: Kind::View, .. } | Action::Rename { kind: Kind::View, .. },
-                Some(Relation::Table(_)),
-            ) => Err(invalid(format!("{name} is a table, not a view"))),
-            (Action::Insert, Some(Relation::Table(id))) => self.insert(caller, &caller.catalog.tables[&id]).await,
+            (Action::Insert, _) => self.insert(caller, table()).await,
+            (Action::Replace { overwritten }, _) => self.replace(caller, table(), overwritten.as_deref()).await,
+            (Action::Delete, _) => self.delete(caller, table()).await,
+            (Action::Refresh, _) => self.refresh(caller, table()).await,
             (&Action::Drop { cascades, .. }, Some(relation)) => Ok(RelationOp::Drop { relation, cascades }.into()),
             (Action::Rename { to, .. }, Some(relation)) => {
                 // The catalog refuses a table that has taken an append, but learns of one only when it is saved. Under a hold, a
@@ -142,7 +161,8 @@ impl Statement<'_> {
         }
     }
 
-    async fn create_view(&self, may_replace: bool, format: Format) -> Result<Prepared, ApiError> {
+    /// The statement's query as a view.
+    async fn view(&self, format: Format) -> Result<Arc<ViewSpec>, ApiError> {
         let Self { service, change: Change { name, columns: names, .. }, query, .. } = self;
         let sql = if names.is_empty() {
             query.text.to_owned()
@@ -161,7 +181,7 @@ impl Statement<'_> {
             return Err(invalid("a view cannot have parameters; write their values"));
         }
         let columns = columns::of_result(&description.schema, &[])?;
-        let view = Arc::new(ViewSpec {
+        Ok(Arc::new(ViewSpec {
             name: name.clone(),
             sql,
             columns,
@@ -172,8 +192,7 @@ impl Statement<'_> {
                 true => ViewDialect::Postgres,
                 false => ViewDialect::Baton,
             },
-        });
-        Ok(RelationOp::CreateView { view, may_replace }.into())
+        }))
     }
 
     async fn commit(&self, caller: &Caller, op: Option<Op>, changed: Changed) -> Result<Changed, ApiError> {
@@ -188,11 +207,15 @@ impl Statement<'_> {
             return Ok(changed);
         };
         let target = match (action, &op) {
-            (Action::Insert, Op::Table(table, _)) => Target::Filled(*table),
-            (Action::CreateTable { .. } | Action::CreateView { .. }, _) => Target::Cluster,
+            (Action::Insert | Action::Replace { .. }, Op::Table(table, _)) => Target::Filled(*table),
+            (Action::CreateTable { .. } | Action::CreateView { .. } | Action::CreateMaterializedView { .. }, _) => {
+                Target::Cluster
+            }
             _ => Target::Named(name),
         };
+        let probed = if let Op::Table(table, TableOp::Delete { .. }) = op { Some(table) } else { None };
         let version = self.service.commit(caller, target, &what, op, receipt).await?;
+        probed.into_iter().for_each(|table| self.service.finish_probe_in_background(table, version));
         Ok(Changed { version: Some(version), ..changed })
     }
 }

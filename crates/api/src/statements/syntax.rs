@@ -4,14 +4,45 @@ use crate::{
     ApiError, Code,
     postgres::tokens::{self, Token, Tokens, malformed},
 };
+use baton_catalog::{Catalog, Relation};
 use baton_pg_catalog::DATABASE;
-use baton_types::TableSpec;
-use std::ops::Range;
+use baton_types::{
+    Span, TableSpec,
+    time::{MINUTE, SECOND},
+};
+use std::{borrow::Cow, fmt, ops::Range};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
     Table,
     View,
+    MaterializedView,
+}
+
+impl Kind {
+    pub fn of(relation: &Relation, catalog: &Catalog) -> Self {
+        match relation {
+            Relation::View(_) => Self::View,
+            Relation::Table(id) => catalog.materialized_view(*id).map_or(Self::Table, |_| Self::MaterializedView),
+        }
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::MaterializedView => "materialized view",
+        })
+    }
+}
+
+/// See [`baton_catalog::ViewDefinition`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct ViewOptions {
+    pub every: Span,
+    pub lookback: Span,
 }
 
 /// A statement that changes one table or view.
@@ -25,11 +56,34 @@ pub struct Change {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Action {
-    CreateView { may_replace: bool },
-    CreateTable { if_absent: bool },
+    CreateView {
+        may_replace: bool,
+    },
+    CreateTable {
+        if_absent: bool,
+    },
+    CreateMaterializedView {
+        if_absent: bool,
+        options: ViewOptions,
+    },
     Insert,
-    Drop { kind: Kind, if_exists: bool, cascades: bool },
-    Rename { kind: Kind, if_exists: bool, to: String },
+    /// It has the condition of `OVERWRITE WHERE`, or none for `OVERWRITE ALL`.
+    Replace {
+        overwritten: Option<String>,
+    },
+    /// Its query selects the rows to delete.
+    Delete,
+    Refresh,
+    Drop {
+        kind: Kind,
+        if_exists: bool,
+        cascades: bool,
+    },
+    Rename {
+        kind: Kind,
+        if_exists: bool,
+        to: String,
+    },
 }
 
 impl Action {
@@ -38,46 +92,127 @@ impl Action {
         match self {
             Self::CreateView { .. } => "CREATE VIEW",
             Self::CreateTable { .. } => "CREATE TABLE",
+            Self::CreateMaterializedView { .. } => "CREATE MATERIALIZED VIEW",
             Self::Insert => "INSERT",
+            Self::Replace { .. } => "REPLACE",
+            Self::Delete => "DELETE",
+            Self::Refresh => "REFRESH MATERIALIZED VIEW",
+            Self::Drop { kind: Kind::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
+            Self::Rename { kind: Kind::MaterializedView, .. } => "ALTER MATERIALIZED VIEW",
             Self::Drop { kind: Kind::Table, .. } => "DROP TABLE",
             Self::Drop { kind: Kind::View, .. } => "DROP VIEW",
             Self::Rename { kind: Kind::Table, .. } => "ALTER TABLE",
             Self::Rename { kind: Kind::View, .. } => "ALTER VIEW",
         }
     }
+
+    /// What its name must stand for, if that exists. As in PostgreSQL, `ALTER TABLE` renames anything.
+    pub fn kind(&self) -> Option<Kind> {
+        match self {
+            Self::Insert | Self::Replace { .. } | Self::Delete => Some(Kind::Table),
+            Self::Refresh => Some(Kind::MaterializedView),
+            Self::Rename { kind: Kind::Table, .. } => None,
+            Self::Drop { kind, .. } | Self::Rename { kind, .. } => Some(*kind),
+            Self::CreateView { .. } | Self::CreateTable { .. } | Self::CreateMaterializedView { .. } => None,
+        }
+    }
 }
 
 /// Whether the text is meant to change something, and so is not safe to repeat.
 pub fn is_change(text: &str) -> bool {
-    Tokens::new(text).next().is_some_and(|first| ["create", "insert", "drop", "alter"].iter().any(|it| first.is(it)))
+    Tokens::new(text).eat_any(&["create", "insert", "drop", "alter", "replace", "delete", "refresh"])
 }
 
 fn unsupported() -> ApiError {
     Code::Unsupported.because(
-        "SQL can make these changes: CREATE [OR REPLACE] VIEW ... AS, CREATE TABLE ... AS, INSERT INTO, DROP VIEW, DROP TABLE and \
-         ALTER ... RENAME TO. The baton command makes all others",
+        "SQL can make these changes: CREATE [OR REPLACE] VIEW ... AS, CREATE TABLE ... AS, CREATE MATERIALIZED VIEW ... AS, \
+         REFRESH MATERIALIZED VIEW, INSERT INTO, REPLACE INTO, DELETE FROM, DROP and ALTER ... RENAME TO. The baton command makes all others",
     )
 }
 
 impl Change {
     /// Reads a text that [`is_change`]. Also gives the statement's query, if it has one.
-    pub fn read(text: &str) -> Result<(Self, Option<&str>), ApiError> {
+    pub fn read(text: &str) -> Result<(Self, Option<Cow<'_, str>>), ApiError> {
         let mut tokens = Tokens::new(tokens::only_statement(text)?);
         let action = match () {
             () if tokens.eat("create view") => Action::CreateView { may_replace: false },
             () if tokens.eat("create or replace view") => Action::CreateView { may_replace: true },
             () if tokens.eat("create table") => Action::CreateTable { if_absent: tokens.eat("if not exists") },
             () if tokens.eat("insert into") => Action::Insert,
+            () if tokens.eat("create materialized view") => return Self::materialized_view(tokens),
+            () if tokens.eat("replace into") => return Self::replace(tokens),
+            () if tokens.eat("delete from") => return Self::delete(tokens),
+            () if tokens.eat("refresh materialized view") => return Self::refresh(tokens).map(|change| (change, None)),
             () => return Self::drop_or_rename(tokens).map(|change| (change, None)),
         };
         let (name, columns) = (relation(&mut tokens)?, columns(&mut tokens)?);
         if action != Action::Insert && !tokens.eat("as") {
             return Err(unsupported());
         }
-        if !starts_query(tokens.clone()) {
+        Ok((Self { action, name, columns }, Some(query(&tokens, &[])?.into())))
+    }
+
+    fn materialized_view(mut tokens: Tokens<'_>) -> Result<(Self, Option<Cow<'_, str>>), ApiError> {
+        let if_absent = tokens.eat("if not exists");
+        let (name, columns, options) = (relation(&mut tokens)?, columns(&mut tokens)?, view_options(&mut tokens)?);
+        if !tokens.eat("as") {
             return Err(malformed(&tokens));
         }
-        Ok((Self { action, name, columns }, Some(tokens.rest())))
+        let query = query(&tokens, &["with data", "with no data"])?;
+        let mut end = Tokens::new(&tokens.rest()[query.len()..]);
+        if end.eat("with no data") {
+            return Err(Code::Unsupported.because("a materialized view always has its rows; leave out WITH NO DATA"));
+        }
+        if end.eat("with data") && end.peek().is_some() {
+            return Err(malformed(&end));
+        }
+        Ok((Self { action: Action::CreateMaterializedView { if_absent, options }, name, columns }, Some(query.into())))
+    }
+
+    /// No refresh keeps readers waiting, so `CONCURRENTLY` changes nothing.
+    fn refresh(mut tokens: Tokens) -> Result<Self, ApiError> {
+        tokens.eat("concurrently");
+        let name = relation(&mut tokens)?;
+        tokens.eat("with data");
+        if tokens.peek().is_some() {
+            Err(malformed(&tokens))
+        } else {
+            Ok(Self { action: Action::Refresh, name, columns: Vec::new() })
+        }
+    }
+
+    fn replace(mut tokens: Tokens<'_>) -> Result<(Self, Option<Cow<'_, str>>), ApiError> {
+        let (name, columns) = (relation(&mut tokens)?, columns(&mut tokens)?);
+        let overwritten = if tokens.eat("overwrite where") {
+            // The `WITH` of `TIMESTAMP WITH TIME ZONE` starts no query.
+            let condition =
+                until(&mut tokens, |rest| starts_query(rest.clone()) && !rest.clone().eat("with time zone"))?;
+            if Tokens::new(condition).any(|token| token.is("?") || token.parameter().is_some()) {
+                return Err(Code::Unsupported.because("OVERWRITE WHERE takes no parameters; write its times"));
+            }
+            Some(condition.to_owned())
+        } else if tokens.eat("overwrite all") {
+            None
+        } else {
+            return Err(Code::Syntax.because("REPLACE needs OVERWRITE ALL, or OVERWRITE WHERE and the time to replace"));
+        };
+        // Druid's statements end with how to lay the rows out. Here the table's definition says that.
+        let query = query(&tokens, &["partitioned by", "clustered by"])?;
+        Ok((Self { action: Action::Replace { overwritten }, name, columns }, Some(query.into())))
+    }
+
+    fn delete(mut tokens: Tokens<'_>) -> Result<(Self, Option<Cow<'_, str>>), ApiError> {
+        let name = relation(&mut tokens)?;
+        let condition = match tokens.peek() {
+            None => "TRUE",
+            Some(_) if tokens.eat("where") => until(&mut tokens, |_| false)?,
+            Some(_) => return Err(malformed(&tokens)),
+        };
+        if Tokens::new(condition).any(|token| token.is("select")) {
+            return Err(Code::Unsupported.because("DELETE takes no subquery; run that first, and list its values"));
+        }
+        let query = rows_where(&name, condition);
+        Ok((Self { action: Action::Delete, name, columns: Vec::new() }, Some(query.into())))
     }
 
     fn drop_or_rename(mut tokens: Tokens) -> Result<Self, ApiError> {
@@ -86,6 +221,8 @@ impl Change {
             ("drop view", Kind::View),
             ("alter table", Kind::Table),
             ("alter view", Kind::View),
+            ("drop materialized view", Kind::MaterializedView),
+            ("alter materialized view", Kind::MaterializedView),
         ];
         let (start, kind) = starts.into_iter().find(|(words, _)| tokens.eat(words)).ok_or_else(unsupported)?;
         let (if_exists, name) = (tokens.eat("if exists"), relation(&mut tokens)?);
@@ -98,6 +235,62 @@ impl Change {
         };
         if tokens.peek().is_some() { Err(malformed(&tokens)) } else { Ok(Self { action, name, columns: Vec::new() }) }
     }
+}
+
+/// The query that selects the rows of `table` for which `condition` holds. Its brackets must match.
+pub fn rows_where(table: &str, condition: &str) -> String {
+    format!("SELECT 1 FROM \"{}\" WHERE ({condition}\n)", table.replace('"', "\"\""))
+}
+
+/// Consumes and returns the text up to its end, or to where `is_next` holds after its first token and outside of brackets. Its own brackets match.
+fn until<'a>(tokens: &mut Tokens<'a>, is_next: impl Fn(&Tokens) -> bool) -> Result<&'a str, ApiError> {
+    let (text, mut depth, mut last) = (tokens.rest(), 0, None::<Token>);
+    while let Some(token) = tokens.peek().filter(|_| depth > 0 || last.is_none() || !is_next(tokens)) {
+        depth += nesting(token);
+        if depth < 0 {
+            return Err(malformed(tokens));
+        }
+        last = tokens.next();
+    }
+    if depth > 0 || last.is_none() {
+        return Err(malformed(tokens));
+    }
+    Ok(&text[..text.len() - tokens.rest().len()])
+}
+
+/// The query that comes next, up to the first of these `clauses`.
+fn query<'a>(tokens: &Tokens<'a>, clauses: &[&str]) -> Result<&'a str, ApiError> {
+    match clauses {
+        _ if !starts_query(tokens.clone()) => Err(malformed(tokens)),
+        [] => Ok(tokens.rest()),
+        _ => until(&mut tokens.clone(), |rest| rest.clone().eat_any(clauses)),
+    }
+}
+
+fn view_options(tokens: &mut Tokens) -> Result<ViewOptions, ApiError> {
+    let mut options = ViewOptions { every: Span(MINUTE), lookback: Span(0) };
+    let mut goes_on = tokens.eat("with (");
+    while goes_on {
+        let option = match () {
+            () if tokens.eat("every =") => &mut options.every,
+            () if tokens.eat("lookback =") => &mut options.lookback,
+            () => {
+                return Err(Code::Syntax
+                    .because("a materialized view has two options, as in WITH (every = '1m', lookback = '1h')"));
+            }
+        };
+        let value = tokens.peek().and_then(|token| token.string()).ok_or_else(|| malformed(tokens))?;
+        *option = value.parse().map_err(|why| Code::InvalidQuery.because(why))?;
+        tokens.next();
+        goes_on = tokens.eat(",");
+        if !goes_on && !tokens.eat(")") {
+            return Err(malformed(tokens));
+        }
+    }
+    if options.every.0 < SECOND {
+        return Err(Code::InvalidQuery.because("every must be at least 1s"));
+    }
+    Ok(options)
 }
 
 /// Where the items of a list are in the query, up to the first `*`.

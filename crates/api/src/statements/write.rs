@@ -8,9 +8,10 @@ use super::{
 };
 use crate::{ApiError, Caller, Code, MAY_YET_HAPPEN, Query, Service, buffer, running::QueryRecord, stream::RowStream};
 use arrow_array::RecordBatch;
+use arrow_schema::Schema;
 use baton_broker::{Broker, QueryOptions};
 use baton_catalog::{Op, RelationOp, Table, TableOp};
-use baton_sql::{Dialect, FinePlaces, Parameter, Rows};
+use baton_sql::{Description, Dialect, FinePlaces, Parameter, Rows};
 use baton_types::{Column, Env, Format, LoadId, SystemEnv, dedupe::Dedupe};
 use baton_wire::CallError;
 use std::{
@@ -38,9 +39,9 @@ const ABORT_INTERVAL: Duration = Duration::from_millis(100);
 const FENCE_AFTER: Duration = Duration::from_millis(500);
 
 /// A load that is aborted when this is dropped, unless it has ended by then.
-pub(super) struct OpenLoad {
-    id: LoadId,
-    table: Arc<Table>,
+pub(crate) struct OpenLoad {
+    pub id: LoadId,
+    pub table: Arc<Table>,
     finished: oneshot::Sender<()>,
     /// Whether the request that finishes it may have been sent.
     is_finishing: Arc<AtomicBool>,
@@ -57,16 +58,16 @@ fn without_effect(error: CallError) -> ApiError {
 }
 
 impl OpenLoad {
-    async fn begin(
-        Statement { service, query, change, .. }: &Statement<'_>,
+    /// Commits the op that begins it. `sys.queries` shows `text` while it is being aborted.
+    pub async fn begin(
+        service: &Service,
+        query: &Query<'_>,
+        text: String,
         op: impl FnOnce(LoadId) -> Op,
     ) -> Result<Self, ApiError> {
         let (id, broker) = (LoadId(SystemEnv.random()), service.broker.clone());
         let (op, (to_statement, begun), (finished, dropped)) = (op(id), oneshot::channel(), oneshot::channel());
-        let (registry, text) = (
-            service.registry.clone(),
-            format!("{} {}: {}", change.action.tag(), change.name, QueryRecord::shorten(query.text)),
-        );
+        let registry = service.registry.clone();
         let record = QueryRecord::of(&Query { label: query.label, ..Query::new(query.by, &text) });
         let is_finishing = Arc::new(AtomicBool::new(false));
         let may_finish = is_finishing.clone();
@@ -108,11 +109,27 @@ impl OpenLoad {
         self.is_finishing.store(true, Relaxed);
     }
 
-    pub(super) fn note_finished(self) {
+    pub fn note_finished(self) {
         _ = self.finished.send(());
     }
 
     /// Writes a whole result as files of the load. Returns how many rows and how many files those are.
+    pub async fn stage(
+        &self,
+        service: &Service,
+        mapping: impl FnOnce(&Schema) -> Result<Mapping, ApiError>,
+        rows: &mut RowStream,
+    ) -> Result<(u64, u64), ApiError> {
+        let stage = async {
+            let first = rows.first().await?;
+            self.stage_all(&service.broker, &mapping(first.schema_ref())?, first, rows).await
+        };
+        tokio::select! {
+            staged = stage => staged,
+            refusal = self.keep_alive(service) => Err(refusal),
+        }
+    }
+
     async fn stage_all(
         &self,
         broker: &Arc<Broker>,
@@ -159,38 +176,47 @@ impl OpenLoad {
 impl Statement<'_> {
     pub(super) async fn create_table(&self, caller: &Caller) -> Result<Prepared, ApiError> {
         caller.catalog.require_free_name(&self.change.name).map_err(CallError::from)?;
-        let (first, rest) = self.open_result(caller, FinePlaces::NONE).await?;
+        let mut rows = self.open_rows(caller, FinePlaces::NONE).await?;
+        let first = rows.first().await?;
         let columns = columns::of_result(first.schema_ref(), &self.change.columns)?;
+        rows.put_back(first);
         self.refuse_intervals(&columns).await?;
         let spec =
             self.service.engine.compile_formulas_after(columns::new_table(&self.change.name, &columns)?, None).await?;
         let mapping = Mapping::new(&columns, &spec, self.query.time_zone, FineTimes::of(&spec))?;
         let begin = |load| Op::Relation(RelationOp::BeginTable { spec: spec.into(), load });
-        self.load(OpenLoad::begin(self, begin).await?, &mapping, first, rest).await
+        self.load(self.begin_load(begin).await?, |_| Ok(mapping), rows).await
     }
 
     pub(super) async fn insert(&self, caller: &Caller, table: &Table) -> Result<Prepared, ApiError> {
         let begin = |load| self.service.registry.begin_insert(table.id, load, &self.query);
         // From here on, a change of the table's columns aborts the load.
-        let load = OpenLoad::begin(self, begin).await?;
-        let (names, spec) = (&self.change.columns, &load.table.spec);
+        let load = self.begin_load(begin).await?;
+        let (names, spec) = (&self.change.columns, &load.table.spec.clone());
         let fine_times = FineTimes::of(spec);
-        let (first, rest) = self.open_result(caller, fine_times.places(names, spec)?).await?;
-        let columns = columns::inserted(first.schema_ref(), names, spec)?;
-        let mapping = Mapping::new(&columns, spec, self.query.time_zone, fine_times)?;
-        self.load(load, &mapping, first, rest).await
+        let rows = self.open_rows(caller, fine_times.places(names, spec)?).await?;
+        let mapping =
+            |result: &_| Mapping::new(&columns::inserted(result, names, spec)?, spec, self.query.time_zone, fine_times);
+        self.load(load, mapping, rows).await
+    }
+
+    pub(super) async fn begin_load(&self, op: impl FnOnce(LoadId) -> Op) -> Result<OpenLoad, ApiError> {
+        let Self { service, query, change, .. } = self;
+        let text = format!("{} {}: {}", change.action.tag(), change.name, QueryRecord::shorten(query.text));
+        OpenLoad::begin(service, query, text, op).await
+    }
+
+    pub(super) async fn describe(&self) -> Result<Description, ApiError> {
+        let kinds: Vec<_> = self.parameters.iter().map(Parameter::kind).collect();
+        let (service, query) = (self.service, Query::new(self.query.by, self.query.text));
+        let describe = |snapshot| service.engine.describe(query.text, &kinds, self.query.dialect, snapshot);
+        Ok(service.run(&query, describe).await?.value)
     }
 
     /// No column has the type of an interval, and its text would compare otherwise.
-    async fn refuse_intervals(&self, columns: &[Column]) -> Result<(), ApiError> {
-        let kinds: Vec<_> = self.parameters.iter().map(Parameter::kind).collect();
-        let query = Query::new(self.query.by, self.query.text);
-        let intervals = match self
-            .service
-            .run(&query, |snapshot| self.service.engine.describe(query.text, &kinds, self.query.dialect, snapshot))
-            .await
-        {
-            Ok(answer) => answer.value.places.intervals,
+    pub(super) async fn refuse_intervals(&self, columns: &[Column]) -> Result<(), ApiError> {
+        let intervals = match self.describe().await {
+            Ok(description) => description.places.intervals,
             // The query runs, so it needs its parameters' values or its dialect to be planned.
             Err(error) if matches!(error.code, Code::Syntax | Code::InvalidQuery | Code::Unsupported) => return Ok(()),
             Err(error) => return Err(error),
@@ -201,36 +227,32 @@ impl Statement<'_> {
         )))
     }
 
-    async fn open_result(
+    pub(super) async fn open_rows(
         &self,
         Caller { catalog, .. }: &Caller,
         fine_places: FinePlaces,
-    ) -> Result<(RecordBatch, RowStream), ApiError> {
+    ) -> Result<RowStream, ApiError> {
         let time_limit = self.query.own_timeout.unwrap_or(QueryOptions::LONGEST_LEASED);
         // Servers plan the statement again, so they must all know this.
-        let is_inserted = matches!(self.change.action, Action::Insert) && catalog.format >= Format::V0_4_1;
+        let is_inserted =
+            matches!(self.change.action, Action::Insert | Action::Replace { .. }) && catalog.format >= Format::V0_4_1;
         let fine_places = if is_inserted { fine_places } else { FinePlaces::NONE };
         let query =
             Query { dialect: Dialect { is_inserted, fine_places, ..self.query.dialect }, lease: None, ..self.query };
-        let mut rows = RowStream::open(self.service, &query, self.parameters, time_limit).await?;
-        Ok((rows.first().await?, rows))
+        RowStream::open(self.service, &query, self.parameters, time_limit).await
     }
 
     /// Stages all rows, and finishes the load.
-    async fn load(
+    pub(super) async fn load(
         &self,
         load: OpenLoad,
-        mapping: &Mapping,
-        first: RecordBatch,
-        mut rest: RowStream,
+        mapping: impl FnOnce(&Schema) -> Result<Mapping, ApiError>,
+        mut result: RowStream,
     ) -> Result<Prepared, ApiError> {
-        let (rows, files) = tokio::select! {
-            staged = load.stage_all(&self.service.broker, mapping, first, &mut rest) => staged?,
-            refusal = load.keep_alive(self.service) => return Err(refusal),
-        };
+        let (rows, files) = load.stage(self.service, mapping, &mut result).await?;
         let note = load.table.spec.dedupe.as_ref().map(|_| Dedupe::NOTE_FOR_LOADS.into());
         let finish = Op::Table(load.table.id, TableOp::FinishLoad { load: load.id, files });
-        let changed = Changed { rows, stale: rest.take_stale(), note, ..Changed::default() };
+        let changed = Changed { rows, stale: result.take_stale(), note, ..Changed::default() };
         Ok(Prepared { op: Some(finish), changed, load: Some(load) })
     }
 }

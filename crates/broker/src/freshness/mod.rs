@@ -6,6 +6,7 @@
 mod appends;
 mod history;
 mod progress;
+mod views;
 mod watch;
 
 pub use appends::AppendUnderWay;
@@ -81,12 +82,17 @@ pub enum StaleReason {
     /// See [`crate::QueryOptions::allow_stale`].
     #[error("the broker cannot tell that its version of the catalog is the newest")]
     NotCurrent,
+    #[error("it is a materialized view, and its tables have changed since its last refresh")]
+    NotRefreshed,
+    #[error("it is a materialized view, and its last refresh has failed; see sys.materialized_views")]
+    RefreshFailed,
 }
 
 /// What a broker knows of how fresh all tables are.
 #[derive(Default)]
 pub(crate) struct Freshness {
     tables: RwLock<BTreeMap<TableId, Watched>>,
+    views: RwLock<views::ViewNotes>,
     /// Notified when a query waits for a reading.
     wanted: Notify,
     /// Changes after each attempt at a reading.
@@ -115,6 +121,10 @@ impl Freshness {
     }
 
     fn reaches(&self, catalog: &Catalog, table: &Table, needed: Instant) -> Result<(), Doubt> {
+        if catalog.materialized_view(table.id).is_some() {
+            let is_fresh = self.fresh_to(catalog, table).is_some_and(|at| at.instant >= needed);
+            return if is_fresh { Ok(()) } else { Err(Doubt::Fault(StaleReason::NotRefreshed)) };
+        }
         self.progress(table, |progress| progress.reaches(catalog.version, table, needed)).unwrap_or(Err(Doubt::Unread))
     }
 
@@ -219,7 +229,7 @@ impl Check {
             *self.overdue.lock() = Some((table.spec.name.clone(), self.arrived.elapsed()));
         }
         let Some(reason) = resolved? else { return fresh() };
-        let fresh_to = broker.freshness.progress(table, |progress| progress.fresh_to(pinned.version)).flatten();
+        let fresh_to = broker.freshness.fresh_to(pinned, table);
         let lag = fresh_to.map(|at| self.arrived - at.instant);
         let stale = Stale { table: table.spec.name.clone(), fresh_to: fresh_to.map_or(0, |at| at.wall), lag, reason };
         if let Some(most) = self.max_lag.filter(|most| lag.is_none_or(|lag| lag > *most)) {
@@ -244,6 +254,9 @@ impl Check {
     ) -> Result<Option<StaleReason>, QueryError> {
         if !self.is_current {
             return Ok(Some(StaleReason::NotCurrent));
+        }
+        if let Some(view) = pinned.materialized_view(table.id) {
+            return self.resolve_view(broker, pinned, (table, view), needed).await;
         }
         let freshness = &broker.freshness;
         let (mut readings, mut versions) = (freshness.has_read.subscribe(), broker.replica.watch());

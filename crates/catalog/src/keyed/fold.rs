@@ -174,6 +174,7 @@ impl Table {
         let is_clear =
             |base: &Base| tombstone.version <= base.as_of || format >= Format::V0_4_1 && base.files().next().is_none();
         !tombstone.is_restorable()
+            && !self.is_kept_for_views(tombstone)
             && self.stored_bases().all(is_clear)
             && !self.has_tail_before(tombstone)
             && !self.timeline.iter().any(|segment| tombstone.is_newer_than(segment))

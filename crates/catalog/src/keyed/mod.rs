@@ -97,6 +97,9 @@ impl Table {
             BeginLoad { replace: Some(interval), .. } if interval != Interval::ALL => {
                 return refused("is replaced only as a whole; use --replace all");
             }
+            BeginReplace { ref replace, .. } if replace.interval != Interval::ALL => {
+                return refused("is replaced only as a whole; use OVERWRITE ALL, or INSERT the corrected rows");
+            }
             BeginSampledLoad { .. } => return refused("takes no sampled loads"),
             FinishLoad { load, .. } if step.format >= Format::V0_4_1 => {
                 self.require_no_replacement_hides(load)?;
@@ -138,6 +141,7 @@ impl Table {
             | SetUnreadable { .. } => op,
             BeginLoad { .. }
             | BeginInsert { .. }
+            | BeginReplace { .. }
             | Stage { .. }
             | StageOnce { .. }
             | StagePart { .. }

@@ -6,6 +6,7 @@
 pub mod cache;
 pub mod cost;
 pub mod explain;
+pub mod inspect;
 pub mod parts;
 pub mod rehearsed;
 

@@ -208,6 +208,17 @@ impl Pool {
         }
     }
 
+    pub async fn inspect(
+        &self,
+        statement: &Statement<'_>,
+        snapshot: &Arc<dyn Snapshot>,
+    ) -> Result<crate::Inspection, QueryError> {
+        match self.perform(Task::Inspect(statement.borrowed()), &[], Some(snapshot)).await? {
+            (Outcome::Inspected(inspection), _) => Ok(inspection),
+            _ => Err(unexpected()),
+        }
+    }
+
     /// Runs the statement in a worker, which plans it for itself. A scan that is not `prefetched` is read when the
     /// worker asks for it.
     pub async fn run(

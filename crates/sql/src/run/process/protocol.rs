@@ -54,6 +54,7 @@ pub enum Task<'a> {
     /// The flag is [`crate::run::partitioned::gate::Known::is_exact`].
     Outline(Statement<'a>, crate::plan::Attempt, bool),
     PlanStream(Statement<'a>),
+    Inspect(Statement<'a>),
     Describe(Cow<'a, str>, Cow<'a, [Option<ColumnType>]>, crate::Dialect),
     Filter(Cow<'a, str>, Arc<TableSpec>),
     RowFilter(Cow<'a, str>, Arc<TableSpec>),
@@ -72,6 +73,7 @@ pub enum Outcome {
     Diagnosed(crate::run::refusal::Diagnosis),
     Outlined(Option<(crate::run::partitioned::outline::Outline, Vec<u8>)>),
     PlannedStream(Option<crate::run::stream::StreamPlan>),
+    Inspected(crate::Inspection),
     /// The frame has the result's schema, and these are the rest of the [`crate::Description`].
     Described(Vec<Option<baton_pg_catalog::Type>>, BTreeSet<usize>, crate::Places, BTreeSet<String>, Duration),
     Filtered(Filter),

@@ -160,6 +160,9 @@ async fn perform(
             )
         }
         Task::PlanStream(statement) => (Outcome::PlannedStream(engine.stream_plan(&statement, &snapshot).await?), None),
+        Task::Inspect(crate::Statement { sql, parameters, options }) => {
+            (Outcome::Inspected(engine.inspect(&sql, &parameters, options, snapshot).await?), None)
+        }
         Task::Describe(sql, known, dialect) => {
             let description = engine.describe(&sql, &known, dialect, snapshot).await?;
             let schema = Rows::exact(description.schema, Vec::new());
