@@ -111,7 +111,7 @@ class Postgres(unittest.TestCase):
         self.assertRaises(psycopg.errors.InFailedSqlTransaction, self.connection.execute, "SELECT 1")
         self.connection.rollback()
         with self.assertRaises(psycopg.errors.FeatureNotSupported):
-            self.connection.execute("DELETE FROM visits")
+            self.connection.execute("UPDATE visits SET country = NULL")
         self.connection.rollback()
         self.assertEqual(self.connection.execute("SELECT 1").fetchone(), (1,))
 
