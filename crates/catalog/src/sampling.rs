@@ -13,6 +13,11 @@ use std::cell::LazyCell;
 const FREE_PIECES: usize = 256;
 /// Rows that have no stored sample yet are read at any level. However many they are, this share of the budget is left for the others.
 const LEAST_SHARE_FOR_STORED_SAMPLES: f64 = 0.5;
+/// Aggregating a row costs about as much as testing so many, so a sample's matching rows are kept to the budget divided by
+/// this. It costs precision only where hundreds of thousands of rows match. See journal/analysts-on-a-cluster.md.
+const MATCHING_ROW_COST: f64 = 16.0;
+/// So many matching rows cost less than the requests for them, whatever the budget.
+const FREE_MATCHING_ROWS: f64 = 100_000.0;
 /// A pilot reads at most this share of the budget.
 const PILOT_SHARE_OF_BUDGET: f64 = 1.0 / 8.0;
 /// Added to what a pilot counts, so that a value which it missed by chance is not taken to have no rows.
@@ -38,8 +43,8 @@ impl Table {
 
 /// The choice of a sample for one exact scan. See [`baton_types::Snapshot::sampling`].
 ///
-/// One value of a column can have ten thousand times the rows of another, and the catalog does not know which. So where the
-/// scan picks values by which files can be searched, the caller may first have to run a pilot that counts their rows.
+/// One value of a column can have ten thousand times the rows of another, and the catalog does not know which. So the
+/// caller may first have to run a pilot, which counts the rows of the filter, and of the values by which files can be searched.
 pub struct Sampler<'a> {
     table: &'a Table,
     scan: &'a Scan,
@@ -49,6 +54,8 @@ pub struct Sampler<'a> {
     answers: &'a (dyn Fn(&Summary, &Scan) -> bool + Sync),
     /// The share of the rows that have the values which the scan picks of a column. Without an entry, it is all of them.
     shares: Vec<(&'a str, f64)>,
+    /// The share of the rows that are known to pass the whole filter.
+    matching_share: f64,
 }
 
 /// What the catalog alone can tell.
@@ -89,34 +96,56 @@ impl<'a> Sampler<'a> {
         row_budget: u64,
         answers: &'a (dyn Fn(&Summary, &Scan) -> bool + Sync),
     ) -> Self {
-        Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares: Vec::new() }
+        let matching_share = f64::from(scan.filter.is_true());
+        Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares: Vec::new(), matching_share }
     }
 
-    /// Chooses without a pilot, if the choice is the same whether the scan's values have all rows or none.
+    /// Chooses without a pilot, if the choice is the same whether the scan's conditions hold for all rows or for none.
     pub fn first_choice(&self, need: &Need) -> FirstChoice {
-        let (conditions, blind) = (self.prunable_conditions(), self.choose(need));
-        let hopeful = Self { shares: conditions.iter().map(|(column, _)| (*column, 0.0)).collect(), ..*self };
-        let is_exact = || self.judge(self.scan, None, self.row_budget).fits();
-        let is_final = conditions.is_empty() || blind.is_some() && hopeful.choose(need) == blind || is_exact();
-        let pilot = if is_final { None } else { self.pilot(conditions) };
-        pilot.map_or(FirstChoice::Final(blind), FirstChoice::NeedsPilot)
+        if self.judge(self.scan, None, self.row_budget).fits() {
+            return FirstChoice::Final(None);
+        }
+        let [of_none, of_all] = [0.0, 1.0].map(|share| self.with_shares(std::iter::repeat(share)).choose(need));
+        match (of_none != of_all).then(|| self.pilot()).flatten() {
+            Some(pilot) => FirstChoice::NeedsPilot(pilot),
+            None => FirstChoice::Final(of_all),
+        }
     }
 
-    fn pilot(&self, conditions: Vec<(&str, &Filter)>) -> Option<Scan> {
-        let count = |filter| Aggregate { function: Function::Rows, filter };
-        let filters = [Filter::TRUE].into_iter().chain(conditions.into_iter().map(|(_, condition)| condition.clone()));
-        let output = Output::Groups { keys: Vec::new(), aggregates: filters.map(count).collect() };
-        let counts = Scan { output, ..Scan::count(Filter::TRUE) };
-        let sampling = self.densest_within(&counts, &[Method::UNWEIGHTED], self.row_budget * PILOT_SHARE_OF_BUDGET)?;
-        Some(sampled(&counts, &sampling))
+    fn pilot(&self) -> Option<Scan> {
+        let count = |filter: &Filter| Aggregate { function: Function::Rows, filter: filter.clone() };
+        let conditions = self.prunable_conditions().into_iter().map(|(_, condition)| condition);
+        let filters = [&Filter::TRUE].into_iter().chain(conditions).chain(self.countable_filter()).map(count).collect();
+        let counts =
+            Scan { output: Output::Groups { keys: Vec::new(), aggregates: filters }, ..Scan::count(Filter::TRUE) };
+        let budget = self.row_budget * PILOT_SHARE_OF_BUDGET;
+        // No more is needed than that a value which the pilot misses is cheap, even through an index.
+        let is_dense_enough = |level: &u8| {
+            sample::inverse_probability(*level, 0) * PILOT_PADDING_ROWS * choose::INDEXED_ROW_COST <= budget
+        };
+        let densest = sample::levels().rfind(is_dense_enough).unwrap_or(FIRST_LEVEL);
+        Some(sampled(&counts, &self.densest_within(&counts, &[Method::UNWEIGHTED], densest, budget)?))
     }
 
-    /// Takes in the result of the pilot: the count of all rows, and then one count for each condition.
+    /// The scan's filter, if a pilot can count its rows by itself and without failing.
+    fn countable_filter(&self) -> Option<&'a Filter> {
+        let mut has_lookup = false;
+        self.scan.filter.walk(&mut |part| has_lookup |= matches!(part, Expr::Lookup(_)));
+        Some(&self.scan.filter).filter(|filter| !(has_lookup || filter.can_fail() || filter.is_true()))
+    }
+
+    /// This sampler with a share of the rows for each prunable condition, and then one for the countable filter.
+    fn with_shares(&self, mut shares: impl Iterator<Item = f64>) -> Self {
+        let of_columns = self.prunable_conditions().into_iter().map(|(column, _)| column).zip(&mut shares).collect();
+        let matching_share = self.countable_filter().and(shares.next()).unwrap_or(self.matching_share);
+        Self { shares: of_columns, matching_share, ..*self }
+    }
+
+    /// Takes in the result of the pilot: the count of all rows, and then the others.
     pub fn learn_from_pilot(&mut self, counts: &[i64]) {
         let Some((&all, picked)) = counts.split_first() else { return };
-        let share = |count: i64| ((count as f64 + PILOT_PADDING_ROWS) / all as f64).min(1.0);
-        let columns = self.prunable_conditions().into_iter().map(|(column, _)| column);
-        self.shares = columns.zip(picked.iter().copied().map(share)).collect();
+        let share = |count: &i64| ((*count as f64 + PILOT_PADDING_ROWS) / all as f64).min(1.0);
+        *self = self.with_shares(picked.iter().map(share));
     }
 
     /// The sample to read, or `None` if the exact scan fits the budget or no sample can serve.
@@ -124,7 +153,7 @@ impl<'a> Sampler<'a> {
         if self.judge(self.scan, None, self.row_budget).fits() {
             return None;
         }
-        self.densest_within(self.scan, &self.methods(need), self.row_budget)
+        self.densest_within(self.scan, &self.methods(need), FIRST_LEVEL, self.row_budget)
     }
 
     /// The time that summaries answer exactly: from the first whole bucket to where they have caught up. See
@@ -171,8 +200,8 @@ impl<'a> Sampler<'a> {
         methods
     }
 
-    /// The densest level that is within the budget, or else the sparsest, by the first of the methods for which it is.
-    fn densest_within(&self, scan: &Scan, methods: &[Method], row_budget: f64) -> Option<Sampling> {
+    /// The densest level from `first` on that is within the budget, or else the sparsest, by the first of the methods for which it is.
+    fn densest_within(&self, scan: &Scan, methods: &[Method], first: u8, row_budget: f64) -> Option<Sampling> {
         let at = |level| methods.iter().map(move |method| Sampling { method: method.clone(), level });
         let judge = |sampling: &Sampling| self.judge(&sampled(scan, sampling), Some(sampling.level), row_budget);
         let unavoidable_rows = LazyCell::new(|| {
@@ -180,7 +209,8 @@ impl<'a> Sampler<'a> {
         });
         let is_affordable =
             |rows: f64| rows <= row_budget || rows <= *unavoidable_rows + LEAST_SHARE_FOR_STORED_SAMPLES * row_budget;
-        let densest = sample::levels().flat_map(at).find(|it| judge(it).rows_read().is_some_and(is_affordable));
+        let levels = sample::levels().filter(|level| *level >= first);
+        let densest = levels.flat_map(at).find(|it| judge(it).rows_read().is_some_and(is_affordable));
         densest.or_else(|| at(LAST_LEVEL).find(|it| !matches!(judge(it), Verdict::Gone)))
     }
 
@@ -191,25 +221,32 @@ impl<'a> Sampler<'a> {
             return Verdict::Gone;
         }
         let (mut rows, mut rows_read, mut pieces) = (0.0, 0.0, 0);
+        // An exact answer within the budget is promised, however many rows match.
+        let most_matching = level.map_or(f64::INFINITY, |_| (row_budget / MATCHING_ROW_COST).max(FREE_MATCHING_ROWS));
+        let mut matching = 0.0;
         let is_affordable = |planned: &PlannedSegment| {
             let (kept, read) = (self.share_kept(planned, level), self.rows_read(planned));
+            matching += kept * rows_in_time(planned) * self.matching_share;
             rows_read += read;
             pieces += 1;
             // A sparser level makes fewer pieces only once samples have been built, so those without them count for less.
             let opening = choose::PIECE_ROWS * (kept * sample::inverse_probability(LEVEL_STEP, 0)).min(1.0);
             rows += kept * read + if pieces > FREE_PIECES { opening } else { 0.0 };
-            rows <= row_budget
+            rows <= row_budget && matching <= most_matching
         };
         let answers = |summary: &Summary| (self.answers)(summary, scan);
         let Some(plan) = self.table.plan_while(scan, self.intervals, answers, scan.is_subtractable(), is_affordable)
         else {
             return Verdict::TooLarge;
         };
-        let in_tails: f64 = plan.tails.iter().map(|piece| self.rows_read_in_tail(piece)).sum();
+        let in_tails: f64 = plan.tails.iter().map(|piece| self.rows_in_tail(piece)).sum();
+        let read_in_tails = in_tails * self.share_sought(&self.table.physical.current_layout().1);
+        let one_in = sample::inverse_probability(level.unwrap_or(0), 0);
+        matching += in_tails / one_in * self.matching_share;
         if !plan.gone.is_empty() {
             Verdict::Gone
-        } else if rows + in_tails / sample::inverse_probability(level.unwrap_or(0), 0) <= row_budget {
-            Verdict::Fits { rows_read: rows_read + in_tails * self.share_of_tails_read(scan) }
+        } else if rows + read_in_tails / one_in <= row_budget && matching <= most_matching {
+            Verdict::Fits { rows_read: rows_read + read_in_tails * self.share_of_tails_read(scan) }
         } else {
             Verdict::TooLarge
         }
@@ -263,11 +300,10 @@ impl<'a> Sampler<'a> {
         section.rows as f64 * time_share * share
     }
 
-    fn rows_read_in_tail(&self, piece: &TailPiece) -> f64 {
+    fn rows_in_tail(&self, piece: &TailPiece) -> f64 {
         let entries = self.table.tails[piece.partition.0 as usize].entries_in(&piece.offsets);
         let files = entries.iter().flat_map(|entry| &entry.files);
-        let rows: f64 = files.map(|file| file.rows() as f64 * choose::time_share(&file.spans, &piece.intervals)).sum();
-        rows * self.share_sought(&self.table.physical.current_layout().1)
+        files.map(|file| file.rows() as f64 * choose::time_share(&file.spans, &piece.intervals)).sum()
     }
 
     /// The cost of finding the picked values in this layout, as a share of the cost of reading all rows.
@@ -295,6 +331,12 @@ impl<'a> Sampler<'a> {
         };
         self.scan.filter.conjuncts().into_iter().filter_map(prunable).collect()
     }
+}
+
+/// About how many rows a piece has, before any filter.
+fn rows_in_time(planned @ PlannedSegment { segment, piece }: &PlannedSegment) -> f64 {
+    let rows = planned.summary().map_or(segment.rows(), |section| section.rows);
+    rows as f64 * choose::time_share(&segment.file.spans, &piece.intervals)
 }
 
 fn sampled(scan: &Scan, sampling: &Sampling) -> Scan {

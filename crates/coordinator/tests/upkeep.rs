@@ -597,11 +597,11 @@ impl World {
         world
     }
 
-    /// The sample that an estimate of the last so many days gets, the pieces of its plan, and their rows.
+    /// The sample that an estimate of the last so many days gets if few rows match, the pieces of its plan, and their rows.
     fn estimate(&self, days: i64, row_budget: u64) -> (Sampling, usize, u64) {
         let (table, window) = (self.table(), Intervals::from(Interval::new(LATER - days * DAY, LATER)));
         let answers = |it: &Summary, scan: &Scan| it.is_sample() && scan.filter.implies(&it.filter);
-        let exact = Scan::count(Filter::TRUE);
+        let exact = Scan::count(Filter::IsNull(Expr::Column(n())));
         let sampling = Sampler::new(&table, &exact, &window, row_budget, &answers).choose(&Need::Rows).unwrap();
         let scan = Scan::count(sampling.filter());
         let plan = table.plan(&scan, &window, |it| answers(it, &scan));
@@ -676,19 +676,38 @@ fn the_old_samples_serve_until_those_with_new_weights_are_built() {
 fn an_estimate_reads_no_raw_rows_for_a_level_that_is_not_stored() {
     let world = World::with_dense_history(4, 8, |_| ());
     // One row in eight would be within the budget, but all rows would have to be read to find those.
-    let (sampling, _, rows) = world.estimate(4, 50_000_000);
-    assert!(sampling.level == 6 && rows <= 50_000_000, "{rows} rows of {sampling}");
+    let sampling = world.choice(n_is(1), 50_000_000, 0).0;
+    assert_eq!(sampling.level, 6);
+}
+
+impl World {
+    /// The sample for a filter that so many of a million rows pass, and whether it took a pilot to choose it.
+    fn choice(&self, filter: Filter, row_budget: u64, passing: i64) -> (Sampling, bool) {
+        let (table, scan, window) = (self.table(), Scan::count(filter), Intervals::all());
+        let answers = |it: &Summary, scan: &Scan| it.is_sample() && scan.filter.implies(&it.filter);
+        let mut sampler = Sampler::new(&table, &scan, &window, row_budget, &answers);
+        if let FirstChoice::Final(sampling) = sampler.first_choice(&Need::Rows) {
+            return (sampling.unwrap(), false);
+        }
+        sampler.learn_from_pilot(&[1_000_000, passing, passing]);
+        (sampler.choose(&Need::Rows).unwrap(), true)
+    }
 }
 
 #[test]
-fn a_pilot_runs_only_if_its_count_could_change_the_choice() {
+fn a_sample_is_no_denser_than_its_matching_rows_allow_and_a_pilot_runs_only_if_that_is_in_doubt() {
     let by_n = Layout { sort_by: vec!["n".into()], indexes: Vec::new() };
     let world = World::with_dense_history(4, 8, |spec| spec.samples.orders = vec![by_n]);
-    let (table, scan, window) = (world.table(), Scan::count(n_is(1)), Intervals::all());
-    let answers = |it: &Summary, scan: &Scan| it.is_sample() && scan.filter.implies(&it.filter);
-    let first = |budget| Sampler::new(&table, &scan, &window, budget, &answers).first_choice(&Need::Rows);
-    assert!(matches!(first(50_000_000), FirstChoice::Final(Some(Sampling { level: 3, .. }))));
-    assert!(matches!(first(5_000_000), FirstChoice::NeedsPilot(_)));
+    let level = |filter, budget, passing| {
+        let (sampling, has_pilot) = world.choice(filter, budget, passing);
+        (sampling.level, has_pilot)
+    };
+    // The densest level has 32 million rows. Of 50 million, three may match.
+    assert_eq!(level(n_is(1), 50_000_000, 50_000), (3, true));
+    assert_eq!(level(n_is(1), 50_000_000, 250_000), (6, true));
+    assert_eq!(level(Filter::TRUE, 50_000_000, 0), (9, false));
+    let is_null = Filter::IsNull(Expr::Column(n()));
+    assert_eq!(level(is_null, 90_000, 0), (12, false));
 }
 
 impl World {
