@@ -331,12 +331,15 @@ impl UpkeepTask {
 
     /// Tasks start in ascending order of this, and otherwise in that of [`due`]. Roll-ups of raw rows wait for all but paced
     /// tasks, since a backlog of them would keep their own leaves from being merged. Among them, those go first whose
-    /// files are on the `vacant` servers.
+    /// files are on the `vacant` servers. Among paced tasks, copies and samples of raw files come last: a summary and its samples spare
+    /// queries more for each byte that they write.
     pub(crate) fn start_order(&self, table: &Table, vacant: &BTreeSet<NodeId>) -> impl Ord + use<> {
         let is_at_hand =
             |id: &&FileId| table.timeline.get(**id).expect("planned").holders.iter().any(|it| vacant.contains(it));
         let at_hand = self.rolls_up_raw_rows(table).then(|| Reverse(self.locks.iter().filter(is_at_hand).count()));
-        (self.is_paced, at_hand)
+        let is_raw = || table.timeline.get(self.locks[0]).is_some_and(|it| !it.is_summary());
+        let copies_rows = matches!(self.work, Work::Copy { .. } | Work::Sample) && is_raw();
+        (self.is_paced, self.is_paced && copies_rows, at_hand)
     }
 
     /// A roll-up of many raw files may have failed because its cells outgrew the job. So each failure halves the next try.
