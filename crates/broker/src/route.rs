@@ -8,7 +8,7 @@ use baton_types::{
     live::LivePiece,
     scan::Scan,
 };
-use baton_wire::{AlikeTails, Piece};
+use baton_wire::{AlikeTails, FileReuse, Piece};
 use smallvec::SmallVec;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -148,6 +148,20 @@ impl<'a> SubRequest<'a> {
             }
         }
         sub_requests
+    }
+
+    /// Its piece. One that has all the time of a raw file says so in one way, by which the server knows it again.
+    pub fn to_send(&self, reuse: FileReuse) -> Piece {
+        match (&self.piece, self.segment) {
+            (Piece::File(piece), Some(segment))
+                if reuse != FileReuse::Never
+                    && !segment.is_summary()
+                    && piece.intervals.covers(segment.file.spans.hull()) =>
+            {
+                Piece::File(SegmentPiece { intervals: Intervals::all(), ..piece.clone() })
+            }
+            (piece, _) => piece.clone(),
+        }
     }
 
     /// How many pieces it stands for.

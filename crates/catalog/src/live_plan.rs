@@ -40,6 +40,15 @@ impl<'a> LiveRows<'a> {
         self.ends().map_or(0, |ends| between(ends).saturating_add(ends.1.rows()))
     }
 
+    /// Whether any of the ticks may have a row in its time.
+    pub fn may_have_any(&self) -> bool {
+        let (Some(live), Some((first, _))) = (self.table.live(), self.ends()) else { return false };
+        let before = Version(first.version.0.saturating_sub(1));
+        // The first test spares old time a walk through all the ticks.
+        self.intervals.iter().any(|interval| live.append_times.has_any_after(before, interval))
+            && self.table.saved_ticks(&self.ticks).any(|(_, tick)| tick.spans.meets(&self.intervals))
+    }
+
     fn ends(&self) -> Option<(&SavedTick, &SavedTick)> {
         Some((self.table.saved_tick(self.ticks.start)?, self.table.saved_tick(TickNumber(self.ticks.end.0 - 1))?))
     }

@@ -172,7 +172,19 @@ impl Table {
         answers: impl Fn(&Summary) -> bool,
         can_subtract: bool,
     ) -> ScanPlan<'_> {
-        let mut plan = self.plan_stored_rows(scan, intervals, answers, can_subtract);
+        self.with_tails(self.plan_files(scan, intervals, answers, can_subtract), intervals)
+    }
+
+    /// As [`Self::plan_for_reader`], but without the tails, for a reader that has their rows from live shards.
+    pub fn plan_files(
+        &self,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        can_subtract: bool,
+    ) -> ScanPlan<'_> {
+        let plan = self.plan_files_while(scan, intervals, answers, can_subtract, |_| true);
+        let mut plan = plan.expect("every piece is accepted");
         let lacking = self.time_lacking_rows(&scan.filter, intervals);
         if !lacking.is_empty() {
             plan.gone = plan.gone.union(&lacking);
@@ -200,6 +212,25 @@ impl Table {
         intervals: &Intervals,
         answers: impl Fn(&Summary) -> bool,
         can_subtract: bool,
+        accepted: impl FnMut(&PlannedSegment) -> bool,
+    ) -> Option<ScanPlan<'_>> {
+        Some(self.with_tails(self.plan_files_while(scan, intervals, answers, can_subtract, accepted)?, intervals))
+    }
+
+    /// A table with a key has its newest changes in its history.
+    fn with_tails<'a>(&self, mut plan: ScanPlan<'a>, intervals: &Intervals) -> ScanPlan<'a> {
+        if plan.history.is_none() {
+            plan.tails = self.plan_tails(&intervals.intersect(&self.retained().into()));
+        }
+        plan
+    }
+
+    fn plan_files_while(
+        &self,
+        scan: &Scan,
+        intervals: &Intervals,
+        answers: impl Fn(&Summary) -> bool,
+        can_subtract: bool,
         mut accepted: impl FnMut(&PlannedSegment) -> bool,
     ) -> Option<ScanPlan<'_>> {
         let wanted = intervals.intersect(&self.retained().into());
@@ -214,7 +245,6 @@ impl Table {
         let in_forest = segments.len();
         let mut plan = ScanPlan { segments, needs_correction, ..ScanPlan::default() };
         self.plan_leaves(scan, &wanted, &answers, &mut plan);
-        plan.tails = self.plan_tails(&wanted);
         plan.segments[in_forest..].iter().all(accepted).then_some(plan)
     }
 

@@ -248,6 +248,7 @@ impl Rig {
             history: None,
             partners: Vec::new(),
             origin: Default::default(),
+            file_reuse: Default::default(),
             striping: None,
             query: QueryId(0),
             scan: scan.clone(),

@@ -7,6 +7,7 @@
 mod answer;
 mod compact;
 mod extra_copies;
+mod file_partials;
 mod fragments;
 mod job;
 mod keyed;
@@ -82,6 +83,10 @@ pub struct Config {
     pub key_bytes: u64,
     /// The memory for live shards, with their merges. Their oldest rows are dropped to fit.
     pub live_bytes: u64,
+    /// The memory for the partials of whole files that are scanned again and again.
+    pub file_partial_bytes: u64,
+    /// No partial is kept of a scan that reads fewer rows of a file. At zero, all are that fit.
+    pub file_partial_rows: u64,
     /// The cache of those ranges on its disk.
     pub read_through_disk_bytes: u64,
     /// The pace at which files are checked, on this disk and in deep storage.
@@ -109,6 +114,8 @@ impl Config {
             read_through_bytes: 512 << 20,
             key_bytes: 4 << 30,
             live_bytes: 8 << 30,
+            file_partial_bytes: 2 << 30,
+            file_partial_rows: 16_384,
             read_through_disk_bytes: 16 << 30,
             scrub_bytes_per_second: 4 << 20,
             deep_scrub_bytes_per_second: 256 << 10,
@@ -131,6 +138,7 @@ pub struct Server {
     ranges: RangeReader,
     winners: keyed::WinnerCache,
     live: Arc<LiveShards>,
+    file_partials: file_partials::FilePartials,
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
@@ -178,6 +186,7 @@ impl Server {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
             live: LiveShards::new(env.clone(), transport.clone(), config.live_bytes),
+            file_partials: file_partials::FilePartials::new(config.file_partial_bytes, config.file_partial_rows),
             transport,
             winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.capacity_bytes, config.threads),
             leader,
@@ -213,6 +222,7 @@ impl Server {
             self.read_through_cache.forget();
             self.ranges.forget();
             self.winners.partials.forget();
+            self.file_partials.forget();
             self.pool.forget_values();
         }
     }

@@ -96,3 +96,13 @@ pub struct ListedTick {
     /// One for each of [`LiveTable::shards`].
     pub slices: Vec<Slice>,
 }
+
+/// Whether a server may answer for a whole file from a partial that it has kept, and may keep one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileReuse {
+    #[default]
+    Never,
+    OfSameScan,
+    /// The scan reads one tenant's rows, so it costs not much more without a list of values that its filter has.
+    WithAnyList,
+}

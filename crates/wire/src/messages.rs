@@ -546,6 +546,8 @@ pub struct RunScan {
     /// How many other nodes are asked for pieces of the same scan.
     #[serde(with = "baton_types::format::Since0_5")]
     pub other_nodes: u32,
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub file_reuse: crate::FileReuse,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.

@@ -246,6 +246,7 @@ impl Cluster {
             }
             Role::Server => {
                 let mut config = Scenario::server(dice, node, coordinators);
+                config.file_partial_rows = 0;
                 // With little memory, a holder has only the newest ticks.
                 if !self.scenario.gentle && dice.chance(0.3) {
                     config.live_bytes = dice.spread(20_000, 2_000_000);

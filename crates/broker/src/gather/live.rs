@@ -4,14 +4,15 @@
 //! plan by [`Reader::read_unless_lost`].
 
 use super::{Reader, Replies};
-use crate::{peers::DOWN_PENALTY, route::live_holders, strategy::Strategy};
+use crate::{QueryOptions, peers::DOWN_PENALTY, route::live_holders, strategy::Strategy};
 use baton_catalog::{LiveRows, ScanPlan};
-use baton_types::{Grain, Interval, Intervals, QueryError, live::LivePiece, scan::Scan, time::MINUTE};
+use baton_types::{Format, Grain, Interval, Intervals, QueryError, live::LivePiece, scan::Scan, time::MINUTE};
+use baton_wire::FileReuse;
 use std::sync::Arc;
 use tokio::time::Instant;
 
-/// A new scan of all shards reads at most so many live rows. Beyond that, the summaries and samples of the rows that have
-/// been handed off save more than the ingesters' requests cost.
+/// Where ingesters seal, a new scan of all shards reads at most so many live rows. Beyond that, the summaries and samples of the
+/// rows that have been handed off save more than the ingesters' requests cost.
 const MOST_ROWS_OF_ALL_SHARDS: u64 = 8_000_000;
 
 impl<'a> Reader<'a> {
@@ -57,13 +58,11 @@ impl<'a> Reader<'a> {
 
     /// While the shards seal the table, their pieces take the place of all tails.
     fn plan_by_border(&self, intervals: &Intervals) -> ScanPlan<'a> {
-        let plan = self.plan(intervals);
+        let pieces = |rows: LiveRows| if rows.may_have_any() { self.live_pieces(&rows) } else { Some(Vec::new()) };
+        let Some(live) = self.table.live_tail(intervals).and_then(pieces) else { return self.plan(intervals) };
+        let plan = self.table.plan_files(self.scan, intervals, |it| self.answers(it), self.scan.is_subtractable());
         // A plan that lacks time is no answer, and must not pass for one that has only live pieces.
-        let rows = (!plan.tails.is_empty() && plan.gone.is_empty()).then(|| self.table.live_tail(intervals)).flatten();
-        match rows.and_then(|rows| self.live_pieces_within(&rows, MOST_ROWS_OF_ALL_SHARDS)) {
-            Some(live) => ScanPlan { tails: Vec::new(), live, is_tail_live: true, ..plan },
-            None => plan,
-        }
+        if plan.gone.is_empty() { ScanPlan { live, is_tail_live: true, ..plan } } else { self.plan(intervals) }
     }
 
     fn plan_by_time(&self, intervals: &Intervals, is_gained: bool) -> Option<ScanPlan<'a>> {
@@ -121,6 +120,18 @@ impl<'a> Reader<'a> {
         self.trace.lock().add_reads(&other.trace.lock());
         if other.lost_live.initialized() {
             _ = self.lost_live.set(());
+        }
+    }
+
+    /// What servers may keep of this scan's files.
+    pub fn file_reuse(&self) -> FileReuse {
+        let QueryOptions { cache, is_long, is_probe, is_of_stored_rows, .. } = self.options;
+        if !cache || is_long || is_probe || is_of_stored_rows || self.catalog.format < Format::V0_5 {
+            return FileReuse::Never;
+        }
+        match self.table.leading_column().and_then(|column| self.scan.filter.values_of(&column.name)) {
+            Some([_]) => FileReuse::WithAnyList,
+            _ => FileReuse::OfSameScan,
         }
     }
 

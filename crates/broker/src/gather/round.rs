@@ -374,7 +374,8 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
     ) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
-        let pieces = sub_requests.iter().map(|sub_request| sub_request.piece.clone()).collect();
+        let file_reuse = self.reader.file_reuse();
+        let pieces = sub_requests.iter().map(|sub_request| sub_request.to_send(file_reuse)).collect();
         let tails = sub_requests.iter().filter(|sub_request| matches!(sub_request.piece, Piece::Tail(_)));
         let asked: usize = sub_requests.iter().map(SubRequest::pieces).sum();
         let mut span = Span::request(self.reader.options.trace, "ask node");
@@ -387,6 +388,7 @@ impl<'a> Round<'_, 'a> {
             scan: self.strategy.scan.clone(),
             pieces,
             read_through: target.read_through,
+            file_reuse,
             striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
             memory_bytes: self.reader.node_bytes as u64,
             grouping: self.grouping(),

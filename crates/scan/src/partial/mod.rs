@@ -9,6 +9,7 @@ pub(crate) mod dictionary;
 mod first_rows;
 pub(crate) mod funnels;
 pub(crate) mod keys;
+pub(crate) mod lists;
 mod rowwise;
 pub(crate) mod state;
 pub(crate) mod top;

@@ -22,6 +22,7 @@ use tempfile::TempDir;
 use tokio::sync::SetOnce;
 
 mod cold;
+mod file_partials;
 mod slow_lane;
 
 const ROWS: i64 = 5_000;
@@ -103,6 +104,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
         history: None,
         partners: Vec::new(),
         origin: Default::default(),
+        file_reuse: Default::default(),
         striping: None,
         query: QueryId(0),
         scan,
