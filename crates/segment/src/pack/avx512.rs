@@ -127,6 +127,8 @@ fn append<T: Lane>(vector: __m512i, bits: u16, to: &mut [T], written: &mut usize
     };
     match to.get_mut(*written..*written + 64 / size_of::<T>()) {
         Some(room) => store(vector, 0, room),
+        // An empty slice may point at no page, and a masked store to such an address is very slow although it writes nothing.
+        None if count == 0 => {}
         None => {
             let (room, live) = (to[*written..][..count].as_mut_ptr(), (1u32 << (count * size_of::<T>() / 4)) - 1);
             // SAFETY: it touches only the `count` items of the room.
