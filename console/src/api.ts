@@ -258,6 +258,10 @@ export type Options = Partial<Record<"allow_partial" | "cache" | "summaries" | "
 export const sql = (query: string, options: Options, signal?: AbortSignal) =>
   call<Answer>("POST", "sql", { query, label: "console", ...options }, signal);
 
+/** An answer's rows, as objects with a field for each column. */
+export const records = <R>({ columns, rows }: Answer) =>
+  rows.map((row) => Object.fromEntries(columns.map(({ name }, i) => [name, row[i]])) as R);
+
 type QueryStatus = { state: "running" | "done" | "failed"; progress?: number };
 const POLL_INTERVAL_MS = 500;
 

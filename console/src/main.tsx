@@ -11,6 +11,7 @@ import { Query } from "./pages/query";
 import { EditTable } from "./pages/table";
 import { Timeline } from "./pages/timeline";
 import { Tuning } from "./pages/tuning";
+import { Usage } from "./pages/usage";
 import { Field } from "./ui";
 import "./style.css";
 
@@ -19,6 +20,7 @@ const PAGES = [
   { id: "explore", title: "Explore", Page: Explore },
   { id: "timeline", title: "Timeline", Page: Timeline },
   { id: "tuning", title: "Tuning", Page: Tuning },
+  { id: "usage", title: "Usage", Page: Usage },
   { id: "table", title: "Table", Page: EditTable },
   { id: "cluster", title: "Cluster", Page: Cluster },
   { id: "new-table", title: "New table", Page: NewTable },

@@ -76,6 +76,7 @@ export async function startCluster() {
   const file = (name, content) => (writeFileSync(join(dir, name), content), join(dir, name));
   const [token, described] = ["t".repeat(32), join(dir, "data/cluster.json")];
   const flags = ["--port", "0", "--threads", "2", "--no-restart", "--admin-token-file", file("token", token)];
+  flags.push("--usage-interval", "1s");
   const up = spawn(baton, ["up", "--dir", join(dir, "data"), ...flags], { stdio: ["ignore", "ignore", "inherit"] });
   const ended = once(up, "exit");
   const restarted = [];

@@ -980,6 +980,33 @@ test("Tuning lists first the scans that could not be measured, and does not call
   await see(/7.*not measured/, card("What is asked"));
 });
 
+test("Usage lists the dearest tenants and shapes, and opens a slow query with its phases and its plan", async () => {
+  const query = "SELECT colour, MIN(n * 11) AS slow_panel FROM large GROUP BY 1";
+  let answer;
+  await whilePaused(["server-0", "server-1"], async () => {
+    answer = cluster.call("sql", { query });
+    const waited = { query: "SELECT 1 FROM sys.queries WHERE query = ? AND duration_ms > 1000", parameters: [query] };
+    await until("a slow query", async () => (await cluster.call("sql", waited)).rows.length);
+  });
+  assert.equal((await answer).rows.length, 3);
+  const saved = "SELECT 1 FROM sys.usage_by_shape WHERE query LIKE '%MIN(n * ?)%' AND queries > 0";
+  await until("its usage", async () => (await cluster.call("sql", { query: saved })).rows.length);
+  await open("usage");
+  await card("Tenants")
+    .getByRole("row", { name: /^admin [\d,]+ \d+ [\d.]+ m?s/ })
+    .waitFor();
+  await card("Shapes").getByRole("link").first().click();
+  await card("Queries of this shape").waitFor();
+  await see("Show all shapes");
+  await page.goBack();
+  await card("Slow and failed queries").getByRole("link", { name: "slow_panel" }).click();
+  await card("Phases")
+    .getByRole("row", { name: /^scans [\d.]+ m?s/ })
+    .waitFor();
+  await see(/Scan: large\s+.*raw/s, card("What it read"));
+  await see(/large/, card("Plan").locator("pre"));
+});
+
 test("Cluster names the fields that no column takes", async () => {
   cluster.run(["produce", "t"], '{"__time": 0, "n": 0, "weight": 2}');
   await open("cluster");

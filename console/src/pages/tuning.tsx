@@ -1,7 +1,7 @@
 // What tuning has chosen for a table and why, beside the questions that it was chosen for.
 
 import type { ComponentChildren } from "preact";
-import { sql, type Answer, type Table } from "../api";
+import { records, sql, type Table } from "../api";
 import * as format from "../format";
 import { link, useLoad } from "../hooks";
 import { Badge, Card, Grid, OnTable, Problem, Tile, type Tone } from "../ui";
@@ -26,9 +26,6 @@ const SHAPES = `SELECT group_keys, outputs, MAX(conditions) AS conditions, SUM(s
 const lacksCosts = ({ scans, measured }: Shape) => Number(measured) < Number(scans);
 
 const ORIGIN_TONES: Record<string, Tone> = { chosen: "good", dropped: "warn" };
-
-const records = <R,>({ columns, rows }: Answer) =>
-  rows.map((row) => Object.fromEntries(columns.map(({ name }, i) => [name, row[i]])) as R);
 
 /** Summaries, copies and weights are defined in JSON, and all else by names of columns. */
 function Definition({ kind, definition }: Choice) {

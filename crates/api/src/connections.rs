@@ -115,7 +115,10 @@ pub async fn accept<F: Future<Output = ()> + Send + 'static>(
                 let place = Place { stop: stop.child_token(), evicted, number, idle_since, idle: idle.clone() };
                 place.set_idle(true);
                 let connection = serve_connection(stream, place);
-                tokio::spawn(async move { (connection.await, drop((memory, permit))) });
+                tokio::spawn(async move {
+                    baton_types::cpu_usage::charged_to_its_work(std::pin::pin!(connection)).await;
+                    drop((memory, permit));
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");

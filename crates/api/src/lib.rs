@@ -25,6 +25,7 @@ mod service;
 mod signed;
 mod statements;
 mod stream;
+mod usage;
 mod view;
 
 pub use access::{Authenticator, Caller, Credential, new_token};

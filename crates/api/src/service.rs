@@ -14,10 +14,13 @@ use baton_broker::{Answer, AsOf, Broker, Lease, QueryOptions, Stale, phases};
 use baton_catalog::Catalog;
 use baton_log::Log;
 use baton_sql::{Engine, Parameter, Rows};
-use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv, Zone};
+use baton_types::{Env, QueryError, QueryId, Snapshot, SystemEnv, Zone, cpu_usage::Payer};
 use baton_wire::{CallError, CancelQueries, Handler, ListQueries, Owners, Request, Span, TraceContext, answer};
 use bytes::Bytes;
-use futures::future::{Abortable, Either, OptionFuture};
+use futures::{
+    FutureExt,
+    future::{Abortable, Either, OptionFuture},
+};
 use std::{
     collections::BTreeSet,
     num::NonZeroU64,
@@ -33,6 +36,11 @@ use tokio::sync::mpsc::Sender;
 const SLOW_QUERY_THRESHOLD: Duration = Duration::from_secs(2);
 /// How long a scrape of the metrics waits to learn the caller's current rights. Prometheus allows 10 s for all of it.
 const SCRAPE_CATALOG_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a broker looks whether it is time to save usage, and the longest between two collections of unreported CPU time.
+const USAGE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a broker that is stopping tries to save what it has counted.
+const LAST_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 const ASYNC_ADVICE: &str = ". It may take hours as an asynchronous query: POST /v1/queries, or `baton sql --async`";
 
 tokio::task_local! {
@@ -170,7 +178,36 @@ impl Service {
         });
         tokio::spawn(Self::keep_forgetting(Arc::downgrade(&service)));
         tokio::spawn(crate::refresh::keep_refreshing(Arc::downgrade(&service)));
+        tokio::spawn(Self::keep_saving_usage(Arc::downgrade(&service)));
+        tokio::spawn(Self::keep_collecting_cpu(Arc::downgrade(&service)));
         service
+    }
+
+    async fn keep_saving_usage(service: std::sync::Weak<Self>) {
+        let mut saved_at = Instant::now();
+        loop {
+            tokio::time::sleep(USAGE_CHECK_INTERVAL).await;
+            let Some(service) = service.upgrade() else { return };
+            if saved_at.elapsed() >= service.broker.usage.interval || service.registry.usage.is_full() {
+                saved_at = Instant::now();
+                service.registry.usage.save(true).await;
+            }
+        }
+    }
+
+    async fn keep_collecting_cpu(service: std::sync::Weak<Self>) {
+        let mut cursors = Default::default();
+        while let Some(service) = service.upgrade() {
+            service.registry.collect_unreported_cpu(&mut cursors).await;
+            let pause = service.broker.usage.interval.clamp(USAGE_CHECK_INTERVAL, COLLECTION_INTERVAL);
+            drop(service);
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    /// Saves what has been counted since the last save, for a broker that is stopping.
+    pub async fn save_usage(&self) {
+        _ = tokio::time::timeout(LAST_SAVE_TIMEOUT, self.registry.usage.save(false)).await;
     }
 
     /// Ages out what is kept of past queries, since they may have named or read a value that has been erased.
@@ -263,7 +300,13 @@ impl Service {
 
     /// See [`Broker::require_room_for`].
     pub(crate) async fn require_room_for(&self, credential: &Credential) -> Result<(), ApiError> {
-        Ok(self.broker.require_room_for(credential.log_tag()).await.inspect_err(|_| self.overloaded.increment(1))?)
+        let count = |_: &QueryError| {
+            self.overloaded.increment(1);
+            if let Ok(caller) = self.authenticator.identify(credential, self.broker.newest()) {
+                self.registry.usage.count_refusal(&caller);
+            }
+        };
+        Ok(self.broker.require_room_for(credential.log_tag()).await.inspect_err(count)?)
     }
 
     /// Runs a SQL query and returns its whole result.
@@ -287,9 +330,20 @@ impl Service {
     /// metrics, the trace and the log.
     ///
     /// `work` may be called again, for a partial answer. Dropping the future cancels the query on every node.
-    pub async fn run<T, F: Future<Output = Result<T, QueryError>>>(
+    pub fn run<T, F: Future<Output = Result<T, QueryError>>>(
         &self,
         query: &Query<'_>,
+        work: impl Fn(Arc<dyn Snapshot>) -> F,
+    ) -> impl Future<Output = Result<Answer<T>, ApiError>> {
+        self.run_step(query, |_| false, work)
+    }
+
+    /// As [`Self::run`], for work that may only prepare a client's query. If its result `is_preparation`, `sys.usage` has its CPU
+    /// time but does not count it.
+    pub async fn run_step<T, F: Future<Output = Result<T, QueryError>>>(
+        &self,
+        query: &Query<'_>,
+        is_preparation: fn(&T) -> bool,
         work: impl Fn(Arc<dyn Snapshot>) -> F,
     ) -> Result<Answer<T>, ApiError> {
         if query.lease.is_none() {
@@ -297,8 +351,12 @@ impl Service {
         }
         let (id, started, text) = (query.options.id, Instant::now(), QueryRecord::shorten(query.text));
         let (label, user, at) = (query.label.map(QueryRecord::shorten), query.by.clone(), SystemEnv.now());
-        let (mut entry, cancelled) =
-            self.registry.enter(QueryRecord { id, label, user, text: text.clone(), at, started, end: None });
+        let last_known = self.authenticator.identify(query.by, self.broker.newest()).ok();
+        let bill = last_known.as_ref().and_then(|it| self.registry.usage.open_bill(it, query.text, &text, at));
+        let is_admin = last_known.is_some_and(|caller| caller.is_admin());
+        let record = QueryRecord { id, label, user, text: text.clone(), at, started, bill: bill.clone(), end: None };
+        let (mut entry, cancelled) = self.registry.enter(record);
+        entry.is_logged = query.options.is_logged;
         let is_timed = query.lease.is_none();
         let mut report = Report { service: self, id, text: &text, started, is_timed, rows_read: None, outcome: None };
         // Rights come from the pinned version. In a newer one, a table's name may stand for another table.
@@ -310,8 +368,11 @@ impl Service {
                 // An earlier run may have been on a version with other rights.
                 filtered.store(false, Ordering::Relaxed);
                 *filtered_caller.lock() = caller.has_row_filter().then(|| caller.clone());
-                let (registry, filtered) = (self.registry.clone(), filtered.clone());
-                Either::Left(work(Arc::new(RestrictedSnapshot { pinned, caller, registry, filtered })))
+                if let Some(bill) = bill.as_ref().filter(|_| caller.has_row_filter()) {
+                    bill.note_row_filter();
+                }
+                let (registry, filtered, memory) = (self.registry.clone(), filtered.clone(), Default::default());
+                Either::Left(work(Arc::new(RestrictedSnapshot { pinned, caller, registry, filtered, memory })))
             }
             Err(error) => Either::Right(std::future::ready(Err(QueryError::Forbidden(error.message)))),
         };
@@ -320,16 +381,31 @@ impl Service {
         span.set("db.query.text", || text.clone());
         span.set("baton.query_id", || id.to_string());
         let quota_in = |catalog| identify(catalog).ok()?.quota();
-        let is_admin = identify(self.broker.newest()).is_ok_and(|caller| caller.is_admin());
-        let options = QueryOptions { user: query.by.log_tag(), is_admin, trace: span.context(), ..query.options };
+        let (user, is_metered) = (query.by.log_tag(), bill.is_some());
+        let options = QueryOptions { user, is_admin, is_metered, trace: span.context(), ..query.options };
         let dropped = query.lease.as_ref().and_then(|lease| identify(lease.catalog.clone()).ok());
         let dropped = OptionFuture::from(dropped.map(|caller| Box::pin(self.until_dropped(caller))));
-        let answer = tokio::select! {
-            biased;
-            answer = Abortable::new(phases::timed(is_timed, self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work)), cancelled) => answer,
-            Some(error) = dropped => Ok(Err(error)),
+        let answer = {
+            let answering = std::pin::pin!(phases::timed(
+                is_timed,
+                Abortable::new(
+                    self.broker.query_with_catalog(options, query.lease.as_ref(), quota_in, work),
+                    cancelled
+                )
+                .map(|answer| answer.unwrap_or(Err(QueryError::Cancelled)))
+            ));
+            let payer = Payer { account: None, meter: bill.clone().map(|bill| bill as _) };
+            tokio::select! {
+                biased;
+                (answer, run) = payer.pay_for(answering) => {
+                    entry.run = run;
+                    answer
+                }
+                Some(error) = dropped => Err(error),
+            }
         };
-        let mut answer = answer.unwrap_or(Err(QueryError::Cancelled)).map_err(|error| match error {
+        entry.is_preparation = answer.as_ref().is_ok_and(|answer| is_preparation(&answer.value));
+        let mut answer = answer.map_err(|error| match error {
             QueryError::Forbidden(_) => identify(self.broker.newest()).err().unwrap_or_else(|| error.into()),
             other => query.advise(other),
         });
@@ -425,7 +501,7 @@ impl Handler for Service {
 }
 
 /// The names of the tables that a query's text mentions, and of their columns, in lower case.
-fn declared_names(catalog: &Catalog, text: &str) -> BTreeSet<String> {
+pub(crate) fn declared_names(catalog: &Catalog, text: &str) -> BTreeSet<String> {
     let mentioned: BTreeSet<_> = Tokens::new(text).map(|token| token.name().to_lowercase()).collect();
     let tables =
         catalog.tables.values().map(|table| &table.spec).filter(|it| mentioned.contains(&it.name.to_lowercase()));

@@ -9,6 +9,7 @@
 use crate::{
     access::Caller,
     running::{self, Registry},
+    usage,
 };
 use arrow_array::RecordBatch;
 use arrow_schema::SchemaRef;
@@ -38,6 +39,8 @@ pub struct RestrictedSnapshot {
     pub registry: Arc<Registry>,
     /// Set once a row filter has been applied. The query's statistics must then be withheld.
     pub filtered: Arc<AtomicBool>,
+    /// The memory of the tables of usage that were read, which is held until the query ends.
+    pub memory: parking_lot::Mutex<Vec<baton_types::in_flight::Reservation>>,
 }
 
 impl Caller {
@@ -212,14 +215,20 @@ impl Snapshot for RestrictedSnapshot {
     }
 
     fn system_tables(&self) -> Vec<(&'static str, SchemaRef)> {
-        static QUERIES: LazyLock<SchemaRef> = LazyLock::new(|| running::table(&[]).schema());
-        self.pinned.system_tables().into_iter().chain([("queries", QUERIES.clone())]).collect()
+        static OWN: LazyLock<Vec<(&str, SchemaRef)>> = LazyLock::new(|| {
+            [("queries", running::table(Vec::new(), |_| true).schema())].into_iter().chain(usage::schemas()).collect()
+        });
+        self.pinned.system_tables().into_iter().chain(OWN.iter().cloned()).collect()
     }
 
-    /// A caller who is not an admin sees only their own queries, and the rows about tables that they may read in full.
+    /// A caller who is not an admin sees only their own queries and usage, and the rows about tables that they may read in full.
     async fn system_table(&self, name: &str) -> Result<RecordBatch, QueryError> {
         if name == "queries" {
-            return self.registry.list_everywhere(&self.caller.catalog, self.caller.oversees()).await;
+            return self.registry.list_everywhere(&self.caller).await;
+        }
+        if let Some((rows, memory)) = self.registry.usage.table(name, &self.caller).await? {
+            self.memory.lock().push(memory);
+            return Ok(rows);
         }
         if self.caller.is_admin() {
             return self.pinned.system_table(name).await;

@@ -78,6 +78,7 @@ pub use grain::AtGrain;
 pub use lease::Lease;
 pub use pin::{PinConfig, PinnedVersion};
 pub use quota::Quota;
+pub use system::Columns;
 pub use trace::Stats;
 pub use tuning::{TuningConfig, report::user_tag};
 pub use views::outlasts_roll_up;
@@ -105,6 +106,16 @@ pub struct Config {
     pub sieves: SieveSizes,
     pub partitioning: Partitioning,
     pub tuning: TuningConfig,
+    pub usage: UsageConfig,
+}
+
+/// How `sys.usage` and the history of `sys.queries` are kept.
+#[derive(Clone, Copy, Debug)]
+pub struct UsageConfig {
+    /// The time between two saves.
+    pub interval: Duration,
+    /// What all rows of `sys.usage` may take in memory.
+    pub bytes: usize,
 }
 
 impl Config {
@@ -123,6 +134,7 @@ impl Config {
             sieves: SieveSizes::default(),
             partitioning: Partitioning::default(),
             tuning: TuningConfig::default(),
+            usage: UsageConfig { interval: Duration::from_secs(30), bytes: 128 << 20 },
         }
     }
 }
@@ -161,6 +173,8 @@ pub struct QueryOptions {
     pub is_long: bool,
     /// The account that its CPU time is charged to, unless its user is an admin. The broker sets this.
     pub account: Option<AccountId>,
+    /// Whether nodes keep the CPU time that their replies do not report. See [`baton_wire::GetUnreportedCpu`].
+    pub is_metered: bool,
     /// The span that its work belongs to, if it is traced.
     pub trace: Option<TraceContext>,
     /// Whether it asks what the table stores: see [`Table::plan_stored_rows`]. It then uses no cache.
@@ -194,6 +208,7 @@ impl QueryOptions {
             is_admin: true,
             is_long: false,
             account: None,
+            is_metered: false,
             trace: None,
             is_of_stored_rows: false,
             only_waits: false,
@@ -203,7 +218,7 @@ impl QueryOptions {
 
     /// What a request for this query tells its receiver. `span` is the wait for the reply.
     fn origin(&self, span: &Span) -> Origin {
-        Origin { account: self.account, trace: span.context() }
+        Origin { account: self.account, trace: span.context(), metered: self.is_metered.then_some(self.id) }
     }
 }
 
@@ -289,6 +304,7 @@ pub struct Broker {
     shapes: shapes::Shapes,
     partitioning: Partitioning,
     tuning: TuningConfig,
+    pub usage: UsageConfig,
     query_log: tuning::QueryLog,
 }
 
@@ -333,6 +349,7 @@ impl Broker {
             admission: overload::AdmissionControl::default(),
             shapes: shapes::Shapes::default(),
             tuning: config.tuning,
+            usage: config.usage,
             query_log: tuning::QueryLog::new(&name, config.tuning.log_bytes, config.tuning.log_retention, env.random()),
             quotas: quota::Quotas::default(),
             name: name.clone(),
@@ -535,7 +552,7 @@ impl Broker {
                 match outcome {
                     Ok(value) => {
                         missing.sort_by_key(|missing| missing.interval);
-                        phases::note_end_of_run(pinned.finished.lock().iter().map(|(_, trace)| &trace.times));
+                        phases::note_end_of_run(&pinned, arrived);
                         let (tables, stats) = pinned.outcome();
                         let as_of = AsOf {
                             now,

@@ -1,7 +1,9 @@
 //! Where a query's time goes, and how soon this broker learns of a commit, as histograms. docs/guides/bench.md lists them.
+//! Each query's own phases also go to `sys.queries`.
 
-use crate::Broker;
-use futures::TryFutureExt;
+use crate::{Broker, pinned::Pinned, trace::Trace};
+use baton_wire::{CacheShare, QueryRun};
+use futures::FutureExt;
 use metrics::{Histogram, histogram};
 use smallvec::SmallVec;
 use std::{
@@ -29,6 +31,8 @@ const PHASES: [&str; 13] = [
 const KINDS: [&str; 3] = ["none", "few", "many"];
 /// The most requests that count as few.
 const FEW: usize = 12;
+/// A slow query's plan is cut after so many bytes.
+const MAX_PLAN_BYTES: usize = 2_000;
 
 static HISTOGRAMS: LazyLock<[[Histogram; PHASES.len()]; KINDS.len()]> = LazyLock::new(|| {
     KINDS.map(|kind| PHASES.map(|phase| histogram!("baton_query_phase_seconds", "phase" => phase, "requests" => kind)))
@@ -44,6 +48,8 @@ struct Marks {
     admitted: Option<Instant>,
     run_began: Option<Instant>,
     run_ended: Option<(Instant, Option<ScanTimes>)>,
+    cache: Option<CacheShare>,
+    plan: Option<Arc<str>>,
 }
 
 /// When a scan began and ended, and when its requests were answered.
@@ -103,22 +109,59 @@ pub(crate) fn note_run() {
     mark(|marks| marks.run_began = Some(Instant::now()));
 }
 
-pub(crate) fn note_end_of_run<'a>(mut scans: impl Iterator<Item = &'a ScanTimes>) {
+pub(crate) fn note_end_of_run(pinned: &Pinned, arrived: Instant) {
     mark(|marks| {
+        let (finished, now) = (pinned.finished.lock(), Instant::now());
+        let traces = || finished.iter().map(|(_, trace)| trace);
+        let mut scans = traces().map(|trace| &trace.times);
         let mut all = scans.next().cloned();
         all.iter_mut().for_each(|all| scans.by_ref().for_each(|scan| all.add(scan)));
-        marks.run_ended = Some((Instant::now(), all));
+        marks.run_ended = Some((now, all));
+        marks.cache = traces().map(cache_share).reduce(|all, it| if all == it { all } else { CacheShare::Partial });
+        marks.plan = (now - arrived >= QueryRun::SLOW).then(|| {
+            let mut plan = String::new();
+            for (table, trace) in
+                finished.iter().filter_map(|(it, trace)| Some((pinned.catalog.table(&it.table)?, trace)))
+            {
+                let lines = trace.describe(table, true, pinned.options.is_admin).join("\n  ");
+                plan += &format!("Scan: {}\n  {lines}\n", table.spec.name);
+            }
+            plan[..plan.floor_char_boundary(MAX_PLAN_BYTES)].trim_end().into()
+        });
     });
 }
 
-/// Awaits a call of [`Broker::query_with_catalog`], and records its phases if it gives an answer and `is_timed`.
-pub fn timed<T, E>(is_timed: bool, query: impl Future<Output = Result<T, E>>) -> impl Future<Output = Result<T, E>> {
+fn cache_share(trace: &Trace) -> CacheShare {
+    match trace.reused {
+        None => CacheShare::Miss,
+        Some(_) if trace.times.replies.is_empty() => CacheShare::Hit,
+        Some(_) => CacheShare::Partial,
+    }
+}
+
+/// Awaits a call of [`Broker::query_with_catalog`], and adds how it was run. Its phases go into the histograms if it gives an answer
+/// and `is_timed`.
+pub fn timed<T, E>(
+    is_timed: bool,
+    query: impl Future<Output = Result<T, E>>,
+) -> impl Future<Output = (Result<T, E>, QueryRun)> {
     let arrived = Instant::now();
     // An `async` block would hold the query's large future twice.
-    let recording = query.inspect_ok(move |_| {
-        if let Some((kind, phases)) = MARKS.with(RefCell::take).phases(arrived, Instant::now()).filter(|_| is_timed) {
-            HISTOGRAMS[kind].iter().zip(phases).for_each(|(histogram, phase)| histogram.record(phase));
+    let recording = query.map(move |answer| {
+        let (mut marks, now) = (MARKS.with(RefCell::take), Instant::now());
+        let (mut run, micros) = (QueryRun::default(), |time: Duration| time.as_micros() as u64);
+        run.phases_us[0] = Some(micros(marks.admitted.unwrap_or(now) - arrived));
+        run.phases_us[1] = marks.admitted.map(|admitted| micros(marks.run_began.unwrap_or(now) - admitted));
+        let (cache, plan) = (marks.cache, marks.plan.take());
+        let requests = marks.run_ended.as_ref().and_then(|(_, scans)| scans.as_ref()).map_or(0, |it| it.replies.len());
+        if let Some((kind, phases)) = marks.phases(arrived, now).filter(|_| answer.is_ok()) {
+            let phases_us = std::array::from_fn(|nth| Some(micros(phases[1 + nth])));
+            run = QueryRun { phases_us, requests: Some(requests as u64), cache, plan };
+            if is_timed {
+                HISTOGRAMS[kind].iter().zip(phases).for_each(|(histogram, phase)| histogram.record(phase));
+            }
         }
+        (answer, run)
     });
     MARKS.scope(RefCell::default(), recording)
 }
@@ -163,7 +206,8 @@ mod tests {
         let marks = |requests: u64| {
             let replies = (1..=requests).rev().map(|i| Reply { at: at(10 + i), took: ms(i), cpu: ms(3) }).collect();
             let scans = ScanTimes { began: at(7), asked: at(10), ended: at(40), replies };
-            Marks { admitted: Some(at(1)), run_began: Some(at(3)), run_ended: Some((at(45), Some(scans))) }
+            let run_ended = Some((at(45), Some(scans)));
+            Marks { admitted: Some(at(1)), run_began: Some(at(3)), run_ended, ..Marks::default() }
         };
         let phases =
             |requests| marks(requests).phases(start, at(51)).map(|(kind, it)| (KINDS[kind], it.to_vec())).unwrap();

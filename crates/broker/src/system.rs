@@ -147,7 +147,7 @@ impl Broker {
 }
 
 /// Builds a table a column at a time.
-pub(crate) struct Columns<R> {
+pub struct Columns<R> {
     rows: Vec<R>,
     columns: Vec<(&'static str, ArrayRef, bool)>,
 }

@@ -132,6 +132,7 @@ impl Trace {
 
     pub fn answered(&mut self, node: NodeId, read: RowsRead) {
         self.times.note_reply(read.cpu_us);
+        baton_types::cpu_usage::with_meter(|meter| meter.add(std::time::Duration::from_micros(read.cpu_us)));
         self.add_node(node, read);
     }
 

@@ -103,6 +103,7 @@ impl ScanAnswer {
         declined.sort_by_key(|(position, _)| *position);
         let covered = (asked - declined.len()) as u32;
         let read = rows_read(stats);
+        baton_types::cpu_usage::with_meter(|meter| meter.note_reported(cpu));
         let wrap = move |produced| Scanned { produced, covered, declined, read, vacant: Default::default() };
         exchange.reply::<RunScan>(partial, limits.grouping, wrap).await
     }

@@ -88,6 +88,7 @@ impl Exchange {
             Request::Reduce(reduce) => self.reduce(reduce).await,
             Request::SummariseKeys(request) => answer::<SummariseKeys>(self.summarise(request).await?),
             Request::GetUsage(request) => answer::<GetUsage>(request.cpu_usage()),
+            Request::GetUnreportedCpu(request) => answer::<baton_wire::GetUnreportedCpu>(request.reply()),
             Request::GetUptime(_) => answer::<GetUptime>(self.started.elapsed()),
             Request::GetProgress(GetProgress(query)) => answer::<GetProgress>(self.pool.progress(query).await),
             other => Err(other.misdirected()),

@@ -80,7 +80,8 @@ impl dyn Handler {
             Ok(request) => {
                 let origin = request.origin();
                 let span = Span::response(origin.trace, request.name());
-                let reply = cpu_usage::charged_to(origin.account, self.handle(request)).await;
+                let meter = origin.metered.map(|it| std::sync::Arc::new(crate::unreported::RequestMeter::new(it)) as _);
+                let reply = cpu_usage::Payer { account: origin.account, meter }.pay_for(self.handle(request)).await;
                 span.end(&reply);
                 reply
             }

@@ -20,6 +20,7 @@ mod origin;
 mod poll_messages;
 mod shared_filters;
 mod tcp;
+mod unreported;
 mod user_messages;
 
 pub use alike_tails::AlikeTails;
@@ -40,4 +41,5 @@ pub use origin::{Origin, Span, TraceContext, set_traced_share};
 pub use poll_messages::*;
 pub use shared_filters::SharedFilters;
 pub use tcp::{Credentials, NODE_NAME, TcpTransport, Tls, membership_of, serve, serve_with};
+pub use unreported::{GetUnreportedCpu, UnreportedCpu};
 pub use user_messages::*;

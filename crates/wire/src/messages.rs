@@ -1,6 +1,5 @@
 //! Every request that one node can send to another.
 
-use crate::GetNewestNote;
 use crate::{
     AlikeTails, AssignmentChanges, CompareIds, ComparedIds, ListLeaders, PauseTasks, RunFragment, SummariseKeys,
     WatchTailChanges,
@@ -13,6 +12,7 @@ use crate::{
 };
 use crate::{CommitTick, FetchSlice, ListTicks, PushSlice};
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
+use crate::{GetNewestNote, GetUnreportedCpu};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, KeyFindings, Layout, LayoutId, Level, Millis,
@@ -149,6 +149,8 @@ requests! {
     PassOn -> Version;
     // To coordinators
     GetNewestNote -> Option<Version>;
+    // To servers and ingesters
+    GetUnreportedCpu -> crate::UnreportedCpu;
 }
 
 impl Request {

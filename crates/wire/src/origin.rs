@@ -19,6 +19,9 @@ pub struct Origin {
     pub account: Option<AccountId>,
     /// Set if the query is traced: the span that the receiver's work belongs to.
     pub trace: Option<TraceContext>,
+    /// Set if the query's broker will ask for the CPU time that no reply has told it of. See [`crate::GetUnreportedCpu`].
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub metered: Option<baton_types::QueryId>,
 }
 
 /// Names a span of a trace that is being recorded, as in the W3C's Trace Context.

@@ -62,6 +62,57 @@ pub struct ListedQuery {
     /// The `sub` of the signed token that it came with.
     #[serde(with = "baton_types::format::Since0_4")]
     pub subject: Option<Arc<str>>,
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub cost: Option<QueryCost>,
+}
+
+/// What a query has cost so far.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QueryCost {
+    /// On all nodes.
+    pub cpu_us: u64,
+    /// A hash of its text without the values.
+    pub fingerprint: u64,
+    /// Whether its user had a row filter, and so may not see its costs.
+    pub is_filtered: bool,
+    pub run: QueryRun,
+}
+
+/// How a query that has ended was run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryRun {
+    /// The time of each of [`Self::PHASES`]. A query that failed has only those before its run.
+    pub phases_us: [Option<u64>; QueryRun::PHASES.len()],
+    /// How many requests to data nodes were answered.
+    pub requests: Option<u64>,
+    /// `None` if it failed, or scanned no table.
+    pub cache: Option<CacheShare>,
+    /// How its scans were read, if it was slow.
+    pub plan: Option<Arc<str>>,
+}
+
+impl QueryRun {
+    pub const PHASES: [&str; 5] = ["door", "pin", "planning", "scans", "finishing"];
+    /// A query that takes longer is kept in the history, with its plan.
+    pub const SLOW: Duration = Duration::from_secs(1);
+}
+
+/// How much of a query's scans the cache of windows supplied.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CacheShare {
+    Miss,
+    Partial,
+    Hit,
+}
+
+impl CacheShare {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Miss => "miss",
+            Self::Partial => "partial",
+            Self::Hit => "hit",
+        }
+    }
 }
 
 /// Asks a broker to cancel its running queries with this id or label. The reply says whether there were any.

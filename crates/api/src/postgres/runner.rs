@@ -176,7 +176,7 @@ impl Runner {
             None => {
                 let kinds: Vec<_> = known.iter().map(|kind| kind.map(|it| parameter_type(it.element()))).collect();
                 let describe = |snapshot| self.service.engine.describe(&text, &kinds, Dialect::POSTGRES, snapshot);
-                self.service.run(&self.query(&text), describe).await?.value
+                self.service.run_step(&self.query(&text), |_| true, describe).await?.value
             }
         };
         let inferred = description.parameters;
@@ -201,7 +201,7 @@ impl Runner {
         }
         let (service, query) = (&self.service, self.query(&text));
         let run = |snapshot| service.engine.run_unless_large(&text, &parameters, query.sql_options(), snapshot);
-        match service.run(&query, run).await? {
+        match service.run_step(&query, Option::is_none, run).await? {
             Answer { value: Some(rows), as_of, stale, .. } => self.whole(rows, as_of, stale),
             Answer { value: None, .. } => Box::pin(self.stream(&text, &parameters)).await,
         }
@@ -340,7 +340,9 @@ impl Runner {
         let question = Question { sql: text.into(), parameters: parameters.map(Vec::from), session };
         let ask = |snapshot| self.service.engine.ask_catalog(&question, snapshot);
         // Boxed, so that the future of every other query stays small.
-        let Answer { value, missing, stale, as_of, stats } = Box::pin(self.service.run(&self.query(text), ask)).await?;
+        let is_preparation = if parameters.is_some() { Option::is_none } else { |_: &_| true };
+        let Answer { value, missing, stale, as_of, stats } =
+            Box::pin(self.service.run_step(&self.query(text), is_preparation, ask)).await?;
         Ok(value.map(|value| Answer { value, missing, stale, as_of, stats }))
     }
 }

@@ -163,6 +163,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
     tracing::info!(node = node.name, version, %listen, %http, "starting");
 
     let (leaving, stop) = (CancellationToken::new(), CancellationToken::new());
+    let broker = std::sync::OnceLock::new();
     let serve = async {
         let host_names = security.host_names(args.advertise.as_deref());
         let site =
@@ -185,6 +186,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let roles::Started { handler, ready, service } = started?;
         drop(starting);
         if let Some(service) = service.clone() {
+            _ = broker.set(service.clone());
             tokio::spawn(leaving.clone().cancelled_owned().map(move |()| service.broker.note_leaving()));
         }
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
@@ -218,7 +220,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             reason = admitted.revoked(&args.storage) => Err(reason),
         }
     };
-    // A node saves nothing when it stops. What it has reported as saved is already durable, and the rest is redone.
+    // A node saves only its usage when it stops. What it has reported as saved is already durable, and the rest is redone.
     let stopped = async {
         stop_requested.await;
         tracing::info!("stopping");
@@ -228,9 +230,11 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         tokio::time::sleep(STOP_TIMEOUT).await;
     };
     tokio::select! {
-        served = serve => served,
-        () = stopped => Ok(()),
+        served = serve => served?,
+        () = stopped => {}
     }
+    OptionFuture::from(broker.get().map(|service| service.save_usage())).await;
+    Ok(())
 }
 
 /// Binds the port for PostgreSQL's protocol. If no `port` was chosen, failing to bind the default is only a warning,

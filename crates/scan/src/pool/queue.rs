@@ -192,7 +192,8 @@ impl Queue {
     pub fn submit(&self, kind: WorkKind, estimate: Duration, lanes: impl Iterator<Item = Work>) {
         let arrived = Instant::now();
         for (work, nth) in lanes.zip(1..) {
-            let work = if cpu_usage::current_account().is_some() { Box::pin(cpu_usage::inherited(work)) } else { work };
+            let work =
+                if cpu_usage::Payer::current().is_nobody() { work } else { Box::pin(cpu_usage::inherited(work)) };
             let tier =
                 self.0.push(Task { work, kind, arrived, estimate, served: Duration::ZERO }, DUE_COST_FACTOR * nth);
             self.0.tier_queue(tier).filled.notify_one();

@@ -77,6 +77,7 @@ impl Server {
             all.cpu += made.cpu;
         }
         let produced = self.exchange.offer_rows(all.runs);
+        baton_types::cpu_usage::with_meter(|meter| meter.note_reported(all.cpu));
         Ok(FragmentDone { produced, rows: all.rows, cpu_us: all.cpu.as_micros() as u64 })
     }
 

@@ -1,6 +1,7 @@
 //! Signed tokens: who gets in, what their claims show, and what belongs to a subject.
 
 mod issuer;
+mod usage;
 
 use crate::{
     secured::{Guarded, certs},

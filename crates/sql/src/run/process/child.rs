@@ -5,7 +5,7 @@ use super::{
     protocol::{self, HEADER_BYTES, MAX_REQUEST_BYTES, OUT_OF_MEMORY, Request, SCAN_EXPANSION},
 };
 use crate::{Rows, error};
-use baton_types::{AccountId, QueryError, cpu_usage, in_flight::Reservation};
+use baton_types::{QueryError, cpu_usage::Payer, in_flight::Reservation};
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fs::File, io, os::unix::fs::FileExt, process::Stdio, time::Duration};
 use tokio::{
@@ -59,9 +59,9 @@ pub struct Pipes {
 /// The process's `statm` file, on a system that has one.
 pub struct MemoryGauge(Option<File>);
 
-/// Charges a user for the CPU time of the process, up to the moment when this is dropped.
+/// Charges a query and its user for the CPU time of the process, up to the moment when this is dropped.
 pub struct CpuMeter {
-    account: AccountId,
+    payer: Payer,
     pid: u32,
     charged: Duration,
 }
@@ -69,7 +69,7 @@ pub struct CpuMeter {
 impl CpuMeter {
     pub fn charge(&mut self) {
         if let Some(used) = process_cpu_time(self.pid) {
-            cpu_usage::charge(self.account, used.saturating_sub(self.charged));
+            self.payer.charge(used.saturating_sub(self.charged));
             self.charged = used;
         }
     }
@@ -154,10 +154,10 @@ impl Child {
         Ok(Self { process, pipes: Pipes { to, from }, memory: MemoryGauge(statm) })
     }
 
-    /// Starts charging the process's CPU time to the caller's account, if the caller has one.
+    /// Starts charging the process's CPU time to the caller's payer, if the caller has one.
     pub fn cpu_meter(&self) -> Option<CpuMeter> {
-        let (account, pid) = (cpu_usage::current_account()?, self.process.id()?);
-        Some(CpuMeter { account, pid, charged: process_cpu_time(pid)? })
+        let (payer, pid) = (Some(Payer::current()).filter(|it| !it.is_nobody())?, self.process.id()?);
+        Some(CpuMeter { payer, pid, charged: process_cpu_time(pid)? })
     }
 
     pub fn pid(&self) -> Option<u32> {
