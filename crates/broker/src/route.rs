@@ -186,7 +186,7 @@ impl<'a> SubRequest<'a> {
         let rows = tail.rows_in(&piece.offsets);
         // A follower gets the newest checkpoint a moment after the leader.
         let first_is_fresher = piece.offsets.end == tail.saved;
-        let holders = tail.leader.into_iter().chain(tail.follower).collect();
+        let holders = tail.leader.into_iter().chain(tail.follower.filter(|_| !tail.is_left_to_shards())).collect();
         Self { first_is_fresher, ..Self::new(Piece::Tail(piece), None, rows, holders) }
     }
 

@@ -34,6 +34,12 @@ impl Tail {
         self.cut < self.sealed.max(self.seal_to.unwrap_or_default())
     }
 
+    /// Whether the live shards are to seal all of it. Their holders then have its rows twice, so its follower keeps no copy, and
+    /// its leader only keeps the checkpoints as it has written them.
+    pub fn is_left_to_shards(&self) -> bool {
+        self.seal_to.is_some() && !self.is_being_sealed()
+    }
+
     /// Whether any of `offsets` may have a row in `interval`.
     fn may_have(&self, offsets: Offsets, interval: Interval) -> bool {
         !offsets.is_empty()

@@ -1,4 +1,5 @@
 //! Fetches the tail entries that others have saved. A leader does so too, after a restart or when a rival's commit won.
+//! A follower fetches nothing while the tail [is left to live shards](baton_catalog::Tail::is_left_to_shards).
 
 use crate::{
     config::RETRY_PAUSE,

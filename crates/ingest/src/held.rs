@@ -234,9 +234,15 @@ impl HeldTail {
         }
     }
 
-    /// The tail entries that are not wholly in memory, oldest first.
+    /// The offset up to which this node lacks nothing that it should hold.
+    pub fn complete_to(&self) -> Offset {
+        let holds_nothing = self.epoch_led().is_none() && self.tail.is_left_to_shards();
+        if holds_nothing { self.tail.saved } else { self.reach(self.tail.cut) }
+    }
+
+    /// The tail entries that should be in memory and are not wholly there, oldest first.
     pub fn missing(&self) -> impl DoubleEndedIterator<Item = &Arc<TailEntry>> {
-        let whole = self.reach(self.tail.cut)..self.tail.saved;
+        let whole = self.complete_to()..self.tail.saved;
         self.tail.entries_in(&whole).iter().filter(|entry| self.select(&entry.offsets).is_err())
     }
 

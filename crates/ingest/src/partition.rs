@@ -203,7 +203,7 @@ impl PartitionState {
         };
         let lost = status.lost(&held.tail).map(|(file, _)| *file).take(MAX_LOST_REPORTED).collect();
         let unread_fields = status.unread_fields.report(&held.spec);
-        let held = held.reach(held.tail.cut);
+        let held = held.complete_to();
         PartitionReport {
             table: self.table,
             partition: self.partition,

@@ -38,6 +38,10 @@ pub async fn choose_files(context: Arc<Context>) {
         let (mut waiting, mut others) = (BTreeSet::new(), BTreeSet::new());
         for (before, state) in &before {
             let tail = state.held.borrow().tail.clone();
+            // Live shards seal from their own memory within seconds, so nothing is likely ever to read these files.
+            if tail.is_left_to_shards() {
+                continue;
+            }
             // Files from this interval are left out. Most are gone within a minute, and a follower has just read them.
             for entry in tail.entries_in(&(tail.cut..before.saved)) {
                 let is_waiting = entry.offsets.start == tail.cut && entry.offsets.end <= before.sealed;
