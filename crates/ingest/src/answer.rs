@@ -12,19 +12,16 @@ use baton_holder::{
 };
 use baton_scan::{Input, Pool};
 use baton_types::{Partition, TableId};
-use baton_wire::{CallError, CopiedBatch, CopyTail, CopyUnsaved, Piece, RunScan};
+use baton_wire::{CallError, CopiedBatch, CopyTail, Piece, RunScan};
 use bytes::Bytes;
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, timeout_at};
 
 /// How long one request waits, in all, for offsets that have not arrived. A broker can hear of a commit a moment before
 /// an ingester does.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(100);
 /// Rows that are still missing this long after their commit, as after a restart without deep storage, are not waited for.
 const OVERDUE_AFTER: baton_types::Millis = 1_000;
-
-/// How long a mirror's request for the next checkpoint is kept. A partition with fewer checkpoints is cheap to copy later.
-const NEXT_CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn is_same_table((_, one): &(usize, &TailPiece), (_, other): &(usize, &TailPiece)) -> bool {
     one.table == other.table
@@ -68,31 +65,17 @@ impl Responder {
         deadline: &mut Option<Instant>,
     ) -> Vec<Input> {
         crate::bundle::note_scan(&self.context, pieces[0].1, pieces.len());
-        let index = self.context.bundles.read().get(&pieces[0].1.table).cloned().unwrap_or_default();
-        let mut declined = BTreeSet::new();
-        loop {
-            let (positions, pieces): (Vec<_>, Vec<_>) =
-                pieces.iter().copied().filter(|(position, _)| !declined.contains(position)).unzip();
-            let (mut inputs, rest) = TailInputs::indexed(&index, &pieces);
-            let declined_before = declined.len();
-            for (number, offsets) in rest {
-                let piece = pieces[number];
-                let add = |held: &HeldTail| held.select(&offsets).map(|batches| inputs.add(piece, &offsets, batches));
-                let found = self.look_up(piece.table, piece.partition, deadline, add).await;
-                if let Err(why) = found
-                    && declined.insert(positions[number])
-                {
-                    answer.decline(positions[number], why);
-                }
-            }
-            // Otherwise the inputs may have some rows of a piece that has been declined.
-            if declined.len() == declined_before {
-                return inputs.finish();
+        let mut inputs = TailInputs::default();
+        for &(position, piece) in pieces {
+            let add = |held: &HeldTail| held.select(&piece.offsets).map(|batches| inputs.add(piece, batches));
+            if let Err(why) = self.look_up(piece.table, piece.partition, deadline, add).await {
+                answer.decline(position, why);
             }
         }
+        inputs.finish()
     }
 
-    /// The newest of the wanted batches that fit in `most_bytes`, for a broker's mirror of the tail.
+    /// The newest of the wanted batches that fit in `most_bytes`, for a server with keys or a broker of 0.4.1.
     pub async fn copy_tail(&self, request: CopyTail) -> Result<Vec<CopiedBatch>, CallError> {
         let CopyTail { table, partition, offsets, most_bytes } = request;
         let now = self.context.clock().steady;
@@ -112,19 +95,6 @@ impl Responder {
             Ok(batches[too_large.map_or(0, |position| position + 1)..].iter().map(copy).collect())
         };
         self.look_up(table, partition, &mut None, last_that_fit).await.map_err(CallError::Failed)
-    }
-
-    /// The next checkpoint's file, so that a mirror can have it by the time of its commit.
-    pub async fn copy_unsaved(&self, request: CopyUnsaved) -> Option<Bytes> {
-        let CopyUnsaved { table, partition, from, most_bytes } = request;
-        let state = self.context.partitions.read().get(&(table, partition)).cloned()?;
-        let encoded = state.until(|held| match &held.unsaved {
-            Some((offsets, file)) if offsets.start == from => Some(file.clone()),
-            Some((offsets, _)) if offsets.start > from => Some(None),
-            _ => (held.tail.saved > from).then_some(None),
-        });
-        let file = timeout(NEXT_CHECKPOINT_TIMEOUT, encoded).await.ok()??;
-        (file.decoded_bytes() <= most_bytes).then(|| file.bytes().clone())
     }
 
     /// What `look` finds in a partition's tail. While offsets have not arrived yet, it looks again until the deadline.

@@ -6,7 +6,7 @@ use crate::{
     memory::Memory,
     partition::PartitionState,
 };
-use baton_holder::{DeepStore, tail::BundleIndex};
+use baton_holder::DeepStore;
 use baton_storage::Store;
 use baton_types::{Env, EnvExt, FileId, Format, Millis, Partition, TableId, Version};
 use parking_lot::RwLock;
@@ -27,8 +27,6 @@ pub struct Context {
     pub memory: Memory,
     /// The partitions that this node leads or follows.
     pub partitions: RwLock<BTreeMap<(TableId, Partition), Arc<PartitionState>>>,
-    /// For each table, where its batches were bundled a moment ago.
-    pub bundles: RwLock<BTreeMap<TableId, Arc<BundleIndex>>>,
     /// The catalog version of the newest assignments.
     version: AtomicU64,
     /// The cluster's format, as far as this node knew it then.
@@ -45,7 +43,6 @@ impl Context {
             memory: Memory::new(&config),
             encoders: Arc::new(Semaphore::new(config.seal_threads.max(1))),
             partitions: RwLock::default(),
-            bundles: RwLock::default(),
             version: AtomicU64::default(),
             format: RwLock::new(Format::PREVIOUS),
             started: Instant::now(),

@@ -11,7 +11,7 @@ use baton_catalog::{EarlierDefinition, Tail, TailEntry};
 use baton_holder::tail::{self, BundlePlace, TailBatch};
 use baton_segment::Segment;
 use baton_types::{
-    Content, Epoch, FileId, Intervals, KeyFindings, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec,
+    Content, Epoch, FileId, KeyFindings, Layout, LayoutId, Millis, Offset, Offsets, Partition, TableSpec,
 };
 use baton_wire::{AssignedPartition, AssignedTable};
 use std::{
@@ -74,11 +74,6 @@ pub struct HeldTail {
     copies: BTreeMap<FileId, Segment>,
     /// The files that this node has written and whose commit may be under way, indexed by [`WriteKind`].
     offered: [Vec<(FileId, Segment)>; 3],
-    /// The last checkpoint that this node has encoded, until it or another is saved. Mirrors copy it ahead of its commit.
-    /// No query is answered from it.
-    pub unsaved: Option<(Offsets, Option<Segment>)>,
-    /// A checkpoint that has been bundled ahead of its commit. Its place counts only if this very file is saved.
-    bundled_ahead: Option<TailBatch>,
     /// Earlier values of `cut`, each with a time by which it had been reached, oldest first.
     cuts: VecDeque<(Millis, Offset)>,
     /// The rows that have been handed off since the tail was last whole in memory, less those that have been evicted.
@@ -109,8 +104,6 @@ impl HeldTail {
             dropped: Offset::default(),
             copies: BTreeMap::new(),
             offered: Default::default(),
-            unsaved: None,
-            bundled_ahead: None,
             cuts: VecDeque::new(),
             evictable_rows: 0,
             charge: TailCharge::new(totals),
@@ -190,17 +183,12 @@ impl HeldTail {
         let handed_off: u64 = handed_off.map(|file| file.rows()).sum();
         self.evictable_rows = if is_behind { self.evictable_rows + handed_off as i64 } else { 0 };
         self.tail = tail.clone();
-        self.unsaved.take_if(|(offsets, _)| offsets.start < tail.saved);
         let listed: BTreeSet<_> = tail.entries.iter().flat_map(|it| &it.files).map(|it| it.file.id).collect();
         self.copies.retain(|id, _| listed.contains(id));
         for offered in &mut self.offered {
             self.copies.extend(offered.extract_if(.., |(id, _)| listed.contains(id)));
         }
         self.absorb(|_| now.steady);
-        if let Some(mut batch) = self.bundled_ahead.take_if(|batch| batch.offsets.start < tail.saved) {
-            let place = batch.place.take();
-            self.place(&batch, place);
-        }
         true
     }
 
@@ -278,7 +266,6 @@ impl HeldTail {
                 (batches.len() > 1).then(|| TailBatch::of(entry, segments, first.saved_at))
             };
             if let Some(batch) = self.batch_of(entry, first.saved_at).or_else(joined) {
-                let batch = batch.merged_from(batches);
                 self.replace(&entry.offsets, Some(batch));
             }
         }
@@ -458,43 +445,19 @@ impl HeldTail {
 
     pub fn has_unbundled_checkpoint(&self) -> bool {
         let mut checkpoints = self.batches.iter().rev().take_while(|batch| batch.offsets.start >= self.tail.sealed);
-        checkpoints.any(|batch| batch.place.is_none() && batch.parts.is_empty() && batch.segments.len() == 1)
+        checkpoints.any(|batch| batch.place.is_none() && batch.segments.len() == 1)
     }
 
-    /// The unsaved checkpoint, unless it has been bundled. The batch is fit for nothing but bundling.
-    pub fn unsaved_batch(&self) -> Option<TailBatch> {
-        let (offsets, Some(segment)) = self.unsaved.clone().filter(|_| self.bundled_ahead.is_none())? else {
-            return None;
-        };
-        let rows = segment.sections()[0].rows() as u64;
-        Some(TailBatch {
-            offsets,
-            segments: vec![segment],
-            spans: Intervals::all(),
-            rows,
-            saved_at: 0,
-            place: None,
-            parts: Vec::new(),
-        })
-    }
-
-    /// Notes which bundle has the rows of `bundled`, if its very file is a batch here or may yet become one. Another
-    /// attempt at the same offsets can have other rows. If a part of a batch leaves its bundle, all its parts do.
+    /// Notes which bundle has the rows of `bundled`, if that is still a batch here. Saved offsets always have the same rows.
     pub fn place(&mut self, bundled: &TailBatch, place: Option<BundlePlace>) {
-        let file = |segment: &Segment| segment.file_ref(FileId::default());
-        let is_same = |batch: &TailBatch| {
-            batch.offsets == bundled.offsets && batch.segments.iter().map(file).eq(bundled.segments.iter().map(file))
-        };
         let found = self.overlapping(&bundled.offsets);
-        if bundled.offsets.start >= self.tail.saved {
-            self.bundled_ahead = Some(TailBatch { place, ..bundled.clone() });
-        } else if let [batch] = &mut self.batches[found]
-            && (is_same(batch) || place.is_none() && !batch.parts.is_empty())
+        if let [batch] = &mut self.batches[found]
+            && batch.offsets == bundled.offsets
+            && batch.segments.len() == 1
         {
             let batch = Arc::make_mut(batch);
             let others = self.charge.bytes() - batch.bundled_bytes();
             batch.place = place;
-            batch.parts = Vec::new();
             let bytes = others + batch.bundled_bytes();
             self.set_bytes(bytes);
         }

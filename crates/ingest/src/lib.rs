@@ -12,7 +12,7 @@
 //! ```text
 //! lead ───► stop, read, seal ► merge ─┬─► save ► pack ──┬─► context ► partition ► held ► memory ► policy ► config
 //! follow, scrub ► repair ─────────────┴─► source, write │
-//! answer, pressure, probe, bundle ► pack ───────────────┘
+//! answer ► bundle, pressure, probe ─────────────────────┘
 //! ```
 //!
 //! `save` commits checkpoints through `tick ► slice`, which lie to the left of `pack`.
@@ -164,7 +164,7 @@ impl Ingester {
             slicer: slicer.clone(),
         });
         env.start(ingester.clone().watch_tails());
-        env.start(bundle::run(context.clone(), packer.clone()));
+        env.start(bundle::run(context.clone()));
         env.start(pressure::run(context.clone()));
         env.start(ticker.run(packer.clone()));
         env.start(slicer.drop_old());
@@ -293,7 +293,8 @@ impl Handler for Ingester {
             Request::Ping(_) => answer::<Ping>(()),
             Request::RunScan(scan) => self.responder.run_scan(scan).await,
             Request::CopyTail(copy) => answer::<CopyTail>(self.responder.copy_tail(copy).await?),
-            Request::CopyUnsaved(copy) => answer::<CopyUnsaved>(self.responder.copy_unsaved(copy).await),
+            // A broker of 0.4.1 then copies the checkpoint after its commit.
+            Request::CopyUnsaved(_) => answer::<CopyUnsaved>(None),
             Request::FetchSlice(fetch) => answer::<FetchSlice>(self.slicer.fetch(fetch)),
             Request::CompareIds(question) => {
                 answer::<CompareIds>(self.partition_leader.id_keeper.reader.answer(question).await)

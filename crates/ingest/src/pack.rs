@@ -70,8 +70,6 @@ pub struct Packer {
     queue: Mutex<Vec<Queued>>,
     demand: watch::Sender<Demand>,
     /// Notified when the checkpoints of a tick have been encoded, and are about to be written.
-    pub round_encoded: Notify,
-    /// The same, for the one who commits them.
     pub round_closed: Notify,
 }
 
@@ -80,8 +78,8 @@ pub struct Expected<'a>(&'a Packer);
 
 impl Packer {
     pub fn new(context: Arc<Context>) -> Self {
-        let (queue, demand, round_encoded, round_closed) = Default::default();
-        Self { context, queue, demand, round_encoded, round_closed }
+        let (queue, demand, round_closed) = Default::default();
+        Self { context, queue, demand, round_closed }
     }
 
     /// Announces a checkpoint that is about to be encoded.
@@ -128,7 +126,6 @@ impl Packer {
             self.wait_for(hundredth * STRAGGLERS_PERCENT, |demand| demand.encoding == 0).await;
             // The last checkpoint to be encoded is still on its way to the queue.
             sleep(hundredth * SETTLING_PERCENT).await;
-            self.round_encoded.notify_one();
             self.round_closed.notify_one();
             self.demand.send_modify(|demand| {
                 demand.has_files = false;

@@ -205,7 +205,6 @@ mod tests {
                 rows,
                 saved_at,
                 place: None,
-                parts: Vec::new(),
             })
         };
         (0..).zip(rows).map(batch).collect()

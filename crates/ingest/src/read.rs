@@ -189,8 +189,6 @@ impl Checkpointer {
                 let InLine { parsed, mut stopwatch, expected, _until_handed_over } = next;
                 let unsaved = parsed.finish().await?;
                 drop(expected);
-                let file = unsaved.file.as_ref().map(|(_, segment)| segment.clone());
-                state.held.send_modify(|held| held.unsaved = Some((unsaved.offsets.clone(), file)));
                 stopwatch.lap(Phase::Encoding);
                 _ = made.send(unsaved).await;
             }

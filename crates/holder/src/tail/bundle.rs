@@ -238,12 +238,12 @@ impl BundlePolicy {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
     use super::*;
     use baton_types::{Offset, time::SECOND};
     use std::ops::Range;
 
-    pub fn one_row() -> Segment {
+    fn one_row() -> Segment {
         let spec =
             TableSpec::from_json(r#"{"name": "t", "columns": [{"name": "__time", "type": "timestamp"}]}"#).unwrap();
         let mut one = Rows::with_offsets(&spec);
@@ -259,7 +259,7 @@ pub(super) mod tests {
             let place = bundled.map(|rows| BundlePlace { bundle: Arc::new(bundle(rows)), label: 0 });
             let (segments, saved_at) = (vec![segment.clone()], second * SECOND);
             let (offsets, spans) = (Offset(0)..Offset(1), Intervals::default());
-            let batch = Arc::new(TailBatch { offsets, segments, spans, rows, saved_at, place, parts: Vec::new() });
+            let batch = Arc::new(TailBatch { offsets, segments, spans, rows, saved_at, place });
             (0..partitions).map(move |_| BundleMember { batch: batch.clone(), sealed: false, owner: second })
         };
         seconds.flat_map(round).collect()

@@ -1,13 +1,11 @@
 //! The rows of tails in memory: a batch for each checkpoint or seal, and bundles of small batches.
 
 mod bundle;
-mod index;
 mod inputs;
 mod labels;
 
 pub(crate) use bundle::open_columns;
 pub use bundle::{Bundle, BundleMember, BundlePlace, BundlePolicy, Bundling};
-pub use index::BundleIndex;
 pub use inputs::TailInputs;
 
 use baton_catalog::TailEntry;
@@ -30,8 +28,6 @@ pub struct TailBatch {
     pub saved_at: Millis,
     /// The bundle that has a copy of the rows, if there is one.
     pub place: Option<BundlePlace>,
-    /// Until a merged checkpoint has a place, the bundled batches that it was merged from, without their segments.
-    pub parts: Vec<Arc<Self>>,
 }
 
 impl TailBatch {
@@ -44,7 +40,6 @@ impl TailBatch {
             rows: files.iter().map(SegmentMeta::rows).sum(),
             saved_at,
             place: None,
-            parts: Vec::new(),
         }
     }
 
@@ -66,16 +61,6 @@ impl TailBatch {
     pub fn bundled_bytes(&self) -> usize {
         let share = |it: &BundlePlace| it.bundle.segment.decoded_bytes() * self.rows / it.bundle.rows;
         self.place.as_ref().map_or(0, share) as usize
-            + self.parts.iter().map(|part| part.bundled_bytes()).sum::<usize>()
-    }
-
-    /// Makes the batches that this one was merged from its [parts](Self::parts), if they are all in bundles.
-    pub fn merged_from(self, batches: &[Arc<Self>]) -> Self {
-        let parts = |batch: &Arc<Self>| match &batch.place {
-            Some(_) => Some(vec![Arc::new(Self { segments: Vec::new(), ..Self::clone(batch) })]),
-            None => Some(batch.parts.clone()).filter(|parts| !parts.is_empty() || batch.rows == 0),
-        };
-        Self { parts: batches.iter().map(parts).collect::<Option<Vec<_>>>().unwrap_or_default().concat(), ..self }
     }
 }
 
