@@ -20,6 +20,20 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 const HEDGE_AFTER: Duration = Duration::from_secs(3);
 const USUAL_BYTES_PER_SECOND: u64 = 16 << 20;
 
+/// A file that is in deep storage and not yet in the catalog.
+#[derive(Clone)]
+pub(crate) struct NewFile {
+    pub file: SegmentMeta,
+    /// The server whose job has written it. That may still have its bytes, and then loads it without reading deep storage.
+    pub writer: Option<NodeId>,
+}
+
+impl NewFile {
+    pub fn all(files: impl IntoIterator<Item = SegmentMeta>, writer: Option<NodeId>) -> Vec<Self> {
+        files.into_iter().map(|file| Self { file, writer }).collect()
+    }
+}
+
 /// The copies of a new file. Until this is dropped, their servers are not told to release them.
 pub(crate) struct Copies {
     placer: Weak<Placer>,
@@ -34,7 +48,7 @@ pub(crate) struct Copies {
 impl Copies {
     /// Makes as many copies as the table asks for and the servers allow, and at least one.
     pub async fn make(placer: &Arc<Placer>, table: TableId, file: &SegmentMeta) -> Result<Self, CallError> {
-        Self::make_in_place_of(placer, table, file, None).await
+        Self::make_in_place_of(placer, table, file, None, None).await
     }
 
     /// With the `former` holders of what the file replaces, one copy is made even if all servers are full.
@@ -42,11 +56,14 @@ impl Copies {
         placer: &Arc<Placer>,
         table: TableId,
         file: &SegmentMeta,
+        writer: Option<NodeId>,
         former: Option<&[NodeId]>,
     ) -> Result<Self, CallError> {
         let reserve = |have: &[NodeId], tried: &[NodeId]| {
             let mut placement = placer.placement();
-            let with_room = placement.reserve(table, file, have, tried, Instant::now());
+            let on_writer =
+                writer.filter(|it| tried.is_empty() && placement.reserve_at_home(table, file, *it, Instant::now()));
+            let with_room = on_writer.or_else(|| placement.reserve(table, file, have, tried, Instant::now()));
             with_room.or_else(|| placement.reserve_in_place_of(table, file, former.filter(|_| have.is_empty())?, tried))
         };
         let started = Instant::now();
@@ -64,8 +81,8 @@ impl Copies {
         let mut candidates = Holders::new();
         let mut deadline = started + time_limit(file.file.bytes);
         let mut failure = CallError::Failed("no server is up, or all are full".into());
-        let (mut hedges, mut patience) =
-            (0, HEDGE_AFTER + Duration::from_secs(file.file.bytes / USUAL_BYTES_PER_SECOND));
+        let reading_time = Duration::from_secs(file.file.bytes / USUAL_BYTES_PER_SECOND);
+        let (mut hedges, mut patience) = (0, HEDGE_AFTER + reading_time);
         while copies.holders.len() < wanted {
             while candidates.len() < wanted + hedges
                 && copies.asked.len() < wanted + SPARE_TRIES
@@ -79,7 +96,9 @@ impl Copies {
             match timeout_at(hedge_at.unwrap_or(deadline), loading.next()).await {
                 Ok(Some((server, Ok(())))) => {
                     copies.holders.push(server);
-                    deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT + started.elapsed());
+                    // The writer's time does not show how long it takes to read the file.
+                    let unread = if Some(server) == writer { 2 * reading_time } else { Duration::ZERO };
+                    deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT + started.elapsed() + unread);
                 }
                 Ok(Some((server, Err(error)))) => {
                     candidates.retain(|it| *it != server);
@@ -100,6 +119,12 @@ impl Copies {
         copies.holders = copies.asked.iter().copied().filter(|it| copies.holders.contains(it)).collect();
         if copies.holders.is_empty() {
             return Err(failure);
+        }
+        // Nobody may have read deep storage's copy yet. A server that is asked for a file that it holds checks that, and mends it.
+        if let [only] = copies.holders[..]
+            && Some(only) == writer
+        {
+            hold(placer, only, file.file).await?;
         }
         placer.copy_ahead(table, file, &copies.holders).await;
         Ok(copies)
@@ -142,11 +167,11 @@ pub(crate) async fn hold(placer: &Placer, server: NodeId, file: FileRef) -> Resu
 pub(crate) async fn load_and_commit(
     placer: &Arc<Placer>,
     table: TableId,
-    files: &[SegmentMeta],
+    files: &[NewFile],
     former: Option<&[NodeId]>,
     ops: Vec<TableOp>,
 ) -> Result<(), CallError> {
-    let making = files.iter().map(|file| Copies::make_in_place_of(placer, table, file, former));
+    let making = files.iter().map(|new| Copies::make_in_place_of(placer, table, &new.file, new.writer, former));
     let copies = futures::future::try_join_all(making).await?;
     placer.term.commit(table, ops.into_iter().chain(copies.iter().map(Copies::place)).collect()).await.map(drop)
 }

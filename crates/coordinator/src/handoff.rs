@@ -1,6 +1,9 @@
 //! Hands seals off from ingesters to servers: servers load a seal's files, and one commit then moves `cut` past them.
 
-use crate::{copies::load_and_commit, placer::Placer};
+use crate::{
+    copies::{NewFile, load_and_commit},
+    placer::Placer,
+};
 use baton_catalog::{TableOp, Tail};
 use baton_types::{Partition, TableId};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -43,7 +46,7 @@ async fn hand_off(placer: &Arc<Placer>, table: TableId, partition: Partition, ta
     let first = |count: usize| async move {
         let seals = &seals[..seals.len().min(count)];
         let to = seals.last().expect("a seal is waiting").offsets.end;
-        let files: Vec<_> = seals.iter().flat_map(|seal| seal.files.clone()).collect();
+        let files = NewFile::all(seals.iter().flat_map(|seal| seal.files.clone()), None);
         load_and_commit(placer, table, &files, None, vec![TableOp::Handoff { partition, to }]).await
     };
     // A seal with a damaged file must get to the front, which is where ingesters look for one to repair.

@@ -2,7 +2,7 @@
 
 use crate::{
     Config,
-    copies::load_and_commit,
+    copies::{NewFile, load_and_commit},
     cpu_budget::{ByteBudget, CpuBudget},
     members::{Liveness, Member},
     placer::Placer,
@@ -49,7 +49,7 @@ const LONG_JOB: Duration = Duration::from_secs(10);
 const MAX_JOBS_PER_SLOT: usize = 4;
 /// So many paced jobs of a table start at once, before their budgets are looked at again.
 const PACED_AT_ONCE: usize = 4;
-/// A job's output crosses the network so often: to deep storage, and from there to its two holders.
+/// A job's output crosses the network at most so often: to deep storage, and from there to its two holders.
 const OUTPUT_TRANSFERS: u64 = 3;
 /// How often a running job looks whether its table and its segments are still there.
 const CANCEL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -531,15 +531,17 @@ async fn perform(scheduler: Arc<Scheduler>, table: TableId, server: NodeId, task
                 scheduler.jobs.lock().backfill.charge(cpu);
             }
             outputs = done?.files;
+            let bytes: u64 = outputs.iter().map(|it| it.file.bytes).sum();
+            metrics::counter!("baton_job_bytes_total", "kind" => task.kind).increment(bytes);
             if task.is_paced {
-                let (mut jobs, bytes) = (scheduler.jobs.lock(), outputs.iter().map(|it| it.file.bytes).sum::<u64>());
+                let mut jobs = scheduler.jobs.lock();
                 let estimate = jobs.running[&(table, first)].estimated_bytes;
                 jobs.backfill_bytes.charge((OUTPUT_TRANSFERS * bytes) as f64 - estimate as f64);
             }
         }
         let (ops, files) = task.conclude(outputs);
         let former = term.catalog().tables.get(&table).and_then(|table| task.holders_relieved(table));
-        load_and_commit(&scheduler.placer, table, &files, former.as_deref(), ops).await
+        load_and_commit(&scheduler.placer, table, &NewFile::all(files, Some(server)), former.as_deref(), ops).await
     };
     let outcome = outcome.await;
     if let Err(CallError::Failed(_)) = outcome {

@@ -13,8 +13,8 @@ use baton_catalog::SegmentPiece;
 use baton_scan::{Input, ScanError};
 use baton_segment::{Segment, SummaryWriter};
 use baton_types::{
-    EnvExt, FileLimits, FileRef, Intervals, QueryError, Reservation, SegmentMeta, TableSpec, Version, panics::contain,
-    scan::Precision,
+    EnvExt, FileLimits, FileRef, Format, Intervals, QueryError, Reservation, SegmentMeta, TableSpec, Version,
+    panics::contain, scan::Precision,
 };
 use baton_wire::{CallError, Job, JobDone, LeafSource, RunJob, SectionSource};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -36,6 +36,8 @@ const ROWS_A_THREAD: u64 = 8_000_000;
 const FILES_OPENED_AT_ONCE: usize = 4;
 /// A job has one connection to deep storage for each so many files that it stores together.
 const FILES_STORED_IN_TURN: usize = 4;
+/// The files that have just been written take at most the memory for jobs divided by this.
+const MEMORY_PER_WRITTEN_BYTE: u64 = 4;
 
 pub fn failed(error: impl Display) -> CallError {
     CallError::Failed(error.to_string())
@@ -176,6 +178,7 @@ impl Server {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<(T, Reservation), CallError> {
         let reservation = self.job_memory.reserve(memory).await;
+        self.trim_written_files();
         let env = self.env.clone();
         let measured = move || {
             let started = env.thread_cpu();
@@ -184,6 +187,11 @@ impl Server {
         let (done, cpu, reservation) = self.env.background(measured).await;
         *run.cpu.lock() += cpu;
         Ok((done.map_err(|message| failed(run.opened.panic.get_or_init(|| message)))?, reservation))
+    }
+
+    /// Gives the memory of the files that have just been written back to the jobs, as far as those have reserved it.
+    pub(crate) fn trim_written_files(&self) {
+        self.segment_cache.written.lock().trim(self.job_memory.available());
     }
 
     /// Draws the id of a file that is made of what the catalog had at `read_at`.
@@ -197,7 +205,14 @@ impl Server {
             let (id, described) = (self.new_file(read_at), segment.clone());
             let verified = self.env.background(move || described.verify().and_then(|()| described.describe(id)));
             let file = verified.await.map_err(failed)?;
-            self.deep.put(id, &segment).await.map_err(failed).map(|_| file)
+            self.deep.put(id, &segment).await.map_err(failed)?;
+            // A coordinator of an earlier release takes every hold for a check of deep storage's copy.
+            if self.leader.format() >= Format::V0_5 {
+                let mut written = self.segment_cache.written.lock();
+                written.add(file.file, segment.bytes().clone());
+                written.trim(self.job_memory.total() / MEMORY_PER_WRITTEN_BYTE);
+            }
+            Ok(file)
         };
         // Only files that were cut by shard are many. Each of those is small, and would mostly wait for deep storage.
         let at_once = segments.len().div_ceil(FILES_STORED_IN_TURN).max(1);

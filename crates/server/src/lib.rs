@@ -21,6 +21,7 @@ mod segment_cache;
 mod slow_lane;
 mod source;
 mod summarise;
+mod written;
 
 pub use fragments::FragmentConfig;
 
@@ -232,6 +233,7 @@ impl Server {
         loop {
             sleep(EXTRA_COPIES_TIDY_INTERVAL).await;
             self.winners.tidy();
+            self.trim_written_files();
             // While no coordinator leads, nothing is added to the disk, so the last figure holds.
             room = self.leader.welcome().map_or(room, |welcome| welcome.extra_copy_bytes);
             let mut extra = self.segment_cache.extra.lock();

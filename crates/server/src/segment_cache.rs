@@ -4,7 +4,7 @@
 //! page as it is first read. A mapping shows later writes to its file, so its fingerprint is checked around each use.
 //! Rot leaves no such trace, so each scan also checks the bytes that it has read.
 
-use crate::{Config, extra_copies::ExtraCopies};
+use crate::{Config, extra_copies::ExtraCopies, written::WrittenFiles};
 use baton_holder::{DeepStore, FetchError, WantedFile};
 use baton_segment::Segment;
 use baton_storage::{DirStore, Store, StoreError};
@@ -128,6 +128,7 @@ pub struct SegmentCache {
     job_inputs: Mutex<Vec<Weak<BTreeSet<FileId>>>>,
     problem: Mutex<Option<(Instant, String)>>,
     pub extra: Mutex<ExtraCopies>,
+    pub written: Mutex<WrittenFiles>,
 }
 
 /// The order in which holds and releases were decided.
@@ -152,6 +153,7 @@ impl SegmentCache {
             originals: Budget::new(config.fetch_bytes / 3),
             checks: Arc::new(Semaphore::new(CHECKS_AT_ONCE)),
             problem: Mutex::default(),
+            written: Mutex::default(),
             extra: ExtraCopies::new(config.open_file_bytes / EXTRA_METADATA_SHARE).into(),
         });
         segment_cache.env.start(segment_cache.clone().list());
@@ -311,7 +313,8 @@ impl SegmentCache {
         had
     }
 
-    /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next.
+    /// Makes sure that there is a verified copy here, and one in deep storage: other holders may be released next. Only the
+    /// first hold of a file that this server has just written does not look at deep storage.
     pub async fn hold(self: &Arc<Self>, wanted: WantedFile, turn: CommandOrder) -> Result<(), CopyError> {
         let this = self.clone();
         let fetched = self.run_uncancellable(async move { this.install(wanted, Some(turn)).await }).await?;
@@ -338,15 +341,22 @@ impl SegmentCache {
         if let Some(error) = &lack {
             self.forget(id);
             self.in_doubt.lock().insert(id, wanted);
-            let bytes = wanted.size().unwrap_or(u64::MAX);
-            let _memory = self.fetches.reserve(bytes.max(self.fetches.total() / FETCHES_AT_ONCE)).await;
-            let segment = self.deep.fetch(wanted).await.map_err(CopyError::Fetch)?;
+            let size = wanted.size().unwrap_or(u64::MAX);
+            let _memory = self.fetches.reserve(size.max(self.fetches.total() / FETCHES_AT_ONCE)).await;
+            let own = self.written.lock().take(id).filter(|(file, _)| wanted == WantedFile::Exactly(*file));
+            let bytes = match own {
+                Some((file, bytes)) => {
+                    counter!("baton_server_kept_bytes_total").increment(file.bytes);
+                    bytes
+                }
+                None => self.deep.fetch(wanted).await.map_err(CopyError::Fetch)?.bytes().clone(),
+            };
             // Writing a large file takes as long as it takes: the caller has the deadline.
-            let written = match self.watched(self.disk.create(&id.path(), segment.bytes().clone())).await {
+            let written = match self.watched(self.disk.create(&id.path(), bytes.clone())).await {
                 Err(StoreError::Exists(_)) => {
                     tracing::warn!(%error, "replacing a damaged copy");
                     counter!("baton_server_damaged_files_total").increment(1);
-                    self.disk.restore(&id.path(), segment.bytes().clone()).await
+                    self.disk.restore(&id.path(), bytes).await
                 }
                 written => written,
             };

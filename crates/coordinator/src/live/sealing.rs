@@ -7,11 +7,15 @@
 //!
 //! The catalog checks every seal, so nothing here can change an answer.
 
-use crate::{copies::load_and_commit, placer::Placer, term::Term};
+use crate::{
+    copies::{NewFile, load_and_commit},
+    placer::Placer,
+    term::Term,
+};
 use baton_catalog::{Catalog, LiveOp, Refusal, Role, ShardSeal, Table, TableOp};
-use baton_types::{SegmentMeta, TableId, live::LivePiece, scan::Precision};
+use baton_types::{TableId, live::LivePiece, scan::Precision};
 use baton_wire::{CallError, Job, RunJob};
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesUnordered};
 use metrics::{counter, histogram};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -127,12 +131,11 @@ impl TableSealer<'_> {
                 self.table()?.1.sealable_before(table.next_tick())?;
             }
         };
-        let seal = tokio::select! {
+        let (seal, files) = tokio::select! {
             biased;
-            seal = self.write(&catalog, &table, turn) => seal?,
+            written = self.write(&catalog, &table, turn) => written?,
             Err::<(), Refusal>(refusal) = until_refused => return Err(refusal.into()),
         };
-        let files = seal.files.concat();
         let commit = load_and_commit(self.placer, self.id, &files, None, vec![TableOp::SealShards(seal)]);
         timeout(self.patience(), commit).await.map_err(|_| too_slow())??;
         counter!("baton_shard_seals_total", "result" => "done").increment(1);
@@ -141,7 +144,12 @@ impl TableSealer<'_> {
     }
 
     /// Has the files of all shards written to deep storage. Those of a seal that fails are left for the sweep for garbage.
-    async fn write(&self, catalog: &Catalog, table: &Table, turn: usize) -> Result<ShardSeal, CallError> {
+    async fn write(
+        &self,
+        catalog: &Catalog,
+        table: &Table,
+        turn: usize,
+    ) -> Result<(ShardSeal, Vec<NewFile>), CallError> {
         let rows = table.sealable_before(table.next_tick())?;
         let sharding = &table.live().expect("it has ticks to seal").sharding;
         let files = sharding.all().map(|shard| {
@@ -152,7 +160,8 @@ impl TableSealer<'_> {
             }
         });
         let files = timeout(self.patience(), try_join_all(files)).await.map_err(|_| too_slow())??;
-        Ok(ShardSeal { sharding: sharding.id, ticks: rows.ticks, files })
+        let by_shard = files.iter().map(|of_shard| of_shard.iter().map(|new| new.file.clone()).collect()).collect();
+        Ok((ShardSeal { sharding: sharding.id, ticks: rows.ticks, files: by_shard }, files.concat()))
     }
 
     /// The holders take turns. The next is asked too if one fails, or takes longer than a whole interval.
@@ -162,7 +171,7 @@ impl TableSealer<'_> {
         table: &Table,
         piece: LivePiece,
         turn: usize,
-    ) -> Result<Vec<SegmentMeta>, CallError> {
+    ) -> Result<Vec<NewFile>, CallError> {
         let holders = table.live().into_iter().flat_map(|live| live.holders_of(piece.shard));
         let mut holders: Vec<_> = holders.filter(|it| it.since <= piece.ticks.start).map(|it| it.node).collect();
         let first = turn % holders.len().max(1);
@@ -184,12 +193,18 @@ impl TableSealer<'_> {
         let (mut untried, mut running) = (holders.into_iter(), FuturesUnordered::new());
         let mut failure = CallError::Failed("no holder has all ticks of a shard".into());
         loop {
-            running.extend(untried.next().map(|holder| self.term.call(holder, job.clone(), self.patience())));
+            running.extend(
+                untried.next().map(|holder| {
+                    self.term.call(holder, job.clone(), self.patience()).map_ok(move |done| (holder, done))
+                }),
+            );
             match timeout(self.interval(table).max(LEAST_PATIENCE / 2), running.next()).await {
-                Ok(Some(Ok(done))) => {
+                Ok(Some(Ok((holder, done)))) => {
                     counter!("baton_job_cpu_milliseconds_total", "kind" => "seal")
                         .increment(done.cpu.as_millis() as u64);
-                    return Ok(done.files);
+                    counter!("baton_job_bytes_total", "kind" => "seal")
+                        .increment(done.files.iter().map(|it| it.file.bytes).sum());
+                    return Ok(NewFile::all(done.files, Some(holder)));
                 }
                 Ok(Some(Err(error))) => failure = error,
                 Ok(None) => return Err(failure),

@@ -150,10 +150,7 @@ impl Placement {
         others: &[NodeId],
         candidates: impl Iterator<Item = &'a Server>,
     ) -> Option<NodeId> {
-        let (homes, mean) = (self.homes.of(shard), self.mean_load());
-        let is_small = bytes as f64 <= SMALL_FILE * mean;
-        let room = ((if is_small { ROOM_FOR_SMALL } else { ROOM } * mean) as u64).max(FIRST_FILES * bytes);
-        let live = if is_small { self.live_holders(shard) } else { Vec::new() };
+        let (homes, (room, live)) = (self.homes.of(shard), self.room_and_live_homes(shard, bytes));
         let takes_free_side = self.takes_free_side(shard, others);
         let merit = |it: &Server| {
             let with_room =
@@ -161,6 +158,28 @@ impl Placement {
             (with_room, Reverse(it.load()), scatter(shard.index.into(), it))
         };
         candidates.max_by_key(|it| merit(it)).map(|it| it.id)
+    }
+
+    /// Reserves the first copy of a shard's new file on the server that has written it, if that is a home with room.
+    pub fn reserve_at_home(&mut self, table: TableId, file: &SegmentMeta, writer: NodeId, now: Instant) -> bool {
+        let is_home = file.tenants.is_some_and(|shard| {
+            let (room, live) = self.room_and_live_homes(shard, file.file.bytes);
+            let has_room = |it: &Server| it.load() <= room && it.avoided_until <= now;
+            self.server(writer).is_some_and(|it| self.can_hold(&[], has_room)(&it))
+                && (live.contains(&writer) || self.homes.of(shard).contains_key(&writer))
+        });
+        if is_home {
+            self.expect(SegmentKey::of(table, file), file.file.bytes, writer);
+        }
+        is_home
+    }
+
+    /// The load up to which a home takes a file of so many bytes, and the holders of live shards that it should go to.
+    fn room_and_live_homes(&self, shard: TenantRange, bytes: u64) -> (u64, Vec<NodeId>) {
+        let mean = self.mean_load();
+        let is_small = bytes as f64 <= SMALL_FILE * mean;
+        let room = ((if is_small { ROOM_FOR_SMALL } else { ROOM } * mean) as u64).max(FIRST_FILES * bytes);
+        (room, if is_small { self.live_holders(shard) } else { Vec::new() })
     }
 
     /// The servers that have the newest rows of the shard's first tenants in memory.
