@@ -48,6 +48,11 @@ impl Tail {
 }
 
 impl Table {
+    /// Whether its live shards seal it whenever they can. With only one, two holders would do the work that all ingesters share.
+    pub fn is_sealed_by_shard(&self) -> bool {
+        self.live().is_some_and(|live| live.sharding.shards > 1)
+    }
+
     /// The ticks that have exactly the rows of all tails, if those begin at a border.
     pub fn tail_ticks(&self) -> Option<TickRange> {
         let remembered = self.remembered_ticks();

@@ -36,11 +36,11 @@ const SEALS_PER_DOUBLING: usize = 16;
 /// The pause of [`FAILURES_BEFORE_PAUSE`] lasts one interval at first, and doubles at most so often.
 const MAX_PAUSE_DOUBLINGS: u32 = 3;
 
-/// Seals each table that has several shards. With one, its two holders would do the work that all ingesters share.
+/// Seals each table that has several shards.
 pub(crate) async fn keep_sealing(placer: Arc<Placer>) {
     let (mut busy, mut running) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
-        for table in placer.term.catalog().tables.values().filter(|it| is_sealed_by_shard(it) && busy.insert(it.id)) {
+        for table in placer.term.catalog().tables.values().filter(|it| it.is_sealed_by_shard() && busy.insert(it.id)) {
             running.push(TableSealer { placer: &placer, term: &placer.term, id: table.id }.run());
         }
         tokio::select! {
@@ -51,10 +51,6 @@ pub(crate) async fn keep_sealing(placer: Arc<Placer>) {
             () = sleep(POLL_INTERVAL) => {}
         }
     }
-}
-
-fn is_sealed_by_shard(table: &Table) -> bool {
-    table.live().is_some_and(|live| live.sharding.shards > 1)
 }
 
 struct TableSealer<'a> {
@@ -95,7 +91,7 @@ impl TableSealer<'_> {
 
     fn table(&self) -> Result<(Arc<Catalog>, Arc<Table>), Refusal> {
         let catalog = self.term.catalog();
-        let table = catalog.tables.get(&self.id).filter(|it| is_sealed_by_shard(it)).cloned();
+        let table = catalog.tables.get(&self.id).filter(|it| it.is_sealed_by_shard()).cloned();
         Ok((catalog, table.ok_or_else(|| Refusal::Stale("the table's live shards have changed".into()))?))
     }
 

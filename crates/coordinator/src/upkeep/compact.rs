@@ -50,7 +50,7 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
     };
     // Where little more will arrive, a few files are merged too, as long as that leaves rewrites for the years ahead.
     let eager_rewrites = match scope {
-        _ if scope.is_open() => 0,
+        _ if scope.is_open() || gets_more_seals(context, scope) => 0,
         MergeScope::Calendar { level: Level::Hour, .. } => 2,
         _ => 3,
     };
@@ -104,6 +104,14 @@ pub(super) fn due(context: &UpkeepContext, scope: MergeScope, siblings: &[&Segme
         }
     }
     tasks
+}
+
+/// Whether the scope is below a summary that will be merged with those of its shard's next seals, which brings further files.
+fn gets_more_seals(UpkeepContext { table, now, .. }: &UpkeepContext, scope: MergeScope) -> bool {
+    let MergeScope::Under(summary) = scope else { return false };
+    let root = table.timeline.get(summary).filter(|it| it.parent.is_none());
+    let above = root.map(|root| MergeScope::of(root.file.spans.hull(), *now));
+    table.is_sealed_by_shard() && matches!(above, Some(MergeScope::Calendar { level: Level::Hour, open: true, .. }))
 }
 
 /// Whether a raw segment lacks a layout that the table file or tuning asks for in its time.

@@ -48,11 +48,18 @@ pub(super) fn due(
         !children(segment).any(|child| is_stale(table, child))
             && (is_stale(table, segment) || !children(segment).any(|child| is_outdated(child)))
     });
-    let renew = |segment| UpkeepTask {
-        is_deferred: erase::may_wait(context, segment),
-        // Coarse sketches can be in all of history.
-        is_paced: !is_stale(table, segment) && !context.has_outlived_rows(segment),
-        ..task("renew summary", &[segment], true)
+    // Such rows stay while their replacement can be undone. A summary of them would be empty, and stale after each further one.
+    let is_replaced =
+        |segment: &SegmentEntry| !segment.is_summary() && table.rows_of(segment, &Intervals::all()).is_none();
+    raw.retain(|segment| !is_replaced(segment));
+    let renew = |segment| match children(segment).all(|child| is_replaced(child)) {
+        true => context.task("drop summary", &[segment], Work::Dissolve(segment.id())),
+        false => UpkeepTask {
+            is_deferred: erase::may_wait(context, segment),
+            // Coarse sketches can be in all of history.
+            is_paced: !is_stale(table, segment) && !context.has_outlived_rows(segment),
+            ..task("renew summary", &[segment], true)
+        },
     };
     let mut tasks: Vec<_> = ready.map(renew).collect();
     // Samples are attached to summaries, so a table that has only samples gets summaries without any section.

@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_FILE_BYTES: u64 = 16 << 20;
 /// A merged file up to this size goes into a pack again, since a request would cost more than its bytes.
 const MAX_REPACKED_BYTES: u64 = 128 << 10;
+/// A file of this size is worth its request and its place in the list, so it is merged again only among [`MANY_FILES`].
+const LARGE_FILE_BYTES: u64 = 1 << 20;
 /// A file is deleted only when its newest id has expired, so no merge spans more than this share of the window.
 const MERGES_PER_WINDOW: Millis = 4;
 /// With more files than this, those of unlike size are merged too, since the list is sent with every tail.
@@ -309,7 +311,9 @@ fn due_merge<'a>(config: &Config, window: &'a IdWindow, now: Millis) -> Option<(
         Some(saved) => saved.last - run[0].saved.unwrap_or_default().first <= longest,
         None => run.iter().all(|it| it.newest - start(&run[0]) <= longest),
     };
-    let may_merge = |run: &&[IdFile]| run.len() > 1 && is_short(run);
+    let is_large = |it: &IdFile| it.checkpoints > 1 && it.file.bytes >= LARGE_FILE_BYTES;
+    let is_worth_it = |run: &[IdFile]| window.files.len() > MANY_FILES || !run.iter().any(is_large);
+    let may_merge = |run: &&[IdFile]| run.len() > 1 && is_short(run) && is_worth_it(run);
     // Uneven traffic mixes the levels. No file is then written again unless that at least doubles it.
     let mixed = || {
         let runs = window.files.windows(fan_in).take(window.files.len().saturating_sub(MANY_FILES)).map(fitting);
