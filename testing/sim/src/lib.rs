@@ -17,6 +17,7 @@ pub mod pins;
 mod scenario;
 pub mod scripts;
 pub mod shard_scripts;
+pub mod stream_scripts;
 mod swapped_log;
 pub mod tick_scripts;
 mod world;

@@ -12,7 +12,7 @@ pub use dice::Dice;
 pub use kafka::{Kafka, KafkaClient};
 pub use network::{KILLED_BY_A_SCAN, Network};
 pub use scheduler::{Process, Whereabouts};
-pub use storage::{Files, Volume};
+pub use storage::{Files, Transfer, Volume};
 pub use wiretap::{Sent, Wiretap};
 
 use baton_types::{Env, Millis};

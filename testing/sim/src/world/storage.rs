@@ -37,6 +37,15 @@ pub struct State {
     pub full: bool,
     /// Files in this folder cannot be read.
     pub unreadable: Option<&'static str>,
+    /// Every write, and every read of a file that is there, for as long as a script has this set.
+    pub transfers: Option<Vec<Transfer>>,
+}
+
+pub struct Transfer {
+    pub node: &'static str,
+    pub path: String,
+    pub is_write: bool,
+    pub at: baton_types::Millis,
 }
 
 fn folder(path: &str) -> &str {
@@ -128,6 +137,17 @@ impl Mount {
         }
     }
 
+    fn note(&self, path: &str, is_write: bool) {
+        if let Some(transfers) = &mut self.volume.state.lock().transfers {
+            transfers.push(Transfer {
+                node: self.process.name,
+                path: path.into(),
+                is_write,
+                at: self.process.world.now(),
+            });
+        }
+    }
+
     async fn reach(&self) -> Result<(), StoreError> {
         let (world, volume) = (&self.process.world, &self.volume);
         world.travel(volume.remote).await;
@@ -192,11 +212,15 @@ impl Mount {
 #[async_trait]
 impl Store for Mount {
     async fn create(&self, path: &str, bytes: Bytes) -> Result<(), StoreError> {
+        self.note(path, true);
         self.write(path, Write::Create(bytes)).await
     }
 
     async fn get(&self, path: &str) -> Result<Bytes, StoreError> {
         let is_transfer = self.volume.remote && self.volume.state.lock().files.contains_key(path);
+        if is_transfer {
+            self.note(path, false);
+        }
         self.queue(path, is_transfer).await;
         self.read(|state| match state.files.get(path) {
             _ if state.unreadable == Some(folder(path)) => failed("it cannot be read"),

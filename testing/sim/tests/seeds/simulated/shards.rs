@@ -1,7 +1,7 @@
 //! Files that are cut and placed by shard.
 
 use super::assert_promises_hold;
-use baton_sim::{FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, SHARD_SEEDS, shard_scripts};
+use baton_sim::{FIRST_ROLL_UP_SEED, FIRST_SAMPLE_SEED, SHARD_SEEDS, shard_scripts, stream_scripts};
 
 #[test]
 fn the_promises_hold_when_files_are_cut_by_shard() {
@@ -13,4 +13,16 @@ fn the_promises_hold_when_files_are_cut_by_shard() {
 #[test]
 fn a_tenants_opening_asks_few_servers() {
     (0..2).for_each(shard_scripts::a_tenants_opening_asks_few_servers);
+}
+
+#[test]
+fn a_streams_files_are_read_from_deep_storage_once() {
+    for (seed, replicas) in [(0, 2), (1, 2), (2, 2), (3, 1)] {
+        stream_scripts::a_file_is_read_once(seed, replicas);
+    }
+}
+
+#[test]
+fn an_empty_follower_takes_over_at_once() {
+    (0..3).for_each(stream_scripts::an_empty_follower_takes_over_at_once);
 }

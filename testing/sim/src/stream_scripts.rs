@@ -1,0 +1,96 @@
+//! Counts how often a stream's files are read from deep storage while its live shards seal it. Each script panics if Baton fails.
+//! See journal/bytes-of-an-event.md.
+
+use crate::{
+    clients::{admin, events::Row},
+    cluster::Cluster,
+    run_script,
+    scenario::Scenario,
+    world::{Transfer, ms},
+};
+use baton_catalog::{Op, Role, TableOp};
+use baton_types::{FileId, Offset, Partition, TableSpec, time::MINUTE};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const PARTITIONS: u32 = 6;
+/// Shards seal ten times in this.
+const RETENTION: Duration = ms(60_000);
+
+fn sharded(drawn: Scenario) -> Scenario {
+    let scenario = Scenario { gentle: true, kafka: true, stray: 0.0, coordinators: 1, servers: 4, ..drawn };
+    let scenario = Scenario { live_retention: Some(RETENTION), live_shard_rate: Some(1), chunk: MINUTE, ..scenario };
+    Scenario { partitions: PARTITIONS, ingesters: 3, checkpoint_interval: Some(ms(1_000)), ..scenario }
+}
+
+/// Returns once the shards have sealed the stream for a while.
+async fn start_streaming(cluster: &Arc<Cluster>, replicas: u8) {
+    cluster.start();
+    admin::create_table(cluster).await;
+    let spec =
+        TableSpec { tenant: Some("key".into()), retention: None, replicas, ..TableSpec::clone(&cluster.table().spec) };
+    cluster.propose(Op::Table(cluster.table().id, TableOp::Update(spec.into()))).await.expect("nothing fails");
+    let this = cluster.clone();
+    cluster.world.start(async move {
+        for number in 0.. {
+            let row = Row { key: i64::from(number % 23), ..this.row(this.world.now(), 0) };
+            this.kafka.append(Partition(number % PARTITIONS), row.json(), 0);
+            sleep(ms(50)).await;
+        }
+    });
+    sleep(ms(40_000)).await;
+    assert!(cluster.table().tails.iter().all(|tail| tail.is_left_to_shards()));
+}
+
+/// No ingester reads a file. Each file of a seal is read once before its commit, which checks it, and mostly no more often.
+pub fn a_file_is_read_once(seed: u64, replicas: u8) {
+    run_script(seed, sharded, |cluster| async move {
+        start_streaming(&cluster, replicas).await;
+        cluster.deep.state.lock().transfers = Some(Vec::new());
+        sleep(RETENTION).await;
+        let transfers = cluster.deep.state.lock().transfers.take().expect("it was set");
+        let (writes, reads): (Vec<_>, Vec<_>) =
+            transfers.iter().filter(|it| it.path.starts_with(FileId::FOLDER)).partition(|it| it.is_write);
+        let by_ingester = |it: &&&Transfer| cluster.with_role(Role::Ingester).any(|machine| machine.name == it.node);
+        assert!(writes.iter().filter(by_ingester).count() >= 150, "seed {seed}: too few checkpoints");
+        assert_eq!(reads.iter().filter(by_ingester).count(), 0, "seed {seed}: ingesters' reads");
+
+        let (mut files, mut fetches) = (0, 0);
+        for commit in cluster.ledger.commits().iter() {
+            for op in &commit.ops {
+                let Op::Table(_, TableOp::SealShards(seal)) = op else { continue };
+                let paths = seal.files.iter().flatten().map(|it| it.file.id.path());
+                for path in paths.filter(|path| writes.iter().any(|it| it.path == *path)) {
+                    let count = reads.iter().filter(|it| it.path == path && it.at <= commit.at).count();
+                    assert!(count > 0, "seed {seed}: nobody has checked {path}");
+                    (files, fetches) = (files + 1, fetches + count);
+                }
+            }
+        }
+        // A writer without room is no holder, and the scrub may come by.
+        assert!(files >= 16 && 4 * fetches <= 5 * files, "seed {seed}: {fetches} reads of {files} files");
+    });
+}
+
+/// A follower that holds nothing takes over as soon as the coordinator has missed the leader, and saves at its next tick.
+pub fn an_empty_follower_takes_over_at_once(seed: u64) {
+    run_script(seed, sharded, |cluster| async move {
+        start_streaming(&cluster, 2).await;
+        let tail = || cluster.table().tails[0].clone();
+        let before = tail();
+        let name = cluster.ledger.catalog().nodes[&before.leader.expect("it is led")].name.clone();
+        let leader = cluster.machines.iter().find(|it| it.name == name).expect("it is a machine");
+        leader.process().pause(RETENTION);
+        while tail().leader == before.leader {
+            sleep(ms(10)).await;
+        }
+        assert_eq!(tail().leader, before.follower);
+        let (named_at, saved): (_, Offset) = (Instant::now(), tail().saved);
+        while tail().saved == saved {
+            sleep(ms(10)).await;
+        }
+        assert!(named_at.elapsed() <= ms(1_500), "seed {seed}: the first checkpoint took {:?}", named_at.elapsed());
+        sleep(RETENTION / 4).await;
+        assert!(tail().cut > saved && tail().is_left_to_shards(), "seed {seed}: the shards have not gone on sealing");
+    });
+}
