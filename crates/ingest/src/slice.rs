@@ -5,7 +5,7 @@
 
 use crate::context::Context;
 use baton_catalog::{DigestSlice, Slices};
-use baton_holder::tail::known_section;
+use baton_holder::{compress_slice, tail::known_section};
 use baton_scan::{Input, visible_rows};
 use baton_segment::{Compression, Error, Rows, Segment};
 use baton_types::{
@@ -103,28 +103,24 @@ impl Slicer {
         files: Vec<Segment>,
     ) -> Option<TickRows> {
         let slicing = self.tables.lock().get(&table)?.clone();
-        let written = match &files[..] {
-            [] => Ok(BTreeMap::new()),
-            [only] if slicing.sharding.key.is_none() && slicing.digest.is_none() => {
-                Ok([(Shard(0), only.clone())].into())
-            }
-            _ => {
-                let (limit, slicing) = (output_limit(&files, &slicing.sharding), slicing.clone());
-                let memory = self.context.memory.budgets.checkpoints.reserve(limit.writing_memory()).await;
-                let work = move || {
-                    let _until_written = memory;
-                    write(&spec, &slicing, &files, limit)
+        let written = if files.is_empty() {
+            Ok(BTreeMap::new())
+        } else {
+            let (limit, slicing) = (output_limit(&files, &slicing.sharding), slicing.clone());
+            let memory = self.context.memory.budgets.checkpoints.reserve(limit.writing_memory()).await;
+            let work = move || {
+                let _until_written = memory;
+                let sent = |(shard, slice): (Shard, Segment)| {
+                    let (checksum, rows) =
+                        (slice.file_ref(FileId::default()).checksum, slice.sections()[0].rows() as u64);
+                    (shard, (Slice { checksum, rows }, compress_slice(&slice)))
                 };
-                self.context.env.compute(work).await
-            }
+                write(&spec, &slicing, &files, limit).map(|slices| slices.into_iter().map(sent).collect())
+            };
+            self.context.env.compute(work).await
         };
         let written = written.inspect_err(|error| tracing::warn!(%table, %error, "a tick cannot be sliced")).ok()?;
-        let describe = |shard| {
-            written.get(&shard).map_or_else(Slice::default, |slice| Slice {
-                checksum: slice.file_ref(FileId::default()).checksum,
-                rows: slice.sections()[0].rows() as u64,
-            })
-        };
+        let describe = |shard| written.get(&shard).map_or_else(Slice::default, |(slice, _)| *slice);
         let digest =
             |(filter, _): &(Arc<Filter>, _)| DigestSlice { filter: filter.clone(), slice: describe(Shard::DIGEST) };
         let slices = Slices {
@@ -133,7 +129,7 @@ impl Slicer {
             by_shard: slicing.sharding.all().map(describe).collect(),
             digest: slicing.digest.as_ref().map(digest),
         };
-        let by_shard: BTreeMap<_, _> = written.iter().map(|(shard, slice)| (*shard, slice.bytes().clone())).collect();
+        let by_shard: BTreeMap<_, _> = written.into_iter().map(|(shard, (_, bytes))| (shard, bytes)).collect();
         let (tick, user) = ((table, slices.tick), Arc::new(()));
         self.keep(Kept { tick, by_shard: by_shard.clone(), user: user.clone(), last_used: Instant::now() });
         self.push(tick, &slicing, by_shard).await;
@@ -217,6 +213,9 @@ fn write(
     files: &[Segment],
     limit: FileLimits,
 ) -> Result<BTreeMap<Shard, Segment>, Error> {
+    if let ([only], None, None) = (files, &sharding.key, digest) {
+        return Ok([(Shard(0), only.clone())].into());
+    }
     let write = |sharding: &Sharding, filter: Option<&Filter>| {
         let mut rows = Rows::new(spec);
         rows.set_compression(Compression::Light);

@@ -9,6 +9,7 @@ use crate::{
     world::{Sent, ms},
 };
 use baton_catalog::{NewTick, Op, TableOp};
+use baton_holder::decompress_slice;
 use baton_segment::Segment;
 use baton_types::{FileId, Offset, Partition, TableSpec, Value, time::DAY};
 use baton_wire::{PushSlice, Request};
@@ -87,7 +88,8 @@ pub fn a_tick_is_one_request(seed: u64) {
                         let [(first, bytes), (second, _)] = copies[..] else {
                             panic!("{} copies before the commit", copies.len())
                         };
-                        let segment = Segment::from_bytes(bytes.clone()).expect("a slice is a segment");
+                        let segment =
+                            decompress_slice(bytes).and_then(Segment::from_bytes).expect("a slice is a segment");
                         assert!(first != second && segment.file_ref(FileId::default()).checksum == slice.checksum);
                         let tenants = tenants_of(&segment);
                         assert!(tenants.len() as u64 == slice.rows && tenants.is_sorted());

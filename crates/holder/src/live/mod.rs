@@ -115,7 +115,7 @@ impl LiveShards {
 
     /// Takes a slice, which counts only once a commit has listed it.
     pub async fn push(self: &Arc<Self>, PushSlice { table, tick, shard, bytes }: PushSlice) -> Result<(), CallError> {
-        let checked = self.env.compute(move || check(bytes)).await;
+        let checked = self.env.compute(move || crate::decompress_slice(&bytes).and_then(check)).await;
         let segment = checked.map_err(|error| CallError::Failed(format!("the slice is damaged: {error}")))?;
         let mut state = self.state.write();
         if let Some(held) = state.shard_mut(table, shard)
