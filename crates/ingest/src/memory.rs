@@ -216,6 +216,11 @@ impl IdCharge {
         self.memory.limit.saturating_sub(self.memory.bytes())
     }
 
+    /// Whether all windows together have less than half of their memory.
+    pub fn is_plentiful(&self) -> bool {
+        self.memory.bytes() < self.memory.limit / 2
+    }
+
     /// When the windows are too large together, those that have more than an equal share give way.
     pub fn must_shrink_to(&self) -> Option<u64> {
         let excess = self.memory.bytes().saturating_sub(self.memory.limit);

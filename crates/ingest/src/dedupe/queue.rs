@@ -2,7 +2,8 @@
 //!
 //! An id takes its own 16 bytes, 3.7 in the index, and a fraction of a byte for its time. The index has only a byte of each
 //! id and the *block* of the queue that it lies in, so a match there is always checked against the whole id. Nothing is ever
-//! removed from the index: when it is full, it is built again from the ids that are left.
+//! removed from the index: when it is full, it is built again from the ids that are left. While memory is plentiful it takes 6
+//! bytes an id, and is then built a sixth as often.
 
 use super::list::Times;
 use baton_segment::prefetch;
@@ -18,6 +19,8 @@ const CHUNK_IDS: u64 = if cfg!(test) { 64 } else { 4_096 };
 const BUCKET_ENTRIES: usize = 21;
 /// A new index is this full. Any less would take an id beyond 20 bytes.
 const FRESH_LOAD_PERCENT: usize = 83;
+/// The same, for a queue that [has memory to spare](IdQueue::has_spare_memory). Most look-ups then read one bucket.
+const ROOMY_LOAD_PERCENT: usize = 50;
 /// An index is built again when it is this full. A look-up then reads three buckets on average.
 const FULL_LOAD_PERCENT: usize = 95;
 /// A small index has room for as many entries again, up to this many, so that it is not rebuilt all the time.
@@ -148,9 +151,9 @@ struct Index {
 }
 
 impl Index {
-    fn for_ids(numbers: Range<u64>) -> Self {
+    fn for_ids(numbers: Range<u64>, load_percent: usize) -> Self {
         let ids = (numbers.end - numbers.start) as usize;
-        let entries = (ids * 100 / FRESH_LOAD_PERCENT).max(ids + ids.min(SPARE_ENTRIES));
+        let entries = (ids * 100 / load_percent).max(ids + ids.min(SPARE_ENTRIES));
         let buckets = entries / BUCKET_ENTRIES + 1;
         let room = buckets * BUCKET_ENTRIES * FULL_LOAD_PERCENT / 100;
         let block_bits = room.next_power_of_two().ilog2().saturating_sub(u16::BITS);
@@ -195,6 +198,8 @@ pub struct IdQueue {
     numbers: Range<u64>,
     /// The ids before this number are not found, though their chunk may still be held.
     pub expired_before: u64,
+    /// Whether the next index may take more memory than its ids are charged for.
+    pub has_spare_memory: bool,
     index: Index,
 }
 
@@ -242,7 +247,8 @@ impl IdQueue {
 
     fn build_index(&mut self) {
         self.index = Index::default();
-        let (mut index, mut waiting) = (Index::for_ids(self.numbers()), Vec::new());
+        let load_percent = if self.has_spare_memory { ROOMY_LOAD_PERCENT } else { FRESH_LOAD_PERCENT };
+        let (mut index, mut waiting) = (Index::for_ids(self.numbers(), load_percent), Vec::new());
         for (chunk, first) in self.chunks.iter().zip(self.numbers().step_by(CHUNK_IDS as usize)) {
             waiting.extend(chunk.ids().zip(first..));
             for attempt in 0.. {
@@ -411,6 +417,7 @@ mod tests {
                 }
                 assert!(!queue.has(EventId { low: next.low ^ 1, ..next }, &ANY_TIME));
                 times.push(time);
+                queue.has_spare_memory = below(2) == 0;
                 queue.push(next, time);
                 plain.push((next, time));
                 match below(200) {

@@ -93,5 +93,6 @@ impl HeldIds {
 
     fn count_bytes(&mut self) {
         self.charge.set(self.queue.count() * BYTES_PER_ID);
+        self.queue.has_spare_memory = self.charge.is_plentiful();
     }
 }
