@@ -9,7 +9,7 @@ use crate::{
     world::{Transfer, ms},
 };
 use baton_catalog::{Op, Role, TableOp};
-use baton_types::{FileId, Offset, Partition, TableSpec, time::MINUTE};
+use baton_types::{FileId, Offset, Partition, SegmentMeta, TableSpec, time::MINUTE};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -42,7 +42,8 @@ async fn start_streaming(cluster: &Arc<Cluster>, replicas: u8) {
     assert!(cluster.table().tails.iter().all(|tail| tail.is_left_to_shards()));
 }
 
-/// No ingester reads a file. Each file of a seal is read once before its commit, which checks it, and mostly no more often.
+/// No ingester reads a file. Each file of a seal is read before its commit, which checks it, but not by its writer if another
+/// server holds it too.
 pub fn a_file_is_read_once(seed: u64, replicas: u8) {
     run_script(seed, sharded, |cluster| async move {
         start_streaming(&cluster, replicas).await;
@@ -55,20 +56,23 @@ pub fn a_file_is_read_once(seed: u64, replicas: u8) {
         assert!(writes.iter().filter(by_ingester).count() >= 150, "seed {seed}: too few checkpoints");
         assert_eq!(reads.iter().filter(by_ingester).count(), 0, "seed {seed}: ingesters' reads");
 
-        let (mut files, mut fetches) = (0, 0);
+        let (mut files, mut fetches, mut by_writers) = (0, 0, 0);
         for commit in cluster.ledger.commits().iter() {
             for op in &commit.ops {
                 let Op::Table(_, TableOp::SealShards(seal)) = op else { continue };
-                let paths = seal.files.iter().flatten().map(|it| it.file.id.path());
-                for path in paths.filter(|path| writes.iter().any(|it| it.path == *path)) {
-                    let count = reads.iter().filter(|it| it.path == path && it.at <= commit.at).count();
-                    assert!(count > 0, "seed {seed}: nobody has checked {path}");
-                    (files, fetches) = (files + 1, fetches + count);
+                let written = |file: &SegmentMeta| writes.iter().find(|it| it.path == file.file.id.path());
+                for write in seal.files.iter().flatten().filter_map(written) {
+                    let readers = || reads.iter().filter(|it| it.path == write.path && it.at <= commit.at);
+                    assert!(readers().count() > 0, "seed {seed}: nobody has checked {}", write.path);
+                    files += 1;
+                    fetches += readers().count();
+                    by_writers += readers().filter(|it| it.node == write.node).count();
                 }
             }
         }
-        // A writer without room is no holder, and the scrub may come by.
-        assert!(files >= 16 && 4 * fetches <= 5 * files, "seed {seed}: {fetches} reads of {files} files");
+        // A writer without room is no holder, which is common among so few files. The scrub may come by too.
+        assert!(files >= 16 && 4 * fetches <= 7 * files, "seed {seed}: {fetches} reads of {files} files");
+        assert!(replicas == 1 || 5 * by_writers <= files, "seed {seed}: {by_writers} of {files} were read back");
     });
 }
 
