@@ -144,6 +144,22 @@ impl GroupBy<'_> {
         if let Some(rows) = crate::any_groups::answer(self.reader, self.intervals).await {
             return Ok(rows);
         }
+        let Some(secret) = self.reader.table.secret().filter(|_| self.reader.catalog.format >= Format::V0_5) else {
+            return self.all_rows().await;
+        };
+        let with = |plan| GroupBy { plan, ..*self };
+        let plan = match self.plan.ranking(secret) {
+            Some(ranking) => {
+                let ranked = Box::pin(with(ranking.plan.clone()).all_rows()).await?;
+                ranking.second_pass(&ranked)
+            }
+            None => self.plan.without_unread_strings(secret),
+        };
+        Box::pin(with(plan).all_rows()).await
+    }
+
+    /// Runs the plan as it is.
+    async fn all_rows(&self) -> Result<RecordBatch, QueryError> {
         let mut attempts = 0;
         loop {
             let attempt = async { self.finish(&self.make_groups().await?, 0..PARTITIONS).await };
@@ -245,7 +261,7 @@ impl GroupBy<'_> {
                         }
                         _ => ChunkForm::Columns,
                     };
-                    let strategy = Strategy::partitioned(&step.scan, self.partitioned(form));
+                    let strategy = Strategy::partitioned(&step.scan, step.grouping(self.partitioned(form)));
                     reader.read(reader.plan(self.intervals), &strategy).await?
                 }
                 Some(input) => {

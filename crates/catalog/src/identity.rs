@@ -42,6 +42,11 @@ impl TryFrom<String> for TableIdentity {
 }
 
 impl Table {
+    /// A key for hashes that no client sees. A table from before format 10 may have none.
+    pub fn secret(&self) -> Option<baton_types::dedupe::IdKey> {
+        self.id_routing.map(|(key, _)| key)
+    }
+
     /// Before format 10, a table without `dedupe` has no secret yet, so any `random` one will do.
     pub fn identity(&self, random: u64) -> TableIdentity {
         let secret = self.id_routing.map_or(random, |(key, _)| key.0);

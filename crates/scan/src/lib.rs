@@ -13,6 +13,7 @@
 mod codec;
 mod error;
 mod evaluate;
+mod fingerprint;
 mod fold;
 mod frame;
 mod key_hash;

@@ -24,7 +24,7 @@ impl Dedupe {
 }
 
 /// The secret under which one table's ids are hashed, so that no producer can choose values whose ids collide.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdKey(pub u64, pub u64);
 
 /// A keyed hash of a row's values in [`TableSpec::id_columns`].

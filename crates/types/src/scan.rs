@@ -5,6 +5,7 @@
 
 mod claim;
 mod expression;
+mod fingerprint;
 mod function;
 mod implies;
 mod lookup;
@@ -12,6 +13,7 @@ mod text;
 mod zone_rules;
 
 pub use claim::Claim;
+pub use fingerprint::{Fingerprint, FingerprintedKeys};
 pub use function::{Direction, Function, Funnel, Precision, RowOrder, SetForm, Statistic};
 pub use lookup::{Classified, Demand, Dimension, KeyClasses, Lookup, LookupId, Partners};
 pub use text::Sql;
@@ -95,6 +97,8 @@ pub enum ChunkForm {
     Columns,
     /// The same, but the last of several keys has no say in the partition.
     ColumnsButLast,
+    /// As one of the two above, but a fingerprint stands for some of the keys, and counts as the last.
+    Fingerprinted { keys: FingerprintedKeys, but_last: bool },
 }
 
 /// Decides, together with their cost, which scans are served first when there is more work than cores. It never changes

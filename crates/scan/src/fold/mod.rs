@@ -313,8 +313,8 @@ impl<'a> Aggregator<'a> {
             Err(ScanError::TooCostly) => return self.open_own_rows(input, scan, &NO_CONDITION, &scan.filter),
             checked => checked?,
         }
-        // Not under a row filter: which lines have a checksum follows from the rows that other users have selected.
-        selector.may_check_lines(self.hashes);
+        // Not under a row filter: what the tables have follows from the rows that other users have selected.
+        selector.share(self.hashes);
         Ok(BoundScan { input: Some(input), partners: split::Partners::of(input)?, ..self.bind(scan, selector)? })
     }
 

@@ -1,7 +1,11 @@
 //! Caches of lookup tables that have an entry for each code of a column. A table is kept from scan to scan, for as long
 //! as its column is open.
 
-use crate::{key_hash::hash_of_each_code, select::LineChecksums};
+use crate::{
+    fingerprint::Fingerprinter,
+    key_hash::hash_of_each_code,
+    select::{KeptVerdicts, LineChecksums},
+};
 use baton_segment::Column;
 use baton_types::scan::LookupId;
 use parking_lot::Mutex;
@@ -15,52 +19,58 @@ use std::{
 
 /// Tables of closed columns are swept out whenever the number of tables is a multiple of this.
 const FORGET_EVERY: usize = 16;
+/// A dictionary is hashed whole for a partitioned scan that has a group for so many of its strings. Later scans gain too.
+const STRINGS_PER_GROUP: usize = 16;
+/// The verdicts of `LIKE` may take the budget divided by this.
+const VERDICTS_IN_BUDGET: usize = 8;
 
 /// A table for each open column. The key is [`Column::serial`] and not the file, so that what was read from a damaged
-/// copy is never applied to the next copy. A table of classes is of one look-up table too.
+/// copy is never applied to the next copy. A column may have a table for each `K`.
 #[derive(Default)]
-pub(crate) struct CodeTables<T> {
-    tables: Mutex<BTreeMap<TableKey, Table<T>>>,
+pub(crate) struct CodeTables<T, K = ()> {
+    tables: Mutex<BTreeMap<(u64, K), Table<T>>>,
     bytes: AtomicUsize,
 }
-
-type TableKey = (u64, Option<LookupId>);
 
 struct Table<T> {
     column: Weak<u64>,
     entries: Arc<[T]>,
 }
 
-impl<T> CodeTables<T> {
+impl<T, K: Copy + Ord + Default> CodeTables<T, K> {
     pub fn bytes(&self) -> usize {
         self.bytes.load(Relaxed)
     }
 
     pub fn get(&self, column: &Column) -> Option<Arc<[T]>> {
-        self.get_of(None, column)
+        self.get_of(K::default(), column)
     }
 
-    fn get_of(&self, lookup: Option<LookupId>, column: &Column) -> Option<Arc<[T]>> {
-        self.tables.lock().get(&(column.serial(), lookup)).map(|table| table.entries.clone())
+    fn get_of(&self, kind: K, column: &Column) -> Option<Arc<[T]>> {
+        self.tables.lock().get(&(column.serial(), kind)).map(|table| table.entries.clone())
     }
 
     pub fn get_or_make(&self, column: &Column, make: impl FnOnce() -> Arc<[T]>) -> Arc<[T]> {
-        self.get_or_make_of(None, column, make)
+        self.get_or_make_of(K::default(), column, make)
     }
 
-    fn get_or_make_of(&self, lookup: Option<LookupId>, column: &Column, make: impl FnOnce() -> Arc<[T]>) -> Arc<[T]> {
-        if let Some(known) = self.get_of(lookup, column) {
+    fn sweep(&self, tables: &mut BTreeMap<(u64, K), Table<T>>) {
+        for (_, gone) in tables.extract_if(.., |_, table| table.column.strong_count() == 0) {
+            self.bytes.fetch_sub(size_of_val(&*gone.entries), Relaxed);
+        }
+    }
+
+    fn get_or_make_of(&self, kind: K, column: &Column, make: impl FnOnce() -> Arc<[T]>) -> Arc<[T]> {
+        if let Some(known) = self.get_of(kind, column) {
             return known;
         }
         let entries = make();
         let mut tables = self.tables.lock();
         // Sweep only now and then, so that the cost for each table is small.
         if tables.len().is_multiple_of(FORGET_EVERY) {
-            for (_, gone) in tables.extract_if(.., |_, table| table.column.strong_count() == 0) {
-                self.bytes.fetch_sub(size_of_val(&*gone.entries), Relaxed);
-            }
+            self.sweep(&mut tables);
         }
-        let table = tables.entry((column.serial(), lookup)).or_insert_with(|| {
+        let table = tables.entry((column.serial(), kind)).or_insert_with(|| {
             self.bytes.fetch_add(size_of_val(&*entries), Relaxed);
             Table { column: column.watch(), entries }
         });
@@ -74,7 +84,11 @@ pub(crate) struct CodeHashes {
     /// The hashes that sieves and partitions use. Each table starts at its column's least code.
     pub of_keys: CodeTables<u32>,
     /// The entries that sketches of distinct values use, and classes plus 1. They are 0 until a scan meets their code.
-    pub entries: CodeTables<AtomicU32>,
+    pub entries: CodeTables<AtomicU32, Option<LookupId>>,
+    /// Whole fingerprints, and their lowest bits. Each table starts at its column's least code.
+    fingerprints: CodeTables<u128, Fingerprinter>,
+    short_fingerprints: CodeTables<u32, Fingerprinter>,
+    pub verdicts: KeptVerdicts,
     lengths: CodeTables<AtomicU16>,
     /// These have an entry for each line of a column, and not for each code.
     line_checksums: CodeTables<AtomicU32>,
@@ -84,20 +98,44 @@ pub(crate) struct CodeHashes {
 
 impl CodeHashes {
     pub fn within(budget: usize) -> Self {
-        Self { budget, ..Self::default() }
+        let for_verdicts = budget / VERDICTS_IN_BUDGET;
+        Self { budget: budget - for_verdicts, verdicts: KeptVerdicts::within(for_verdicts), ..Self::default() }
     }
 
     pub fn bytes(&self) -> usize {
-        self.of_keys.bytes() + self.entries.bytes() + self.lengths.bytes() + self.line_checksums.bytes()
+        let fingerprints = self.fingerprints.bytes() + self.short_fingerprints.bytes();
+        fingerprints + self.of_keys.bytes() + self.entries.bytes() + self.lengths.bytes() + self.line_checksums.bytes()
     }
 
     /// The hashes of a column's strings, if they are known or so many `groups` make them worth keeping.
     pub fn for_partitions(&self, column: &Column, groups: usize) -> Option<Arc<[u32]>> {
-        /// Without the table, each group's string is spelled twice. Later scans gain too.
-        const STRINGS_PER_GROUP: usize = 16;
         match column.dictionary().len() <= groups * STRINGS_PER_GROUP && self.bytes() < self.budget {
             true => Some(self.of_keys.get_or_make(column, || hash_of_each_code(column))),
             false => self.of_keys.get(column),
+        }
+    }
+
+    /// The same for their fingerprints. Those are large, so they leave room for the other tables.
+    pub fn fingerprints_for(&self, column: &Column, by: Fingerprinter, groups: usize) -> Option<Arc<[u128]>> {
+        let (strings, known) = (column.dictionary().len(), self.fingerprints.get_of(by, column));
+        if known.is_some() || strings > groups * STRINGS_PER_GROUP {
+            return known;
+        }
+        let has_room = || self.bytes() + strings * size_of::<u128>() < self.budget / 2;
+        if !has_room() {
+            self.fingerprints.sweep(&mut self.fingerprints.tables.lock());
+        }
+        has_room().then(|| self.fingerprints.get_or_make_of(by, column, || by.of_each_code(column)))
+    }
+
+    /// The same for the lowest bits of their fingerprints, which so many `rows` are to look up.
+    pub fn short_fingerprints_for(&self, column: &Column, by: Fingerprinter, rows: usize) -> Option<Arc<[u32]>> {
+        let whole = self.fingerprints.get_of(by, column);
+        let is_worthwhile = whole.is_some() || column.dictionary().len() <= rows * STRINGS_PER_GROUP;
+        let make = || whole.unwrap_or_else(|| by.of_each_code(column)).iter().map(|&it| it as u32).collect();
+        match is_worthwhile && self.bytes() < self.budget {
+            true => Some(self.short_fingerprints.get_or_make_of(by, column, make)),
+            false => self.short_fingerprints.get_of(by, column),
         }
     }
 

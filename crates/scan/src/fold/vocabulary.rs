@@ -40,6 +40,7 @@ impl Vocabularies {
 
     pub fn forget(&self) {
         self.by_name.lock().clear();
+        self.hashes.lock().verdicts.forget();
     }
 
     pub fn of(&self, column: &str) -> Arc<Vocabulary> {

@@ -7,14 +7,16 @@
 use super::{PARTITION_BITS, PARTITIONS, joined};
 use crate::{
     codec::{Malformed, Reader, Writer},
+    fingerprint::{Fingerprinter, add_entries, half},
+    fold::tables::CodeHashes,
     key_hash::{combine, hash_each},
     partial::{Groups, dictionary::look_up, keys::Keys},
     select::batch::values_of_keys,
     vector::Vector,
 };
 use baton_segment::{Column, vectorized};
-use baton_types::scan::{Aggregate, ChunkForm, Expr};
-use std::{hint::select_unpredictable, ops::Range, sync::Arc};
+use baton_types::scan::{Aggregate, ChunkForm, Expr, FingerprintedKeys};
+use std::{hint::select_unpredictable, ops::Range};
 
 /// Listing a repeated string once may save only this much for each group. A broker judges the size of a result by its runs.
 const MAX_SAVED_BYTES: usize = 40;
@@ -27,8 +29,9 @@ pub(crate) enum RunKey<'a> {
 
 /// What the numbers of a [`RunKey::Strings`] stand for.
 pub(crate) enum Strings<'a> {
-    /// They are a column's codes less the least. Each one's hash may be known.
-    Codes(&'a Column, Option<Arc<[u32]>>),
+    /// They are a column's codes less the least. So many `groups` have one, in this run and others, which decides whether to
+    /// make `tables` for the column.
+    Codes { column: &'a Column, tables: &'a CodeHashes, groups: usize },
     /// They are positions in this vector.
     Listed(&'a Vector),
 }
@@ -44,6 +47,10 @@ impl KeyColumn {
         Self { values, ids: None }
     }
 
+    fn of_words(words: Vec<i64>) -> Self {
+        Self::plain(Vector { words, ..Vector::default() })
+    }
+
     pub fn len(&self) -> usize {
         self.ids.as_ref().map_or(self.values.len(), Vec::len)
     }
@@ -57,7 +64,7 @@ impl Strings<'_> {
     fn spell(&self, numbers: &[u32]) -> Vector {
         let mut strings = Vector::default();
         match *self {
-            Self::Codes(column, _) => {
+            Self::Codes { column, .. } => {
                 let least = column.min();
                 values_of_keys(column, numbers.iter().map(move |&it| least + i64::from(it)), &mut strings);
             }
@@ -91,7 +98,11 @@ impl<'a> RunKey<'a> {
         };
         match self {
             Self::Words(words) => hash_each(words),
-            Self::Strings(Strings::Codes(_, Some(known)), numbers) => among(known, numbers),
+            Self::Strings(Strings::Codes { column, tables, groups }, numbers)
+                if let Some(known) = tables.for_partitions(column, *groups) =>
+            {
+                among(&known, numbers)
+            }
             Self::Strings(Strings::Listed(all), numbers) if all.len() <= numbers.len() => {
                 among(&hash_each(all), numbers)
             }
@@ -99,14 +110,26 @@ impl<'a> RunKey<'a> {
         }
     }
 
+    /// Adds it to each group's fingerprint.
+    fn add_to(&self, fingerprints: &mut [u128], by: Fingerprinter) {
+        match self {
+            Self::Strings(Strings::Codes { column, tables, groups }, numbers)
+                if let Some(known) = tables.fingerprints_for(column, by, *groups) =>
+            {
+                add_entries(&known, numbers, fingerprints);
+            }
+            _ => by.for_each(&self.values(), |group, fingerprint| fingerprints[group] ^= fingerprint),
+        }
+    }
+
     /// The key of the groups in the order of their partitions. If its strings `may_repeat`, each partition gets a range of
     /// values to which its ids point.
-    fn sorted(&self, Order { groups, ranges }: &Order, may_repeat: bool) -> KeyColumn {
+    fn sorted(&self, order @ Order { groups, ranges, .. }: &Order, may_repeat: bool) -> KeyColumn {
         match self {
+            Self::Words(values) if values.nulls.is_empty() => KeyColumn::of_words(order.sort(&values.words, |it| it)),
             Self::Words(words) => KeyColumn::plain(words.take(groups.iter().copied())),
             Self::Strings(strings, numbers) => {
-                let mut sorted = vec![0; groups.len()];
-                look_up(numbers, groups, &mut sorted);
+                let mut sorted = order.sort(numbers, |it| it);
                 if !may_repeat {
                     return KeyColumn::plain(strings.spell(&sorted));
                 }
@@ -146,6 +169,8 @@ fn replace_by_ids(numbers: &mut [u32], ranges: &[Range<usize>]) -> Vec<u32> {
 struct Order {
     groups: Vec<u32>,
     ranges: [Range<usize>; PARTITIONS],
+    /// Each group's position in that order.
+    positions: Vec<u32>,
 }
 
 impl Order {
@@ -156,13 +181,20 @@ impl Order {
             end += count;
             end - count..end - count
         });
-        let mut groups = vec![0; partition_of.len()];
-        for (group, &partition) in partition_of.iter().enumerate() {
+        let (mut groups, mut positions) = (vec![0; partition_of.len()], vec![0; partition_of.len()]);
+        for ((group, &partition), position) in partition_of.iter().enumerate().zip(&mut positions) {
             let range = &mut ranges[usize::from(partition)];
-            groups[range.end] = group as u32;
+            (groups[range.end], *position) = (group as u32, range.end as u32);
             range.end += 1;
         }
-        Self { groups, ranges }
+        Self { groups, ranges, positions }
+    }
+
+    /// Puts a value of each group's item in this order. Items are read in their own, so that each line of the cache is loaded once.
+    fn sort<I: Copy, T: Copy + Default>(&self, items: &[I], value: impl Fn(I) -> T) -> Vec<T> {
+        let mut sorted = vec![T::default(); items.len()];
+        self.positions.iter().zip(items).for_each(|(&position, &item)| sorted[position as usize] = value(item));
+        sorted
     }
 }
 
@@ -190,8 +222,17 @@ impl Chunks {
             }
             ChunkForm::Columns | ChunkForm::ColumnsButLast => {
                 let deciding = if form == ChunkForm::Columns { keys.len() } else { (keys.len() - 1).max(1) };
-                let order = Order::by(&partitions(&keys[..deciding], numbers.len(), depth));
+                let order = Order::by(&partitions(keys[..deciding].iter().map(RunKey::hashes), numbers.len(), depth));
                 let sorted = keys.iter().map(|key| key.sorted(&order, keys.len() > 1)).collect();
+                (form, order, sorted)
+            }
+            ChunkForm::Fingerprinted { keys: fingerprinted, but_last } => {
+                let (others, fingerprints) = fingerprint(keys, fingerprinted, numbers.len());
+                let last = (!but_last || others.is_empty()).then(|| fingerprints.iter().map(|&it| it as u32).collect());
+                let order =
+                    Order::by(&partitions(others.iter().map(|it| it.hashes()).chain(last), numbers.len(), depth));
+                let halves = [0, 1].map(|nth| KeyColumn::of_words(order.sort(&fingerprints, |it| half(it, nth))));
+                let sorted = others.iter().map(|key| key.sorted(&order, true)).chain(halves).collect();
                 (form, order, sorted)
             }
         };
@@ -231,10 +272,26 @@ impl Chunks {
     }
 }
 
-/// Each group's partition. All nodes must compute it alike, or one group would be finished in two.
-fn partitions(keys: &[RunKey], groups: usize, depth: u32) -> Vec<u8> {
+/// The keys that are not `fingerprinted`, and each group's fingerprint of those that are.
+fn fingerprint<'r, 'a>(
+    keys: &'r [RunKey<'a>],
+    fingerprinted: FingerprintedKeys,
+    groups: usize,
+) -> (Vec<&'r RunKey<'a>>, Vec<u128>) {
+    let (mut others, mut fingerprints) = (Vec::new(), vec![0; groups]);
+    for (position, key) in keys.iter().enumerate() {
+        match fingerprinted.has(position) {
+            true => key.add_to(&mut fingerprints, Fingerprinter::new(fingerprinted.secret, position - others.len())),
+            false => others.push(key),
+        }
+    }
+    (others, fingerprints)
+}
+
+/// Each group's partition, from the hashes of its keys. All nodes must compute it alike, or one group would be finished in two.
+fn partitions(keys: impl Iterator<Item = Vec<u32>>, groups: usize, depth: u32) -> Vec<u8> {
     let (mut hashes, shift) = (vec![0; groups], u32::BITS - (depth + 1) * PARTITION_BITS);
-    for of_key in keys.iter().map(RunKey::hashes) {
+    for of_key in keys {
         let each = hashes.iter_mut().zip(&of_key);
         vectorized(
             #[inline(always)]
@@ -289,6 +346,6 @@ mod tests {
             values.push(cell);
             KeyColumn::plain(values)
         });
-        assert_eq!(partitions(&columns.each_ref().map(KeyColumn::as_run_key), 1, 0), [0x9e]);
+        assert_eq!(partitions(columns.iter().map(|it| it.as_run_key().hashes()), 1, 0), [0x9e]);
     }
 }

@@ -13,7 +13,9 @@ use crate::{
 };
 use baton_types::{
     Value,
-    scan::{Aggregate, Expr, Filter, Function, Order, Output, Scan, Sieve, Top},
+    scan::{
+        Aggregate, ChunkForm, Expr, Filter, FingerprintedKeys, Function, Grouping, Order, Output, Scan, Sieve, Top,
+    },
 };
 use std::{ops::Range, sync::Arc};
 
@@ -24,6 +26,22 @@ pub struct Step {
     pub input: Option<usize>,
     pub scan: Arc<Scan>,
     pub output: usize,
+    pub fingerprinted: Option<FingerprintedKeys>,
+}
+
+impl Step {
+    fn new(input: Option<usize>, scan: Arc<Scan>, output: usize) -> Self {
+        Self { input, scan, output, fingerprinted: None }
+    }
+
+    /// How its groups are to be kept, if without fingerprints they would be kept by `grouping`.
+    pub fn grouping(&self, grouping: Grouping) -> Grouping {
+        let (Grouping::Partitioned { table_groups, form }, Some(keys)) = (grouping, self.fingerprinted) else {
+            return grouping;
+        };
+        let form = ChunkForm::Fingerprinted { keys, but_last: form == ChunkForm::ColumnsButLast };
+        Grouping::Partitioned { table_groups, form }
+    }
 }
 
 /// The steps of a partitioned query, and the exchanges between them.
@@ -128,7 +146,7 @@ impl ExchangePlan {
             let pairs = groups(wanted, keys.iter().chain([value]).cloned().collect(), Vec::new());
             let output = self.add_exchange(&pairs);
             let mut columns: Vec<_> = pairs.result_columns().into_iter().map(Expr::Column).collect();
-            self.steps.push(Step { input, scan: pairs, output });
+            self.steps.push(Step::new(input, pairs, output));
 
             let value = columns.pop().expect("the value is the last key");
             let mut counts = empty_like(&plain);
@@ -139,11 +157,11 @@ impl ExchangePlan {
         let output = Output::Groups { keys: keys.to_vec(), aggregates: plain };
         let whole = Arc::new(Scan { is_exact: *is_exact, ..Scan::new(filter.clone(), output) });
         let output = self.add_exchange(&whole);
-        self.steps.extend(counting.into_iter().map(|(input, scan)| Step { input, scan, output }));
+        self.steps.extend(counting.into_iter().map(|(input, scan)| Step::new(input, scan, output)));
         // If the only aggregate is a distinct count, its steps have already produced every group, even those whose
         // values are all null.
         if !is_only_distinct {
-            self.steps.push(Step { input, scan: whole, output });
+            self.steps.push(Step::new(input, whole, output));
         }
     }
 
@@ -161,7 +179,8 @@ impl ExchangePlan {
             let (groups, runs) = (self.exchanges[input].clone(), exchanges[input].clone());
             Reduction { groups, runs, partitions, next: next.clone() }
         };
-        for Step { input, scan, output } in &self.steps {
+        for step @ Step { input, scan, output, .. } in &self.steps {
+            let limits = Limits { grouping: step.grouping(limits.grouping), ..limits };
             let partial = match *input {
                 None => pool.run(scan.clone(), inputs.to_vec(), limits).await?.0,
                 Some(input) => pool.reduce(reduction(&exchanges, input, 0..PARTITIONS, scan), limits).await?,

@@ -8,6 +8,7 @@ use super::{
     columns_read::is_one_bucket,
     cost::{self, RowCost},
     draw_column, find_column,
+    fingerprint::BoundFingerprint,
     memo::Memoized,
     numbers::{Numbers, bits_of},
     predicate::Predicate,
@@ -46,6 +47,7 @@ pub(crate) enum BoundExpr<'a> {
     TimeFloor(&'a Column, &'a Grain),
     Call(Box<BoundCall<'a>>),
     Sample(Box<BoundSampleCall<'a>>),
+    Fingerprint(Box<BoundFingerprint<'a>>),
     Memoized(Box<Memoized<'a>>),
     ToDouble(Box<Self>),
     Linear(Linear<'a>),
@@ -149,6 +151,7 @@ pub(super) fn can_fail(expr: &Expr) -> bool {
         Expr::ToDouble(inner) => can_fail(inner),
         Expr::Lookup(lookup) => can_fail(&lookup.key),
         Expr::Sample(call) => call.arguments.iter().any(can_fail),
+        Expr::Fingerprint(it) => it.strings.iter().any(can_fail),
         Expr::Arithmetic(..) | Expr::Case(..) | Expr::Call(_) => true,
     }
 }
@@ -192,6 +195,7 @@ impl<'a> BoundExpr<'a> {
                 let has_text = call.arguments.iter().any(|it| it.kind() == ColumnType::String);
                 if has_text { Memoized::wrap(bound_expr, expr, columns)? } else { bound_expr }
             }
+            Expr::Fingerprint(it) => Self::Fingerprint(Box::new(BoundFingerprint::bind(it, columns)?)),
             Expr::Lookup(_) => return Err(ScanError::Internal("a look-up is out of place".into())),
             Expr::ToDouble(inner) => Self::ToDouble(Box::new(Self::bind(inner, columns)?)),
             Expr::Arithmetic(left, operator, right) => {
@@ -245,6 +249,7 @@ impl<'a> BoundExpr<'a> {
             Self::Constant(..)
             | Self::TimeFloor(..)
             | Self::Sample(_)
+            | Self::Fingerprint(_)
             | Self::ToDouble(_)
             | Self::Linear(_)
             | Self::Arithmetic { .. } => 0,
@@ -261,6 +266,7 @@ impl<'a> BoundExpr<'a> {
             Self::TimeFloor(..) => cost.add(TIME_NANOS, 0),
             Self::Call(call) => call.add_cost(cost),
             Self::Sample(call) => call.add_cost(cost),
+            Self::Fingerprint(it) => it.add_cost(cost),
             Self::Memoized(memoized) => memoized.add_cost(cost),
             Self::Linear(_) => {}
             Self::ToDouble(inner) => inner.add_cost(cost),
@@ -285,6 +291,7 @@ impl<'a> BoundExpr<'a> {
             }
             Self::Call(call) => call.eval(batch, to)?,
             Self::Sample(call) => call.eval(batch, to)?,
+            Self::Fingerprint(it) => it.eval(batch, to)?,
             Self::Memoized(memoized) => memoized.eval(batch, to)?,
             Self::Column(column) => batch.values(column, to),
             Self::Earlier(frame, position) => frame.values(*position, batch, to),

@@ -2,7 +2,8 @@
 //!
 //! At first only the values that selected rows have are tested, a batch at a time. Once many rows have come, the whole
 //! dictionary is *swept* in order, which is cheaper for each value. The sweep advances with the rows, so that no step
-//! of the scan gets long. After it, blocks and whole files that have no matching code are skipped.
+//! of the scan gets long. After it, blocks and whole files that have no matching code are skipped. The verdicts of recent patterns are kept
+//! for later scans.
 
 use super::{
     batch::Batch,
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use std::{
     cell::RefCell,
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     ops::{Range, RangeInclusive},
     sync::{
         Arc, OnceLock, Weak,
@@ -53,6 +54,8 @@ const MATCHES: u8 = 2;
 /// What is known about one pattern and one column. The threads that scan the column share it.
 struct Verdicts {
     by_code: Box<[AtomicU8]>,
+    /// The most memory that it takes, with its key.
+    bytes: usize,
     rows_seen: AtomicUsize,
     /// How many candidates have been handed to a thread for sweeping, and how many of those it has finished.
     claimed: AtomicUsize,
@@ -67,15 +70,51 @@ type VerdictsKey = (u64, Vec<String>, Case);
 /// The text of a pattern, or those of the terms that it [stands for](Pattern::any_word), and what it does about case.
 type Source<'a> = (SmallVec<[&'a str; 1]>, Case);
 
-/// The verdicts that running scans hold. Each scan counts them as its own memory, and they are freed when the last such
-/// scan ends.
+/// The verdicts that running scans hold, or that are [kept](KeptVerdicts). Each scan counts them as its own memory.
 static IN_USE: Mutex<BTreeMap<VerdictsKey, Weak<Verdicts>>> = Mutex::new(BTreeMap::new());
 
+/// Keeps the verdicts that were used last, so that a pattern which is searched for again is not tested again.
+#[derive(Default)]
+pub(crate) struct KeptVerdicts {
+    budget: usize,
+    /// The least recently used come first. The number is their bytes.
+    kept: Mutex<(VecDeque<Arc<Verdicts>>, usize)>,
+}
+
+impl KeptVerdicts {
+    /// The list is searched for each file that a scan reads.
+    const MAX_TABLES: usize = 2_048;
+
+    pub fn within(budget: usize) -> Self {
+        Self { budget, ..Self::default() }
+    }
+
+    pub fn forget(&self) {
+        *self.kept.lock() = Default::default();
+    }
+
+    fn keep(&self, verdicts: &Arc<Verdicts>) {
+        let (kept, bytes) = &mut *self.kept.lock();
+        match kept.iter().rposition(|it| Arc::ptr_eq(it, verdicts)) {
+            Some(position) => _ = kept.remove(position),
+            None => *bytes += verdicts.bytes,
+        }
+        kept.push_back(verdicts.clone());
+        while *bytes > self.budget || kept.len() > Self::MAX_TABLES {
+            *bytes -= kept.pop_front().expect("they have bytes").bytes;
+        }
+    }
+}
+
 impl Verdicts {
-    fn new(column: &Column) -> Self {
+    fn new(column: &Column, key_bytes: usize) -> Self {
         let by_code = (0..=column.dictionary().len()).map(|_| AtomicU8::new(UNKNOWN)).collect();
         let (rows_seen, claimed, swept, matching) = Default::default();
-        Self { by_code, rows_seen, claimed, swept, matching }
+        Self { by_code, bytes: Self::bytes_for(column) + key_bytes, rows_seen, claimed, swept, matching }
+    }
+
+    fn bytes_for(column: &Column) -> usize {
+        column.dictionary().len() + MOST_RANGES * size_of::<RangeInclusive<i64>>()
     }
 
     fn shared(column: &Column, key: VerdictsKey) -> Arc<Self> {
@@ -83,7 +122,7 @@ impl Verdicts {
             return known;
         }
         // The table is made outside the lock, so two threads may each make one. Then the first is kept.
-        let made = Arc::new(Self::new(column));
+        let made = Arc::new(Self::new(column, key.1.iter().map(|it| size_of::<String>() + it.len()).sum()));
         let mut in_use = IN_USE.lock();
         in_use.retain(|_, verdicts| verdicts.strong_count() > 0);
         in_use.entry(key).or_insert_with(|| Arc::downgrade(&made)).upgrade().unwrap_or(made)
@@ -120,6 +159,7 @@ pub(crate) struct LikeCodes<'a> {
     has_room: bool,
     /// Made when the first row comes.
     verdicts: Option<Arc<Verdicts>>,
+    pub kept: Option<&'a KeptVerdicts>,
     /// Made once so many values are tested at a time that it pays.
     needle: Option<Box<Needle>>,
     /// What [`baton_segment::Dictionary::gather`] writes to, beside [`DECODED`].
@@ -134,7 +174,8 @@ impl<'a> LikeCodes<'a> {
         candidates: &RangeInclusive<i64>,
     ) -> Self {
         let candidates = *candidates.start() as u32..*candidates.end() as u32 + 1;
-        Self { column, pattern, source, candidates, has_room: false, verdicts: None, needle: None, ends: Vec::new() }
+        let (verdicts, kept, needle, ends) = Default::default();
+        Self { column, pattern, source, candidates, has_room: false, verdicts, kept, needle, ends }
     }
 
     pub fn column(&self) -> &'a Column {
@@ -144,7 +185,7 @@ impl<'a> LikeCodes<'a> {
     /// Adds the most that one row can cost.
     pub fn add_cost(&mut self, cost: &mut RowCost) {
         let dictionary = self.column.dictionary();
-        self.has_room = cost.grant_table(dictionary.len() + MOST_RANGES * size_of::<RangeInclusive<i64>>());
+        self.has_room = cost.grant_table(Verdicts::bytes_for(self.column));
         cost.add(LOOKUP_NANOS + dictionary.decoding_nanos(), 0);
         // Each value is decoded, searched for a part of the pattern, and then matched.
         cost.add_search(dictionary.longest(), 2 + self.pattern.passes());
@@ -247,10 +288,13 @@ impl<'a> LikeCodes<'a> {
 
     fn find_verdicts(&self) -> Arc<Verdicts> {
         if self.column.dictionary().len() < LEAST_SHARED_VALUES {
-            return Arc::new(Verdicts::new(self.column));
+            return Arc::new(Verdicts::new(self.column, 0));
         }
         let (texts, case) = &self.source;
-        Verdicts::shared(self.column, (self.column.serial(), texts.iter().map(|it| it.to_string()).collect(), *case))
+        let key = (self.column.serial(), texts.iter().map(|it| it.to_string()).collect(), *case);
+        let verdicts = Verdicts::shared(self.column, key);
+        self.kept.inspect(|kept| kept.keep(&verdicts));
+        verdicts
     }
 
     /// Notes that so many `rows` have come, and advances the sweep by their share.

@@ -42,6 +42,8 @@ impl<'a> Inputs<'a> {
                 Expr::Column(_) | Expr::TimeFloor(_) if inputs.first.len() == MAX_INPUTS => inputs.has_others = true,
                 Expr::Column(_) | Expr::TimeFloor(_) => inputs.first.push(part),
                 Expr::Call(_) => inputs.has_call = true,
+                // It has tables of its own.
+                Expr::Fingerprint(_) => inputs.has_others = true,
                 _ => {}
             });
         }

@@ -11,6 +11,7 @@ pub(crate) mod bound_expr;
 mod call;
 pub(crate) mod columns_read;
 pub(crate) mod cost;
+mod fingerprint;
 mod key_set;
 mod like;
 mod like_codes;
@@ -27,11 +28,12 @@ mod sample;
 pub(crate) mod slots;
 
 pub use like::fold as fold_case;
+pub(crate) use like_codes::KeptVerdicts;
 pub use needs::{NeededColumns, needed_blocks, needed_columns};
 pub(crate) use rot::LineChecksums;
 pub use row_mask::RowMask;
 
-use crate::{ScanError, error::Result, frame::Frame};
+use crate::{ScanError, error::Result, fold::tables::CodeHashes, frame::Frame};
 use batch::{Batch, Picked};
 use baton_segment::{BLOCK, Column, Kind, Listing, Mask, Section, Segment, ZONE};
 use baton_types::{
@@ -393,10 +395,13 @@ impl<'a> Selector<'a> {
         }
     }
 
-    /// Lets it check less than whole blocks, where it selects few of their rows.
-    pub fn may_check_lines(&mut self, checksums: &'a dyn LineChecksums) {
+    /// Lets it use what other scans have found out of the same columns, and leave what it finds. It can then also check less than
+    /// whole blocks, where it selects few of their rows.
+    pub fn share(&mut self, tables: &'a CodeHashes) {
+        self.predicate.share(tables);
         if let Some(reads) = &mut self.reads {
-            (reads.tested.line_checksums, reads.selected.line_checksums) = (Some(checksums), Some(checksums));
+            reads.tested.line_checksums = Some(tables);
+            reads.selected.line_checksums = Some(tables);
         }
     }
 

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     ScanError,
     error::Result,
+    fold::tables::CodeHashes,
     vector::{Cell, Vector},
 };
 use baton_segment::{BLOCK, Column, Mask, vectorized};
@@ -77,6 +78,8 @@ enum Check<'a> {
     /// An `IN` list, with a bitmap that is made when it is first needed. The bitmap has a bit for the low 16 bits of
     /// each word in the list, and so rules out most other words.
     In(&'a [Value], Vec<u64>),
+    /// An `IN` list of fingerprints, with a bit for each that is possible.
+    Fingerprints(Vec<u32>),
     Range(Bound<Cell<'a>>, Bound<Cell<'a>>),
     Like(Box<Pattern>),
     Compare(Ordering, BoundExpr<'a>),
@@ -136,7 +139,10 @@ impl<'a> Predicate<'a> {
             (BoundExpr::Column(column), Check::In(values, _)) if may_search && are_quickly_found(column, values) => {
                 Self::any_of(column, values)?
             }
-            (left, check) => {
+            (left, mut check) => {
+                if let (BoundExpr::Fingerprint(fingerprint), Check::In(values, _)) = (&left, &check) {
+                    check = Check::Fingerprints(fingerprint.bitmap_of(values));
+                }
                 let sides: [&Expr; 2] = match filter {
                     Filter::Equal(left, right) | Filter::Less(left, right) => [left, right],
                     _ => [value; 2],
@@ -240,6 +246,21 @@ impl<'a> Predicate<'a> {
             Self::Blind(_) | Self::BlindList(..) => 1.0,
             Self::Like(..) => 2.0,
             Self::Computed(computed) => 3.0 + f64::from(computed.can_fail),
+        }
+    }
+
+    /// Lets it use the tables that are kept from scan to scan.
+    pub fn share(&mut self, tables: &'a CodeHashes) {
+        match self {
+            Self::All(parts) | Self::Any(parts) => parts.iter_mut().for_each(|part| part.share(tables)),
+            Self::Not(inner) => inner.share(tables),
+            Self::Like(like) => like.kept = Some(&tables.verdicts),
+            Self::Computed(computed) => {
+                if let BoundExpr::Fingerprint(fingerprint) = &mut computed.left {
+                    fingerprint.tables = Some(tables);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -513,6 +534,7 @@ impl Check<'_> {
         value.add_cost(cost);
         match self {
             Self::IsNull | Self::Range(..) => {}
+            Self::Fingerprints(bitmap) => cost.add_fixed(size_of_val(&bitmap[..])),
             Self::In(values, _) => cost.add_search(value.longest(), values.len().max(1).ilog2() as usize),
             Self::Like(pattern) => add_cost_of_like(pattern, value.longest(), cost),
             Self::Compare(_, right) => right.add_cost(cost),
@@ -521,6 +543,9 @@ impl Check<'_> {
 
     /// The batch's positions at which `value` passes.
     fn passing(&mut self, value: &mut BoundExpr, batch: &Batch, [left, right]: &mut [Vector; 2]) -> Result<Mask> {
+        if let (Self::Fingerprints(bitmap), BoundExpr::Fingerprint(fingerprint)) = (&*self, &mut *value) {
+            return Ok(Mask::of_bits(bitmap, fingerprint.read(batch, left)?));
+        }
         value.eval(batch, left)?;
         if let Self::Compare(_, bound_expr) = self {
             bound_expr.eval(batch, right)?;
@@ -580,7 +605,7 @@ impl Check<'_> {
                 }
                 passed
             }
-            Self::In(..) | Self::Like(_) => return None,
+            Self::In(..) | Self::Fingerprints(_) | Self::Like(_) => return None,
         };
         passed &= &left.present();
         Some(passed)
@@ -606,6 +631,7 @@ impl Check<'_> {
             (Cell::Null, check) => matches!(check, Check::IsNull),
             (_, Check::IsNull) => false,
             (cell, Check::In(values, _)) => values.binary_search_by(|value| Cell::from(value).cmp(&cell)).is_ok(),
+            (_, Check::Fingerprints(_)) => unreachable!("they are tested all at once"),
             (cell, Check::Range(low, high)) => (*low, *high).contains(&cell),
             (cell, Check::Like(pattern)) => is_like(pattern, cell),
             (cell, Check::Compare(wanted, _)) => cell.cmp(&right.get(position)) == *wanted,

@@ -114,7 +114,7 @@ impl Price {
                 worst.longest
             }
             Expr::Lookup(lookup) => self.add_value(&lookup.key)?.max(LookupTable::find(lookup.table)?.longest()),
-            Expr::Sample(_) => return None,
+            Expr::Sample(_) | Expr::Fingerprint(_) => return None,
         };
         self.cost.add(PART_NANOS, PART_BYTES);
         self.cost.add_text(longest);

@@ -3,6 +3,7 @@
 
 mod cells;
 mod draw;
+mod fingerprints;
 mod ordered;
 mod packed;
 mod paged;

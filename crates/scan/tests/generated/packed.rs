@@ -18,9 +18,9 @@ use baton_types::{
 use std::sync::Arc;
 
 /// These files are large, so only the first seeds get some.
-const SEEDS: u64 = 9;
+pub const SEEDS: u64 = 9;
 
-fn file(draw: &mut Draw, spec: &TableSpec, seed: u64, most_rows: usize) -> Input {
+pub fn file(draw: &mut Draw, spec: &TableSpec, seed: u64, most_rows: usize) -> Input {
     let mut rows = [(); 3].map(|()| draw.file(spec, most_rows / 3).1).concat();
     for row in rows.iter_mut().filter(|row| row["flag"] != Value::Boolean(false)) {
         let number = (draw.below(30_000) as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);

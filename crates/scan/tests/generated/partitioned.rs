@@ -2,7 +2,9 @@
 
 use crate::{
     draw::Draw,
-    files, for_each_seed_and_form, lines,
+    files,
+    fingerprints::{Tally, with_fingerprints},
+    for_each_seed_and_form, lines,
     reference::number,
     run_apart,
     sieve::{assert_same_winners, sharpen},
@@ -69,7 +71,7 @@ fn partitions_agree_under_a_row_filter() {
 }
 
 fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
-    let pools = [Pool::inline(), Pool::new(3, 1 << 30)];
+    let (pools, tally) = ([Pool::inline(), Pool::new(3, 1 << 30)], Tally::default());
     let compared = AtomicUsize::new(0);
     for_each_seed_and_form(|seed, mut draw| {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
@@ -95,12 +97,16 @@ fn compare_with_one_table(as_asked: fn(Scan) -> Scan) {
             let grouping =
                 Grouping::Partitioned { table_groups: draw.pick(&[1, 100, 100_000]), form: form_for(seed, &draw) };
             let (limits, middle) = (Limits { grouping, ..Limits::default() }, 1 + draw.below(PARTITIONS - 1));
-            let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
             let context = format!("seed {seed}: {scan:?} then {stages:?}");
-            let partials = partials.expect(&context);
-            let mut merged = Partial::empty(&plan.last);
-            partials.into_iter().for_each(|partial| merged.absorb(&plan.last, partial));
-            let (mut expected, mut got) = (lines(&whole), lines(&merged.finish(&plan.last).unwrap()));
+            let run = |plan: &ExchangePlan| {
+                let partials = runtime.block_on(plan.run_on(pool, &inputs, limits, &[0..middle, middle..PARTITIONS]));
+                let mut merged = Partial::empty(&plan.last);
+                partials.expect(&context).into_iter().for_each(|partial| merged.absorb(&plan.last, partial));
+                merged.finish(&plan.last)
+            };
+            let plan =
+                if draw.has_released_forms { plan } else { with_fingerprints(&plan, seed, &tally, run).unwrap() };
+            let (mut expected, mut got) = (lines(&whole), lines(&run(&plan).unwrap()));
             if plan.last.top.is_none() {
                 expected.sort();
                 got.sort();

@@ -52,7 +52,7 @@ fn value(expr: &Expr, row: &Row) -> Result<Value, Failure> {
             null => null,
         },
         Expr::Call(_) => unreachable!("the tests of SQL draw calls, since the functions are there"),
-        Expr::Lookup(_) => unreachable!("none is drawn"),
+        Expr::Lookup(_) | Expr::Fingerprint(_) => unreachable!("none is drawn"),
         Expr::Sample(call) => {
             let arguments = call.arguments.iter().map(|it| value(it, row)).collect::<Result<Vec<_>, _>>()?;
             sample_function(&call.function, &arguments)

@@ -1,6 +1,6 @@
 //! The values and conditions that a scan computes for each row.
 
-use super::Lookup;
+use super::{Fingerprint, Lookup};
 use crate::{Column, ColumnType, Grain, Value, Zone, ZoneRules};
 use serde::{Deserialize, Serialize};
 use std::{cell::Cell, collections::LinkedList, ops::Bound};
@@ -32,6 +32,8 @@ pub enum Expr {
     Sample(Box<SampleCall>),
     /// It stands only as a whole key of a query's scan, and is never stored.
     Lookup(Box<Lookup>),
+    /// Only a broker writes this, on its way to a top-N.
+    Fingerprint(Box<Fingerprint>),
 }
 
 /// A function that defines a sample. [`crate::sample::Sampling`] builds these.
@@ -137,7 +139,7 @@ pub(super) fn nested<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from
 
 /// As [`nested`], for a list. It is decoded as a linked list, since a `Vec` would reserve the length that the bytes
 /// claim, up to a megabyte at each level.
-fn nested_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Vec<T>, D::Error> {
+pub(super) fn nested_list<'de, D: serde::Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<Vec<T>, D::Error> {
     nested::<D, LinkedList<T>>(from).map(Vec::from_iter)
 }
 
@@ -310,6 +312,10 @@ impl Expr {
                 Self::Sample(Box::new(SampleCall { function: call.function.clone(), arguments }))
             }
             Self::Lookup(it) => Self::Lookup(Box::new(Lookup { table: it.table, key: expr(&it.key)? })),
+            Self::Fingerprint(it) => {
+                let strings = it.strings.iter().map(expr).collect::<Option<_>>()?;
+                Self::Fingerprint(Box::new(Fingerprint { strings, ..**it }))
+            }
             Self::ToDouble(inner) => Self::ToDouble(Box::new(expr(inner)?)),
             Self::Arithmetic(left, operator, right) => {
                 Self::Arithmetic(Box::new(expr(left)?), *operator, Box::new(expr(right)?))
@@ -335,7 +341,7 @@ impl Expr {
             Self::Lookup(lookup) => lookup.key.kind(),
             Self::ToDouble(_) => ColumnType::Double,
             Self::Arithmetic(left, ..) if left.kind() == ColumnType::Double => ColumnType::Double,
-            Self::Arithmetic(..) => ColumnType::Long,
+            Self::Arithmetic(..) | Self::Fingerprint(_) => ColumnType::Long,
             Self::Case(_, otherwise) => otherwise.kind(),
         }
     }
@@ -347,6 +353,7 @@ impl Expr {
             Self::Call(call) => call.can_fail || call.arguments.iter().any(Self::can_fail),
             Self::Sample(call) => call.arguments.iter().any(Self::can_fail),
             Self::Lookup(lookup) => lookup.key.can_fail(),
+            Self::Fingerprint(it) => it.strings.iter().any(Self::can_fail),
             Self::ToDouble(inner) => inner.can_fail(),
             Self::Arithmetic(left, operator, right) => {
                 let divides = matches!(operator, Operator::Divide | Operator::Remainder);
@@ -380,6 +387,7 @@ impl Expr {
             Self::Call(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
             Self::Sample(call) => call.arguments.iter().for_each(|argument| argument.walk(visit)),
             Self::Lookup(lookup) => lookup.key.walk(visit),
+            Self::Fingerprint(it) => it.strings.iter().for_each(|string| string.walk(visit)),
             Self::ToDouble(inner) => inner.walk(visit),
             Self::Arithmetic(left, _, right) => {
                 left.walk(visit);

@@ -147,6 +147,7 @@ impl Style {
                 format!("{name}({})", join(call.arguments.iter().map(expr), ", "))
             }
             Expr::Lookup(lookup) => format!("LOOKUP({})", expr(&lookup.key)),
+            Expr::Fingerprint(it) => format!("FINGERPRINT({})", join(it.strings.iter().map(expr), ", ")),
             Expr::ToDouble(long) if self == Self::Sql => format!("CAST({} AS DOUBLE)", expr(long)),
             Expr::ToDouble(long) => format!("DOUBLE({})", expr(long)),
             Expr::Arithmetic(left, operator, right) => {

@@ -98,7 +98,7 @@ impl Index {
         let count = self.len();
         match self {
             Self::Cache(cache) => {
-                cache.entries.fill(0);
+                cache.entries.clear();
                 (std::mem::take(&mut cache.keys), (0..count as u32).collect())
             }
             Self::Dense { bits, groups, .. } => {

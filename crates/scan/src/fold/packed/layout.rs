@@ -2,7 +2,10 @@
 
 use crate::{
     error::Result,
-    fold::key::{Key, KeyScratch},
+    fold::{
+        key::{Key, KeyScratch},
+        tables::CodeHashes,
+    },
     partial::dictionary::Dictionary,
     partitioned::{RunKey, Strings},
     select::{
@@ -13,7 +16,6 @@ use crate::{
     vector::Vector,
 };
 use baton_segment::{Column, vectorized};
-use std::sync::Arc;
 
 /// With no more strings than this, many groups of a chunk share each, so that it costs about as little as a number.
 const FEW_STRINGS: u64 = 512;
@@ -140,12 +142,12 @@ impl<'a> Layout<'a> {
         Ok(())
     }
 
-    /// The keys of the `packed` groups. `hashes_of` may know the hash of each of a column's strings.
+    /// The keys of the `packed` groups. They are some of the `groups` that a table had.
     pub fn unpack<'k>(
         &'k self,
         packed: &[u64],
         dictionaries: &'k [Dictionary],
-        hashes_of: impl Fn(&Column) -> Option<Arc<[u32]>>,
+        (tables, groups): (&'k CodeHashes, usize),
     ) -> Vec<RunKey<'k>> {
         let mut keys = Vec::new();
         for field in &self.fields {
@@ -153,7 +155,7 @@ impl<'a> Layout<'a> {
             let narrow = || field.read(packed, self.width).map(|number| number as u32).collect::<Vec<_>>();
             match field.source {
                 Source::Slots(Slots::Keys(column)) if column.kind().is_coded() => {
-                    keys.push(RunKey::Strings(Strings::Codes(column, hashes_of(column)), narrow()));
+                    keys.push(RunKey::Strings(Strings::Codes { column, tables, groups }, narrow()));
                 }
                 Source::Slots(ref slots) => {
                     slots.values(&narrow(), &mut values);

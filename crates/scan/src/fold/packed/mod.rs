@@ -115,9 +115,8 @@ impl<'a> PackedTable<'a> {
         }
         let groups = numbers.len();
         let at_once = groups.div_ceil((groups / at_once.max(1)).max(1));
-        let hashes_of = |column: &_| hashes.for_partitions(column, groups);
         for (packed, numbers) in packed.chunks(at_once * self.layout.width).zip(numbers.chunks(at_once)) {
-            write(&self.layout.unpack(packed, dictionaries, hashes_of), numbers)?;
+            write(&self.layout.unpack(packed, dictionaries, (hashes, groups)), numbers)?;
         }
         Ok(())
     }
