@@ -301,6 +301,10 @@ pub fn translate(table: &[u32; 16], places: &[u32], to: &mut [u32]) {
 
 /// Writes the items in the mask's rows, all of which `items` must have, to the start of `to`.
 pub fn compress<T: Lane>(simd: Simd, items: &[T], mask: &Mask, to: &mut [T]) {
+    // An empty slice may point to no page. A store there takes 50 times as long as any other, even if it has no lanes.
+    if mask.is_empty() {
+        return;
+    }
     on!(simd, Avx512 => avx512::compress(items, mask, to));
     let mut rows = [0; BLOCK];
     let count = list(simd, mask, &mut rows);
