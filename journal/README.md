@@ -98,6 +98,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [clustering](clustering.md) | One copy of the rows that serves filters on any of several columns |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
 | [many-groups](many-groups.md) | Exact answers over very many groups, in one pass that is partitioned by hash |
+| [fingerprints](fingerprints.md) | Large group-bys that spell only their winners |
 | [packed-keys](packed-keys.md) | Millions of groups on keys of fixed width, with a cache in front of the partitions |
 | [top-n](top-n.md), [having](having.md) | The several passes that it replaced |
 | [sieve](sieve.md) | Top-N without making the groups that cannot win |
