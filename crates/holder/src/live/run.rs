@@ -16,6 +16,9 @@ const MERGE_WIDTH: usize = 8;
 const MAX_RUN_ROWS: u64 = 4_000_000;
 /// No run's ticks are further apart than this. A run is dropped whole, so its oldest rows are kept for so much longer.
 const MAX_RUN_DURATION: Duration = Duration::from_secs(100);
+/// Nor further apart than this, unless it has few rows. A refresh reads half a minute or so, and would seldom cover a longer run.
+const MAX_LARGE_RUN_DURATION: Duration = Duration::from_secs(20);
+const FEW_RUN_ROWS: u64 = 100_000;
 /// The most intervals by which the time of a run is described.
 const MAX_SPANS: usize = 64;
 
@@ -94,7 +97,8 @@ impl Run {
         runs.sort_by_key(|run| run.level());
         let fits = |group: &&[Arc<Self>]| {
             let (size, (first, last)) = (Self::size_of(group), Self::listed(group));
-            size.rows <= MAX_RUN_ROWS && size.bytes <= most_bytes && last - first <= MAX_RUN_DURATION
+            let longest = if size.rows <= FEW_RUN_ROWS { MAX_RUN_DURATION } else { MAX_LARGE_RUN_DURATION };
+            size.rows <= MAX_RUN_ROWS && size.bytes <= most_bytes && last - first <= longest
         };
         let mut groups = runs.chunk_by(|a, b| a.level() == b.level()).flat_map(|level| level.windows(MERGE_WIDTH));
         groups.find(fits).map(<[_]>::to_vec)
