@@ -15,7 +15,10 @@ use crate::{
     vector::{Cell, Vector},
 };
 use baton_segment::{BLOCK, Mask};
-use baton_types::scan::Expr;
+use baton_types::{
+    TIME,
+    scan::{Expr, Filter},
+};
 
 pub(super) enum ComputedKey<'a> {
     /// A constant, with its id once a row has had it.
@@ -35,7 +38,10 @@ impl<'a> ComputedKey<'a> {
             let mut branches = Vec::with_capacity(cases.len() + 1);
             for (when, then) in cases {
                 same_kind(then, otherwise)?;
-                branches.push(Branch::new(Predicate::bind(when, columns)?, Key::bind(then, columns)?));
+                // Of all columns' bounds, only those of the time are no secret. They settle most blocks without a look at a row.
+                let is_of_time = matches!(when, Filter::Range(Expr::Column(it), ..) if it.name == TIME);
+                let tested = columns.section().filter(|_| is_of_time).map_or(columns, Columns::Section);
+                branches.push(Branch::new(Predicate::bind(when, tested)?, Key::bind(then, columns)?));
             }
             branches.push(Branch::new(Predicate::Always(true), Key::bind(otherwise, columns)?));
             return Ok(Self::Branches { branches, taken: Box::default(), taken_ids: Vec::new() });
@@ -100,14 +106,15 @@ impl<'a> ComputedKey<'a> {
                 let (mut rest, room) = (Mask::first(batch.len()), &mut [0; BLOCK]);
                 ids.resize(batch.len(), 0);
                 for branch in branches {
-                    match (branch.take(batch, &mut rest, room)?, &mut branch.then) {
+                    let passed = branch.take_mask(batch, &mut rest)?;
+                    if passed.count() == batch.len() {
+                        return branch.then.ids(batch, (dictionary, None), scratch, ids);
+                    }
+                    match (passed.list(room), &mut branch.then) {
                         ([], _) => {}
                         (positions, Key::Computed(Self::Constant(cell, known))) => {
                             let id = id_of(*cell, known, dictionary);
                             positions.iter().for_each(|&row| ids[usize::from(row)] = id);
-                        }
-                        (positions, key) if positions.len() == batch.len() => {
-                            key.ids(batch, (dictionary, None), scratch, ids)?;
                         }
                         (positions, key) => {
                             batch.subset(positions, taken);

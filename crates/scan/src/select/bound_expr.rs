@@ -87,7 +87,7 @@ impl<'a, T> Branch<'a, T> {
         Ok(self.take_mask(batch, rest)?.list(room))
     }
 
-    fn take_mask(&mut self, batch: &Batch, rest: &mut Mask) -> Result<Mask> {
+    pub fn take_mask(&mut self, batch: &Batch, rest: &mut Mask) -> Result<Mask> {
         let passed = self.when.passing(batch, *rest)?;
         *rest = rest.without(&passed);
         cost::meter(passed.count(), self.nanos);
