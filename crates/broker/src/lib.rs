@@ -90,6 +90,8 @@ pub struct Config {
     pub coordinators: Vec<String>,
     /// The memory for cached partials.
     pub cache_bytes: u64,
+    /// About the most cells that a sliding window keeps of its first minutes. Each refresh merges them.
+    pub margin_cells: u64,
     /// The memory for the partials that all running queries are merging. One query may have half of it.
     pub merge_bytes: u64,
     /// The memory for one query's partials on each node. A group-by that needs more is partitioned.
@@ -123,7 +125,8 @@ impl Config {
         Self {
             node,
             coordinators,
-            cache_bytes: 1536 << 20,
+            cache_bytes: 32 << 30,
+            margin_cells: 4_096,
             merge_bytes: 2 << 30,
             node_bytes: 512 << 20,
             upload_bytes: 4 << 30,
@@ -334,7 +337,7 @@ impl Broker {
             uploads: Budget::new(config.upload_bytes),
             upload_checks: Budget::new(config.upload_bytes / UPLOAD_COPIES),
             classes: lookups::ClassCache::new(class_bytes),
-            windows: WindowCache::new(config.cache_bytes - class_bytes, env.random()),
+            windows: WindowCache::new(config.cache_bytes - class_bytes, config.margin_cells, env.random()),
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),

@@ -242,6 +242,35 @@ pub fn an_unrounded_refresh_asks_one_node(seed: u64) {
     });
 }
 
+/// Where cells of milliseconds would be too many, an unrounded refresh reads of old time only what is before its first whole cell.
+pub fn a_dense_start_reads_only_its_head(seed: u64) {
+    let adjust = |drawn| Scenario { margin_cells: Some(16), ..busy(drawn) };
+    run_script(seed, adjust, |cluster| async move {
+        let (watched, mut heads, mut longer) = (Watched::start(cluster.clone(), 12, 0.9).await, 0, 0);
+        for nth in 0..60 {
+            // The start moves twenty times as fast as the clock, and now and then goes back as an overtaken query's does.
+            let from = watched.from + 5 * MINUTE + nth * 7_001 - Millis::from(nth % 7 == 6) * 9_000;
+            let refreshing = async { _ = watched.refresh_from(OF_TENANT, from).await };
+            let sent = cluster.wiretap.record(refreshing).await;
+            let scans =
+                sent.iter().filter_map(|it| if let Request::RunScan(it) = &it.request { Some(it) } else { None });
+            let pieces = scans.filter(|it| it.priority.is_protected()).flat_map(|it| &it.pieces);
+            let old_time = pieces.filter_map(|piece| match piece {
+                Piece::File(piece) => Some(piece.intervals.hull()),
+                Piece::Tail(piece) => Some(piece.intervals.hull()),
+                Piece::Live(_) | Piece::Keys(_) => None,
+            });
+            match old_time.map(|time| time.from >= from && time.to <= from + MINUTE).reduce(|a, b| a && b) {
+                Some(true) => heads += 1,
+                Some(false) => longer += 1,
+                None => {}
+            }
+        }
+        // Each of two brokers opens the window, and reads it again for an anchor and for each of three margins.
+        assert!(heads >= 20 && longer <= 2 * 5, "seed {seed}: {heads} refreshes have read a head, and {longer} more");
+    });
+}
+
 /// The bytes of a refresh's request and reply do not grow with the stream, and no other rows reach a broker.
 pub fn a_broker_receives_no_stream(seed: u64) {
     let bytes_at = |events| {

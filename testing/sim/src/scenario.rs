@@ -108,6 +108,8 @@ pub struct Scenario {
     pub live_retention: Option<Duration>,
     /// For scripts whose table must have several shards. Otherwise each start draws its own.
     pub live_shard_rate: Option<u64>,
+    /// For scripts whose windows must be too dense for cells of milliseconds.
+    pub margin_cells: Option<u64>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
     pub checkpoint_interval: Option<Duration>,
     /// For scripts whose queries wait. Holders keep what has been replaced for as long as by default. Otherwise each start draws a time.
@@ -228,6 +230,7 @@ impl Scenario {
             comparisons: false,
             live_retention: None,
             live_shard_rate: None,
+            margin_cells: None,
             checkpoint_interval: None,
             keeps_old_rows: false,
         }
@@ -383,6 +386,7 @@ impl Scenario {
                 ..PinConfig::default()
             },
             round_rows: 200,
+            margin_cells: self.margin_cells.unwrap_or(if self.gentle || cache_bytes > 1 << 20 { 4_096 } else { 12 }),
             cache_bytes,
             sieves,
             partitioning,

@@ -2,8 +2,9 @@
 //!
 //! `__time > NOW() - INTERVAL '1' DAY` has another start in every refresh. So the window's first minutes are a part of their own,
 //! its *margin*, which is read once with the time as a further key. The following refreshes take their first rows from those cells,
-//! and late events are added to them as to any part. Where the cells would be too many, the margin is a plain partial, so that
-//! a refresh reads minutes again and not up to a day.
+//! and late events are added to them as to any part. Where milliseconds would make too many cells, those are seconds or minutes,
+//! and each refresh reads the *head*: the time before the first whole cell. Where even those are too many, the margin is a plain
+//! partial, so that a refresh reads minutes again and not up to a day.
 //!
 //! Last week's period also has another end in every refresh, and reads the cells beyond that ahead.
 
@@ -30,9 +31,12 @@ const LONGEST_MARGIN: Millis = HOUR;
 /// A margin is made only if it is likely to serve so many refreshes, and to last this long.
 const FEWEST_SERVED: Millis = 3;
 const SHORTEST_MARGIN: Millis = MINUTE;
-/// A margin is longer than usual while it would have few cells, and shorter if it would have more than the most.
-const FEW_CELLS: f64 = 512.0;
-const MOST_CELLS: f64 = 4_096.0;
+/// A margin is longer than usual while it would have this share of the most cells, and shorter if it would have more than those.
+const FEW_CELLS_SHARE: f64 = 0.125;
+/// The steps of cells that are coarser than the window's start, finest first.
+const COARSE_STEPS: [Millis; 3] = [SECOND, 10 * SECOND, MINUTE];
+/// A row adds at most about so many bytes to a cell, even to one of sketches.
+const BYTES_PER_ROW: f64 = 32.0;
 /// Cells that take more than this many bytes all the same are not kept.
 const MAX_BYTES: usize = 512 << 10;
 /// Reading ahead may take the query's timeout divided by this. The query may not need the files that hold it up.
@@ -43,11 +47,18 @@ const TIMEOUT_SHARE: u32 = 16;
 pub(super) struct Steps {
     pub scan: Arc<Scan>,
     step: Millis,
+    /// Whether finer cells would be too many, so that these serve a start between two steps too.
+    is_coarse: bool,
 }
 
 impl Steps {
     fn new(scan: &Scan, step: Millis) -> Option<Self> {
-        Some(Self { scan: scan_of_cells(scan, Expr::TimeFloor(Grain::every(step)))?.into(), step })
+        Some(Self { scan: scan_of_cells(scan, Expr::TimeFloor(Grain::every(step)))?.into(), step, is_coarse: false })
+    }
+
+    /// The part of `time` before its first whole cell.
+    pub fn head(&self, time: Interval) -> Interval {
+        Interval::new(time.from, time.to.min(time.from + (-time.from).rem_euclid(self.step)))
     }
 }
 
@@ -81,6 +92,7 @@ impl Margin {
 pub(super) struct Density {
     rows_per_ms: f64,
     groups_per_step: f64,
+    bytes_per_group: f64,
 }
 
 impl Density {
@@ -88,14 +100,29 @@ impl Density {
     pub fn of(Cached { interval, value, .. }: &Cached<Partial>, steps: Option<&Steps>) -> Option<Self> {
         let length = Some(interval.length()).filter(|it| *it >= SECOND)? as f64;
         let groups_per_step = value.len() as f64 * steps.map_or(1.0, |it| (it.step as f64 / length).min(1.0));
-        Some(Self { rows_per_ms: value.rows() as f64 / length, groups_per_step })
+        let bytes_per_group = value.decoded_bytes() as f64 / value.len().max(1) as f64;
+        Some(Self { rows_per_ms: value.rows() as f64 / length, groups_per_step, bytes_per_group })
     }
 
     /// The length of a margin of cells.
-    fn margin(self, step: Millis) -> Millis {
+    fn margin(self, step: Millis, reader: &Reader) -> Millis {
         let cells_per_ms = self.rows_per_ms.min(self.groups_per_step / step as f64);
-        let [few, most] = [FEW_CELLS, MOST_CELLS].map(|cells| (cells / cells_per_ms) as Millis);
-        few.clamp(most.min(USUAL_MARGIN), LONGEST_MARGIN)
+        let bytes_per_ms = (self.rows_per_ms * BYTES_PER_ROW).min(cells_per_ms * self.bytes_per_group);
+        let most =
+            (reader.broker.windows.margin_cells as f64 / cells_per_ms).min(MAX_BYTES as f64 / 2.0 / bytes_per_ms);
+        ((most * FEW_CELLS_SHARE) as Millis).clamp((most as Millis).min(USUAL_MARGIN), LONGEST_MARGIN)
+    }
+
+    /// The end of a margin of cells, and their step. That is the start's own if possible, since a head costs a request.
+    fn cells_for(self, creep: Creep, reader: &Reader) -> Option<(Millis, Steps)> {
+        if let Some(end) = creep.margin_end(self.margin(creep.step(), reader)) {
+            return Some((end, Steps::new(reader.scan, creep.step())?));
+        }
+        // Each new margin has the edge read again, so a longer head is better than a shorter margin.
+        let lasts = |step: &Millis| *step == MINUTE || self.margin(*step, reader) >= USUAL_MARGIN;
+        let step = COARSE_STEPS.into_iter().filter(|step| *step > creep.step()).find(lasts)?;
+        let end = creep.margin_end(self.margin(step, reader).min(USUAL_MARGIN))?;
+        Some((end, Steps { is_coarse: true, ..Steps::new(reader.scan, step)? }))
     }
 }
 
@@ -124,22 +151,27 @@ impl Window {
     /// The update of the margin at the start, if the window is to have one, and how it is divided.
     pub fn plan_margin<'a>(&mut self, reader: &Reader<'a>, from: Millis) -> Option<(Update<'a>, Option<Steps>)> {
         let anew = |end: Millis, steps: Option<Steps>, reason| match &steps {
-            Some(it) => (Update::anew_in_cells(Interval::new(from, end), it.scan.clone(), reader, reason), steps),
+            Some(it) => {
+                let cells = Interval::new(it.head(Interval::new(from, end)).to, end);
+                (Update::anew_in_cells(cells, it.scan.clone(), reader, reason), steps)
+            }
             None => (Update::anew(Interval::new(from, end), reader, reason), steps),
         };
         // Only summaries may be left of closed days, and cells need others than the scan does.
         if from >= self.key.anchor || from < reader.table.closing.end() {
             return None;
         }
-        let fits = |it: &&Margin| from < it.rows.interval.to && it.steps.as_ref().is_none_or(|it| from % it.step == 0);
+        let is_fine = |it: &Steps| it.is_coarse || from % it.step == 0;
+        let fits = |it: &&Margin| from < it.rows.interval.to && it.steps.as_ref().is_none_or(is_fine);
         if let Some(Margin { rows, steps }) = self.margin.as_ref().filter(fits) {
-            let has_cells = steps.is_some() && (reader.table.retained().from..=from).contains(&rows.interval.from);
+            let first = steps.as_ref().map_or(from, |it| it.head(Interval::new(from, rows.interval.to)).to);
+            let has_cells = steps.is_some() && (reader.table.retained().from..=first).contains(&rows.interval.from);
             let extended = match steps {
                 Some(_) if has_cells => Update::extending(rows, rows.interval, reader),
-                Some(_) if rows.interval.from <= from => {
+                Some(_) if rows.interval.from <= first => {
                     // Time that has expired must not be caught up with, and its cells are never selected again.
                     let rows = &mut self.margin.as_mut()?.rows;
-                    rows.interval.from = from;
+                    rows.interval.from = first;
                     return self.plan_margin(reader, from);
                 }
                 Some(_) => Err(Reason::Start),
@@ -154,7 +186,7 @@ impl Window {
         let creep = Creep::new(self.last_start?, from)?;
         let in_cells = || {
             let density = self.density.filter(|_| !self.are_cells_unfit && self.strategy.can_be_whole())?;
-            Some((creep.margin_end(density.margin(creep.step()))?, Some(Steps::new(reader.scan, creep.step())?)))
+            density.cells_for(creep, reader).map(|(end, steps)| (end, Some(steps)))
         };
         let plain = || Some((creep.margin_end(USUAL_MARGIN).filter(|end| *end < self.key.anchor)?, None));
         let (end, steps) = in_cells().or_else(plain)?;
@@ -181,7 +213,7 @@ impl Window {
             is_whole && it.rows.interval.covers(gained)
         };
         if !self.ahead.as_deref().is_some_and(has_gained) {
-            let end = creep.margin_end(Density::of(recent, None)?.margin(creep.step()).min(USUAL_MARGIN))?;
+            let end = creep.margin_end(Density::of(recent, None)?.margin(creep.step(), reader).min(USUAL_MARGIN))?;
             self.ahead = Box::pin(read_ahead(reader, Interval::new(gained.from, end), creep.step())).await;
         }
         // Once that has failed, or late events have changed the cells, no others are read.

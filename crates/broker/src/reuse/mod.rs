@@ -1,7 +1,7 @@
 //! Cached partials, so that a refresh of a sliding window reads little or nothing. See docs/concepts/caching.md.
 //!
 //! ```text
-//! from ── margin ── edge ── anchor ────────── settled ────────── split ── recent ── to
+//! from ─ head ─ margin ── edge ── anchor ────────── settled ────────── split ── recent ── to
 //! ```
 //!
 //! The anchor stays put while the window slides towards it, and the start takes its rows from the [`margins`]. The other
@@ -15,6 +15,7 @@
 //! A scan that compares [`periods`] has a window for each. A broker that has just started gets its windows by [`lending`].
 
 mod deletions;
+mod eviction;
 mod forgetting;
 mod lending;
 mod margins;
@@ -103,13 +104,15 @@ struct Entry {
     window: Arc<tokio::sync::Mutex<Window>>,
     /// The end of the time that a query has last had to read for it, which others can tell without the lock.
     read_until: Arc<AtomicI64>,
+    used: Arc<eviction::Use>,
     bytes: u64,
 }
 
 impl Entry {
     fn new(key: &WindowKey) -> Self {
         let window = Window::new(key);
-        Self { bytes: window.weight, window: Arc::new(window.into()), read_until: Arc::new(Millis::MIN.into()) }
+        let (read_until, used) = (Arc::new(Millis::MIN.into()), Arc::default());
+        Self { bytes: window.weight, window: Arc::new(window.into()), read_until, used }
     }
 
     /// Locks the window, and empties it if it is too old.
@@ -145,12 +148,14 @@ impl Weighter<WindowKey, Entry> for ByBytes {
 pub(crate) struct WindowCache {
     cache: Cache<WindowKey, Entry, ByBytes, FixedState>,
     largest: usize,
+    margin_cells: u64,
     erased_tenants: deletions::ErasedTenants,
     started: Instant,
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
     broker.env.start(forgetting::keep_forgetting(broker.clone()));
+    broker.env.start(eviction::keep_evicting(broker.clone()));
 }
 
 /// The time at which a window is cut into its edge and its body, and the anchor that it had before it slid to this one.
@@ -199,7 +204,7 @@ fn would_outlive_events(table: &Table, older: Interval) -> bool {
     }
 }
 
-/// Plans an update for the window's margin, if it is to have one, and for each of its parts. Also says how the margin is divided.
+/// Plans an update for the window's head and its margin, if it is to have them, and for each of its parts. Also says how the margin is divided.
 fn plan<'a>(
     reader: &Reader<'a>,
     window: &mut Window,
@@ -233,7 +238,10 @@ fn plan<'a>(
     };
     let recent = recent.unwrap_or_else(|reason| Update::anew(Interval::new(split, wanted.to), reader, reason));
     let parts = [part(EDGE, edge), part(SETTLED, Interval::new(anchor, split)), recent];
-    (margin.into_iter().chain(parts).collect(), steps.flatten())
+    let steps = steps.flatten();
+    let head = steps.as_ref().map(|it| it.head(Interval::new(wanted.from, edge.from))).filter(|it| !it.is_empty());
+    let head = head.map(|head| Update::of_head(head, reader));
+    (head.into_iter().chain(margin).chain(parts).collect(), steps)
 }
 
 /// Notes what the cache supplies, and returns whether more than the start must be read anew.
@@ -253,10 +261,10 @@ fn trace_reuse(reader: &Reader, updates: &[Update]) -> bool {
 }
 
 impl WindowCache {
-    pub fn new(bytes: u64, seed: u64) -> Self {
+    pub fn new(bytes: u64, margin_cells: u64, seed: u64) -> Self {
         let options = quick_cache::OptionsBuilder::new()
             .weight_capacity(bytes)
-            .estimated_items_capacity((bytes / 8_192) as usize + 1)
+            .estimated_items_capacity((bytes / 32_768) as usize + 1)
             .shards(4)
             .build()
             .expect("the options are complete");
@@ -264,6 +272,7 @@ impl WindowCache {
         Self {
             cache,
             largest: (bytes / LARGEST_SHARE) as usize,
+            margin_cells,
             erased_tenants: deletions::ErasedTenants::new(),
             started: Instant::now(),
         }
@@ -297,6 +306,7 @@ impl WindowCache {
         let may_borrow = self.is_warming_up() && !self.cache.contains_key(&key) && former().is_none();
         let borrowed = if may_borrow { Box::pin(self.borrow(reader, &key)).await.map(Box::new) } else { None };
         let entry = self.entry(&key);
+        entry.used.note_query();
         let mut window = tokio::select! {
             biased;
             window = entry.lock() => window,
@@ -324,6 +334,7 @@ impl WindowCache {
         entry.read_until.store(wanted.to.min(now), Relaxed);
         let (mut window, rows) = self.update(reader, window, wanted, now, runs).await?;
         window.last_start = Some(wanted.from);
+        entry.used.note_worth(window.worth);
         self.store(window);
         Ok(rows)
     }
@@ -404,10 +415,11 @@ impl WindowCache {
         let bytes = window.bytes() as u64;
         if bytes > window.weight || bytes < window.weight / 2 {
             window.weight = bytes + bytes / 8;
-            let read_until = self.cache.peek(&window.key).map(|entry| entry.read_until).unwrap_or_default();
+            let (read_until, used) =
+                self.cache.peek(&window.key).map(|it| (it.read_until, it.used)).unwrap_or_default();
             let (key, entry) = (
                 window.key.clone(),
-                Entry { window: Locked::mutex(&window).clone(), read_until, bytes: window.weight },
+                Entry { window: Locked::mutex(&window).clone(), read_until, used, bytes: window.weight },
             );
             drop(window);
             _ = self.cache.replace(key, entry, true);

@@ -23,12 +23,12 @@ use std::{ops::Bound, sync::Arc};
 
 /// Whether the live pieces of these updates are read in one scan.
 fn is_joint(updates: &[Update], reader: &Reader, strategy: &Strategy) -> bool {
-    updates.iter().filter(|it| it.is_live()).count() > 1 && strategy.can_be_whole() && has_cells(reader.scan)
+    updates.iter().filter(|it| it.can_be_joint()).count() > 1 && strategy.can_be_whole() && has_cells(reader.scan)
 }
 
 /// The dearest reason among those of the updates.
 pub(super) fn reason_of(updates: &[Update], reader: &Reader, strategy: &Strategy) -> Reason {
-    let is_apart = updates.iter().filter(|it| it.is_live()).count() > 1 && !is_joint(updates, reader, strategy);
+    let is_apart = updates.iter().filter(|it| it.can_be_joint()).count() > 1 && !is_joint(updates, reader, strategy);
     updates.iter().map(|it| it.reason).chain(is_apart.then_some(Reason::Parts)).min().unwrap_or(Reason::Cached)
 }
 
@@ -40,7 +40,7 @@ pub(super) async fn read_all<'a>(
 ) -> Result<Option<Vec<Step>>, QueryError> {
     let is_joint = is_joint(&updates, reader, strategy);
     let to_read = updates.iter_mut().filter(|it| !it.plan.is_empty() || !it.gained.is_empty() && it.cells.is_some());
-    let (joint, apart): (Vec<_>, Vec<_>) = to_read.partition(|it| is_joint && it.is_live());
+    let (joint, apart): (Vec<_>, Vec<_>) = to_read.partition(|it| is_joint && it.can_be_joint());
     let (apart, joint) = futures::try_join!(read_each(apart, reader, strategy), read_jointly(joint, reader, strategy))?;
     Ok((apart && joint).then(|| updates.into_iter().map(|it| it.step).collect()))
 }

@@ -81,6 +81,8 @@ pub(super) struct Update<'a> {
     /// Set for a partial of cells, which this scan makes. An update that replaces those has no plan yet.
     pub cells: Option<Arc<Scan>>,
     pub reason: Reason,
+    /// The margin may still have cells of a head's time, so no one scan can be divided between the two.
+    pub is_head: bool,
     /// The time that is read from the table, beside events that were saved since.
     pub gained: Intervals,
     /// Complete but for its rows.
@@ -104,7 +106,7 @@ impl<'a> Update<'a> {
     fn unplanned(interval: Interval, gained: Intervals, adds: bool, reader: &Reader<'a>) -> Self {
         let (plan, cells, replies, share, erased) = Default::default();
         let step = Step { replies, share, erased, adds, interval, version: reader.catalog.version };
-        Self { plan, cells, reason: Reason::Cached, gained, step }
+        Self { plan, cells, reason: Reason::Cached, is_head: false, gained, step }
     }
 
     /// `reason` counts unless live shards have all that is gained.
@@ -126,6 +128,16 @@ impl<'a> Update<'a> {
     /// Plans an update that replaces the partial.
     pub fn anew(interval: Interval, reader: &Reader<'a>, reason: Reason) -> Self {
         Self::new(interval, interval.into(), false, reader, reason)
+    }
+
+    /// Plans the reading of the time before a margin's first cell.
+    pub fn of_head(interval: Interval, reader: &Reader<'a>) -> Self {
+        Self { is_head: true, ..Self::anew(interval, reader, Reason::Start) }
+    }
+
+    /// Whether it can be read in one scan with the window's other updates of which this holds.
+    pub fn can_be_joint(&self) -> bool {
+        self.is_live() && !self.is_head
     }
 
     /// An update that replaces a partial with the cells that `scan` makes.
@@ -190,7 +202,7 @@ impl<'a> Update<'a> {
     }
 
     /// Whether it reads live shards, and nothing else.
-    pub fn is_live(&self) -> bool {
+    fn is_live(&self) -> bool {
         !self.plan.live.is_empty() && self.plan.len() == self.plan.live.len() && self.plan.gone.is_empty()
     }
 }

@@ -15,7 +15,7 @@ use baton_types::{Interval, Millis, QueryError, Version};
 use std::{borrow::Cow, time::Duration};
 use tokio::time::Instant;
 
-/// Requests that were sent in one order may arrive in another, so the result before the last is kept too.
+/// Requests that were sent in one order may arrive in another, so a shared window keeps the result before the last too.
 const RESULTS_KEPT: usize = 2;
 /// A query that is this late still finds a state of a shared window that it can add to.
 const EARLIER_STATE_EVERY: Duration = Duration::from_secs(10);
@@ -114,6 +114,8 @@ pub(super) struct Window {
     pub strategy: Strategy,
     /// Where the recent part starts, unless that is at the anchor.
     pub split: Option<Millis>,
+    /// The last query's rows before the margin's first cell.
+    head: Option<Partial>,
     /// The time before the edge, if the window slides.
     pub margin: Option<Margin>,
     parts: [Option<Cached<Partial>>; 3],
@@ -149,6 +151,7 @@ impl Window {
             created: Instant::now(),
             strategy: Strategy::first(&key.scan),
             split,
+            head: None,
             margin,
             parts,
             derived,
@@ -238,7 +241,7 @@ impl Window {
     /// Changes the strategy and drops the parts, since partials that were read in different ways cannot be merged.
     pub fn restart_with(&mut self, strategy: Strategy) {
         self.strategy = strategy;
-        (self.margin, self.parts, self.derived, self.earlier) = Default::default();
+        (self.head, self.margin, self.parts, self.derived, self.earlier) = Default::default();
     }
 
     /// Replaces its parts with some that were read without a sieve.
@@ -282,11 +285,12 @@ impl Window {
     pub fn bytes(&self) -> usize {
         let results: usize = self.results.iter().map(|result| result.value.get_array_memory_size()).sum();
         let ahead = self.ahead.as_ref().map_or(0, |it| size_of::<Margin>() + it.bytes());
+        let ends = ahead + self.head.as_ref().map_or(0, Partial::heap_bytes);
         let whole = self.derived.whole.as_ref().map_or(0, Partial::heap_bytes);
         let sieve = self.strategy.scan.sieve.as_ref().map_or(0, |sieve| self.scan_bytes + size_of_val(&sieve.open[..]));
         let scans = 1 + self.margin.iter().chain(self.ahead.as_deref()).flat_map(|it| &it.steps).count();
         let earlier: usize = self.earlier.iter().flatten().map(|it| it.bytes()).sum();
-        size_of::<Self>() + self.partial_bytes() + earlier + whole + ahead + results + scans * self.scan_bytes + sieve
+        size_of::<Self>() + self.partial_bytes() + earlier + whole + ends + results + scans * self.scan_bytes + sieve
     }
 
     /// A cached result for `wanted` that is still right at the pinned version.
@@ -296,7 +300,7 @@ impl Window {
         Some(result.value.clone())
     }
 
-    /// Applies a step to the margin, if there are four, and to each part. Returns whether all could be kept.
+    /// Applies a step to each part, and any further ones before those to the head and the margin. Returns whether all could be kept.
     fn apply(
         &mut self,
         mut steps: Vec<Step>,
@@ -304,8 +308,15 @@ impl Window {
         reserved: &Reservation,
     ) -> Result<bool, QueryError> {
         self.keep_earlier_state();
-        let is_start_new = !steps[0].only_adds();
         let (mut derived, mut is_complete) = (std::mem::take(&mut self.derived), true);
+        if self.head.take().is_some() {
+            derived.rows = None;
+        }
+        if steps.len() > self.parts.len() + 1 {
+            let head = steps.remove(0).apply(None, &mut Derived::default(), &self.strategy.scan, reserved)?;
+            (self.head, derived.rows) = (Some(head.expect("nothing is subtracted from it").value), None);
+        }
+        let is_start_new = !steps[0].only_adds();
         let former = self.margin.take().map(|it| it.rows);
         if steps.len() > self.parts.len() {
             let mut own = Derived { whole: None, rows: derived.rows };
@@ -351,10 +362,14 @@ impl Window {
         Ok(outcome)
     }
 
-    /// What the margin has of `wanted`, and how many of its groups that is.
+    /// What the head and the margin have of `wanted`, and how many of the margin's groups that is.
     fn first_rows(&self, wanted: Interval) -> (Option<Partial>, usize) {
         let rows = self.margin.as_ref().and_then(|it| it.rows_in(wanted, &self.strategy.scan));
-        rows.map_or((None, 0), |(rows, groups)| (Some(rows.into_owned()), groups))
+        let (mut rows, groups) = rows.map_or((None, 0), |(rows, groups)| (Some(rows.into_owned()), groups));
+        if let Some(head) = &self.head {
+            rows.get_or_insert_with(|| Partial::empty(&self.strategy.scan)).merge(&self.strategy.scan, head);
+        }
+        (rows, groups)
     }
 
     fn finish(
@@ -379,7 +394,7 @@ impl Window {
             self.derived.rows = self.parts.iter().all(Option::is_some).then(|| (rows.clone(), cells));
             self.results.retain(|result| result.interval != wanted);
             self.results.insert(0, Cached { interval: wanted, versions: version..=version, value: rows.clone() });
-            self.results.truncate(RESULTS_KEPT);
+            self.results.truncate(if self.is_shared { RESULTS_KEPT } else { 1 });
         }
         Ok(Some(rows))
     }

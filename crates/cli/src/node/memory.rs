@@ -56,7 +56,7 @@ impl<'a> MemoryPlan<'a> {
                 // Each of these sizes a cache, and as much again for what scans are using.
                 let cached = config.read_through_bytes + config.open_file_bytes;
                 scans
-                    + config.live_bytes as usize
+                    + (config.live_bytes + config.file_partial_bytes) as usize
                     + self.operator_bytes()
                     + (config.job_bytes + config.fetch_bytes + config.key_bytes + 2 * cached) as usize
             }

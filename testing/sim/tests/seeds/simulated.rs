@@ -369,6 +369,11 @@ fn an_unrounded_refresh_asks_one_node() {
 }
 
 #[test]
+fn a_dense_unrounded_refresh_reads_only_its_head() {
+    SCRIPT_SEEDS.for_each(live_scripts::a_dense_start_reads_only_its_head);
+}
+
+#[test]
 fn a_missed_guess_reads_nothing_twice() {
     SCRIPT_SEEDS.for_each(live_scripts::a_missed_guess_reads_nothing_twice);
 }
