@@ -198,7 +198,7 @@ role_settings!(Server, "Servers", baton_server::Config {
     "The cache on disk of ranges read through from deep storage; a tenth of the disk at most" read_through_disk: Size = read_through_disk_bytes,
     "For the changes of tables with a key that have not been folded yet" key_memory: Size = key_bytes in 8,
     "For live shards, whose oldest rows are dropped to fit" live_memory: Size = live_bytes in 15,
-    "For the partial results of whole files that are scanned again and again; 0MiB for none" file_cache_memory: Size = file_partial_bytes in 3,
+    "For the partial results of whole files and live runs that are scanned again and again; 0MiB for none" file_cache_memory: Size = file_partial_bytes in 3,
     "The fewest rows of a file that a scan must read for its partial result to be kept" file_cache_rows: Count = file_partial_rows,
     "For the metadata of the files that stay open, and the bytes of small ones" open_file_memory: Size = open_file_bytes in 5,
     "For the files that are being fetched from deep storage, or checked there" fetch_memory: Size = fetch_bytes in 10,

@@ -3,7 +3,7 @@
 use crate::{Exchange, lookups::KeptLookup};
 use baton_scan::{Held, Input, Limits, Partial, Pool, ScanError, Stats};
 use baton_types::{Env, EnvExt, QueryId, scan::Scan};
-use baton_wire::{CallError, RowsRead, RunScan, Scanned};
+use baton_wire::{CallError, FileReuse, RowsRead, RunScan, Scanned};
 use bytes::Bytes;
 use metrics::{Histogram, counter, histogram};
 use std::sync::{Arc, LazyLock};
@@ -20,6 +20,7 @@ pub struct ScanAnswer {
     /// How many pieces the request has.
     asked: usize,
     limits: Limits,
+    reuse: FileReuse,
     /// What the rounds so far have given. It counts in the pool's memory while the next ones wait or run.
     partial: Option<(Partial, Held)>,
     stats: Stats,
@@ -46,6 +47,7 @@ impl ScanAnswer {
             scan: request.scan.clone(),
             asked: request.pieces.len(),
             limits,
+            reuse: if request.partners.is_empty() { request.file_reuse } else { FileReuse::Never },
             partial: None,
             stats: Stats::default(),
             declined: Vec::new(),
@@ -57,6 +59,10 @@ impl ScanAnswer {
 
     pub fn asked(&self) -> (&Scan, Limits) {
         (&self.scan, self.limits)
+    }
+
+    pub(crate) fn reuse(&self) -> FileReuse {
+        self.reuse
     }
 
     /// Tells the broker that the piece at this position of the request is not in the answer, and why.
@@ -81,12 +87,13 @@ impl ScanAnswer {
         self.stats += stats;
         self.limits.priority = self.limits.priority.continued();
         if let Some((earlier, held)) = self.partial.take() {
+            let bytes = partial.heap_bytes() + earlier.heap_bytes();
             let (pool, scan, limits) = (pool.clone(), self.scan.clone(), self.limits);
             let merge = move || {
                 let _both = (held, pool.hold(partial.heap_bytes()));
                 pool.merge_rounds(&scan, partial, earlier, limits)
             };
-            partial = env.compute(merge).await.map_err(refusal)?;
+            partial = merging(env, bytes, merge).await?;
         }
         let held = pool.hold(partial.heap_bytes());
         self.partial = Some((partial, held));
@@ -107,6 +114,16 @@ impl ScanAnswer {
         let wrap = move |produced| Scanned { produced, covered, declined, read, vacant: Default::default() };
         exchange.reply::<RunScan>(partial, limits.grouping, wrap).await
     }
+}
+
+/// Runs a merge of partials that have so many bytes: here if that is quicker than handing them over.
+pub(crate) async fn merging(
+    env: &dyn Env,
+    bytes: usize,
+    merge: impl FnOnce() -> Result<Partial, ScanError> + Send + 'static,
+) -> Result<Partial, CallError> {
+    const LIGHT_BYTES: usize = 128 << 10;
+    if bytes < LIGHT_BYTES { merge() } else { env.compute(merge).await }.map_err(refusal)
 }
 
 /// A scan's statistics in the form in which they are sent.

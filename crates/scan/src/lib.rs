@@ -41,7 +41,7 @@ pub use partial::{
     Partial, Reserve,
     cells::{has_cells, scan_of_cells},
     funnels::Funnels,
-    lists::ListedScan,
+    shared_scan::SharedScan,
 };
 pub use periods::Period;
 pub use pool::{Held, Limits, Pool, Reduction, RunCopier, Scanning, run_here};

@@ -5,7 +5,7 @@ use baton_catalog::SegmentPiece;
 use baton_holder::{ScanAnswer, refusal};
 use baton_scan::ScanError;
 use baton_types::{EnvExt, Reservation};
-use baton_wire::{CallError, FileReuse, Piece, RunScan};
+use baton_wire::{CallError, Piece, RunScan};
 use bytes::Bytes;
 use futures::future::join_all;
 use std::collections::VecDeque;
@@ -60,8 +60,7 @@ impl Server {
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;
             Box::pin(self.scan_keys(&mut answer, history, keys)).await?;
         }
-        let reuse = if request.partners.is_empty() { request.file_reuse } else { FileReuse::Never };
-        let mut left = self.scan_pieces(&mut answer, asked, None, reuse).await?;
+        let mut left = self.scan_pieces(&mut answer, asked, None).await?;
         if let Some(striping) = request.striping {
             self.segment_cache.extra.lock().note_striping(striping);
             for ((_, piece), _) in &left {
@@ -88,19 +87,18 @@ impl Server {
         answer: &mut ScanAnswer,
         asked: Vec<RequestedPiece<'a>>,
         mut memory: Option<Reservation>,
-        reuse: FileReuse,
     ) -> Result<Declined<'a>, CallError> {
         let (mut rest, read_through) = (VecDeque::from(asked), memory.is_some());
         let mut left = Vec::new();
         let free_bytes = self.scanned_metadata.total() / FREE_ROUND_SHARE;
         let open = self.open_round(&mut rest, free_bytes, read_through, &mut left).await;
-        let open = self.scan_repeated(answer, open, reuse).await?;
+        let open = self.scan_repeated(answer, open).await?;
         left.extend(self.scan_open(answer, open, memory.take_if(|_| rest.is_empty())).await?);
         while !rest.is_empty() {
             let bytes = self.scanned_metadata.total() / ROUND_SHARE;
             let _metadata = self.scanned_metadata.reserve(bytes).await;
             let open = self.open_round(&mut rest, bytes, read_through, &mut left).await;
-            let open = self.scan_repeated(answer, open, reuse).await?;
+            let open = self.scan_repeated(answer, open).await?;
             left.extend(self.scan_open(answer, open, memory.take_if(|_| rest.is_empty())).await?);
         }
         Ok(left)

@@ -27,7 +27,7 @@ pub use fragments::FragmentConfig;
 
 use async_trait::async_trait;
 use baton_catalog::{Node, Refusal};
-use baton_holder::{DeepStore, Exchange, FetchError, LiveShards, WantedFile};
+use baton_holder::{DeepStore, Exchange, FetchError, KeptPartials, LiveShards, WantedFile};
 use baton_scan::Pool;
 use baton_storage::Store;
 use baton_types::{Budget, Env, EnvExt, Epoch};
@@ -55,6 +55,8 @@ const FILES_AT_ONCE: usize = 8;
 const EXTRA_COPIES_TIDY_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the leader's word on deep storage is looked at.
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The partials of live runs, which are soon dropped, get the memory for those of files divided by this.
+const RUN_PARTIALS_SHARE: u64 = 4;
 /// How often the caches that hold values in memory are emptied.
 const FORGET_INTERVAL: Duration = Duration::from_secs(3_600);
 
@@ -84,7 +86,7 @@ pub struct Config {
     pub key_bytes: u64,
     /// The memory for live shards, with their merges. Their oldest rows are dropped to fit.
     pub live_bytes: u64,
-    /// The memory for the partials of whole files that are scanned again and again.
+    /// The memory for the partials of whole files and live runs that are scanned again and again.
     pub file_partial_bytes: u64,
     /// No partial is kept of a scan that reads fewer rows of a file. At zero, all are that fit.
     pub file_partial_rows: u64,
@@ -139,7 +141,7 @@ pub struct Server {
     ranges: RangeReader,
     winners: keyed::WinnerCache,
     live: Arc<LiveShards>,
-    file_partials: file_partials::FilePartials,
+    file_partials: KeptPartials<baton_types::FileRef>,
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,
@@ -183,11 +185,18 @@ impl Server {
             env.start(scrub::run(env.clone(), segment_cache.clone(), leader.clone(), config.clone(), round));
         }
         let job_memory = Budget::new(config.job_bytes);
+        let run_partial_bytes = config.file_partial_bytes / RUN_PARTIALS_SHARE;
+        let run_partials = KeptPartials::new(env.clone(), "runs", run_partial_bytes, config.file_partial_rows);
         let server = Arc::new(Self {
             ranges: RangeReader::new(env.clone(), deep.clone(), disk, cache, read_through_cache.room()),
             exchange: Exchange::new(env.clone(), pool.clone(), transport.clone()),
-            live: LiveShards::new(env.clone(), transport.clone(), config.live_bytes),
-            file_partials: file_partials::FilePartials::new(config.file_partial_bytes, config.file_partial_rows),
+            live: LiveShards::new(env.clone(), transport.clone(), config.live_bytes, run_partials),
+            file_partials: KeptPartials::new(
+                env.clone(),
+                "files",
+                config.file_partial_bytes - run_partial_bytes,
+                config.file_partial_rows,
+            ),
             transport,
             winners: keyed::WinnerCache::new(env.clone(), config.key_bytes, config.capacity_bytes, config.threads),
             leader,
@@ -223,7 +232,7 @@ impl Server {
             self.read_through_cache.forget();
             self.ranges.forget();
             self.winners.partials.forget();
-            self.file_partials.forget();
+            self.file_partials.retain(|_| false);
             self.pool.forget_values();
         }
     }

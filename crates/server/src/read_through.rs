@@ -39,7 +39,7 @@ impl Server {
         let mut declined = Vec::new();
         for (round, bytes) in rounds(small, |(_, piece)| piece.file.bytes, self.read_through_cache.round_bytes()) {
             let memory = self.read_through_cache.reserve(bytes).await;
-            declined.extend(self.scan_pieces(answer, round, Some(memory), baton_wire::FileReuse::Never).await?);
+            declined.extend(self.scan_pieces(answer, round, Some(memory)).await?);
         }
         for batch in large.chunks(PLANS_AT_ONCE) {
             declined.extend(self.scan_ranges(answer, scan, batch).await?);

@@ -97,7 +97,7 @@ pub struct ListedTick {
     pub slices: Vec<Slice>,
 }
 
-/// Whether a server may answer for a whole file from a partial that it has kept, and may keep one.
+/// Whether a server may answer for a whole file or live run from a partial that it has kept, and may keep one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileReuse {
     #[default]

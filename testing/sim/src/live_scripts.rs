@@ -248,26 +248,61 @@ pub fn a_dense_start_reads_only_its_head(seed: u64) {
     run_script(seed, adjust, |cluster| async move {
         let (watched, mut heads, mut longer) = (Watched::start(cluster.clone(), 12, 0.9).await, 0, 0);
         for nth in 0..60 {
-            // The start moves twenty times as fast as the clock, and now and then goes back as an overtaken query's does.
+            // The start moves eight times as fast as the clock, and now and then goes back as an overtaken query's does.
             let from = watched.from + 5 * MINUTE + nth * 7_001 - Millis::from(nth % 7 == 6) * 9_000;
             let refreshing = async { _ = watched.refresh_from(OF_TENANT, from).await };
             let sent = cluster.wiretap.record(refreshing).await;
             let scans =
                 sent.iter().filter_map(|it| if let Request::RunScan(it) = &it.request { Some(it) } else { None });
-            let pieces = scans.filter(|it| it.priority.is_protected()).flat_map(|it| &it.pieces);
-            let old_time = pieces.filter_map(|piece| match piece {
-                Piece::File(piece) => Some(piece.intervals.hull()),
-                Piece::Tail(piece) => Some(piece.intervals.hull()),
-                Piece::Live(_) | Piece::Keys(_) => None,
-            });
-            match old_time.map(|time| time.from >= from && time.to <= from + MINUTE).reduce(|a, b| a && b) {
-                Some(true) => heads += 1,
-                Some(false) => longer += 1,
-                None => {}
-            }
+            let pieces = Vec::from_iter(scans.filter(|it| it.priority.is_protected()).flat_map(|it| &it.pieces));
+            let is_head = |piece: &&Piece| {
+                let time = match piece {
+                    Piece::File(piece) => &piece.intervals,
+                    Piece::Tail(piece) => &piece.intervals,
+                    Piece::Live(piece) => &piece.intervals,
+                    Piece::Keys(piece) => &piece.intervals,
+                };
+                Interval::new(from, from + MINUTE).covers(time.hull())
+            };
+            heads += u32::from(pieces.iter().any(is_head));
+            longer += u32::from(pieces.iter().any(|it| !is_head(it) && !matches!(it, Piece::Live(_))));
+            // At first live shards have all the table's rows, and later they do not.
+            sleep(ms(500)).await;
         }
         // Each of two brokers opens the window, and reads it again for an anchor and for each of three margins.
-        assert!(heads >= 20 && longer <= 2 * 5, "seed {seed}: {heads} refreshes have read a head, and {longer} more");
+        assert!(heads >= 40 && longer <= 2 * 5, "seed {seed}: {heads} refreshes have read a head, and {longer} more");
+    });
+}
+
+/// Viewers of one panel with different spans share what a holder has read of its merged runs. Each gets its own share of the late events.
+pub fn viewers_share_the_partials_of_runs(seed: u64) {
+    let adjust = |drawn| Scenario {
+        checkpoint_interval: Some(ms(1_000)),
+        live_retention: Some(ms(300_000)),
+        live_shard_rate: Some(1_000_000),
+        ..busy(drawn)
+    };
+    run_script(seed, adjust, |cluster| async move {
+        let watched = Watched::start(cluster.clone(), 3, 0.0).await;
+        sleep(ms(70_000)).await;
+        let (from, mut read) = (cluster.world.now() - 90_000, Vec::new());
+        for (viewer, cache) in (0..).zip([true, true, true, false]) {
+            let (_, explained) = watched.ask(OF_TENANT, from - viewer, cache).await;
+            assert!(explained.iter().any(|line| line == "raw: 0 files, 0 tails"), "seed {seed}: {explained:?}");
+            read.extend(
+                explained.iter().find_map(|it| it.strip_prefix("read: ")?.split_once(' ')?.0.parse::<u64>().ok()),
+            );
+        }
+        assert!(read[2] * 2 < read[3], "seed {seed}: the viewers have read {read:?} rows");
+    });
+    run_script(seed, adjust, |cluster| async move {
+        let watched = Watched::start(cluster, 3, 0.3).await;
+        for _ in 0..6 {
+            sleep(ms(10_000)).await;
+            for viewer in 0..8 {
+                watched.refresh_from(OF_TENANT, watched.from + 20 * MINUTE - viewer * 11 * MINUTE).await;
+            }
+        }
     });
 }
 

@@ -1,8 +1,13 @@
 //! Answers for exactly the ticks that are asked for (rule 3 of ARCHITECTURE.md), or declines (rules 4 and 5).
 
-use super::{LiveShards, State, run::Run, shard::Lack};
+use super::{
+    LiveShards, State,
+    run::{Punctual, Run},
+    shard::Lack,
+};
 use crate::{ScanAnswer, refusal};
-use baton_scan::{Input, Pool, ScanError};
+use baton_scan::{Input, Pool, ScanError, SharedScan, needed_blocks};
+use baton_segment::BLOCK;
 use baton_types::live::LivePiece;
 use baton_wire::CallError;
 use std::{sync::Arc, time::Duration};
@@ -64,6 +69,10 @@ impl LiveShards {
         if inputs.is_empty() {
             return Ok(());
         }
+        if self.partials.may_serve(answer) {
+            let runs = Vec::from_iter(sources.iter().map(|(_, run)| &**run));
+            self.add_repeated(answer, pool, &runs, &mut inputs).await?;
+        }
         let scanned = answer.scan(pool, inputs).await;
         if let Err(ScanError::Corrupt { input, reason }) = &scanned {
             let (piece, run) = &sources[*input];
@@ -75,6 +84,44 @@ impl LiveShards {
                 .for_each(|it| it.drop_before(run.range.end));
         }
         answer.add(&*self.env, pool, scanned.map_err(refusal)?).await
+    }
+
+    /// Adds to the answer the punctual rows of the runs whose partials are kept, or are to be, and takes those out of their inputs.
+    async fn add_repeated(
+        &self,
+        answer: &mut ScanAnswer,
+        pool: &Pool,
+        runs: &[&Run],
+        inputs: &mut [Input],
+    ) -> Result<(), CallError> {
+        let (scan, least_rows) = (answer.asked().0, self.partials.least_rows);
+        let has_all = |position: usize| {
+            let (Input { hidden, intervals, .. }, run) = (&inputs[position], runs[position]);
+            let punctual = run.punctual.filter(|it| hidden.is_empty() && intervals.covers(it.time))?;
+            (run.rows() >= least_rows).then_some((position, punctual))
+        };
+        let whole = Vec::from_iter((0..runs.len()).filter_map(has_all));
+        let Some(&(largest, _)) = whole.iter().max_by_key(|(position, _)| runs[*position].rows()) else {
+            return Ok(());
+        };
+        // Most tenants have far too few rows, which one run is enough to tell.
+        let read = needed_blocks(scan, inputs[largest].clone()).map_or(0, |blocks| (blocks.len() * BLOCK) as u64);
+        if read < least_rows {
+            return Ok(());
+        }
+        let shared = SharedScan::of(scan).without_parts();
+        let is_worthwhile = |(position, punctual): &&(usize, Punctual)| {
+            punctual.time.from >= shared.since && read * runs[*position].rows() >= least_rows * runs[largest].rows()
+        };
+        let named = whole.iter().filter(is_worthwhile).map(|&(position, Punctual { number, time })| {
+            (position, number, Input { intervals: time.into(), ..inputs[position].clone() })
+        });
+        let named = named.collect();
+        for position in self.partials.add_repeated(answer, (pool, shared), named, &|_| true).await? {
+            let added = runs[position].punctual.expect("it has been named").time;
+            inputs[position].intervals = inputs[position].intervals.subtract(&added.into());
+        }
+        Ok(())
     }
 
     /// Inputs with exactly the rows of the piece, or why they are not all here.

@@ -14,7 +14,10 @@ mod shard;
 #[cfg(test)]
 mod tests;
 
-use crate::tail::{open_columns, with_room_to_grow};
+use crate::{
+    KeptPartials,
+    tail::{open_columns, with_room_to_grow},
+};
 use baton_segment::{Error, LABEL, Segment};
 use baton_types::{
     Budget, Env, EnvExt, TableId, TableSpec, Version,
@@ -27,7 +30,14 @@ use parking_lot::RwLock;
 use pushed::PushedSlices;
 use run::Run;
 use shard::{HeldShard, Hole};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep},
@@ -105,12 +115,29 @@ pub struct LiveShards {
     arrivals: Notify,
     memory_bytes: u64,
     merging: Budget,
+    /// By the numbers of merged runs.
+    partials: KeptPartials<u64>,
+    merges: AtomicU64,
 }
 
 impl LiveShards {
-    pub fn new(env: Arc<dyn Env>, transport: Arc<dyn Transport>, memory_bytes: u64) -> Arc<Self> {
+    pub fn new(
+        env: Arc<dyn Env>,
+        transport: Arc<dyn Transport>,
+        memory_bytes: u64,
+        partials: KeptPartials<u64>,
+    ) -> Arc<Self> {
         let (state, arrivals, merging) = (RwLock::default(), Notify::new(), Budget::new(memory_bytes / MERGING_SHARE));
-        Arc::new(Self { env, transport, state, arrivals, memory_bytes, merging })
+        Arc::new(Self {
+            env,
+            transport,
+            state,
+            arrivals,
+            memory_bytes,
+            merging,
+            partials,
+            merges: AtomicU64::default(),
+        })
     }
 
     /// Takes a slice, which counts only once a commit has listed it.
@@ -173,9 +200,10 @@ impl LiveShards {
     async fn merge(self: Arc<Self>, table: TableId, shard: Shard, spec: Arc<TableSpec>, inputs: Vec<Arc<Run>>) {
         let limits = with_room_to_grow(Run::size_of(&inputs));
         let (memory, runs) = (self.merging.reserve(limits.writing_memory()).await, inputs.clone());
+        let (number, now) = (self.merges.fetch_add(1, Ordering::Relaxed), self.env.now());
         let write = move || {
             let _until_written = memory;
-            Run::merged(&spec, &runs, limits.bytes)
+            Run::merged(&spec, &runs, limits.bytes).map(|run| run.numbered(number, now))
         };
         let merged =
             if limits.rows <= URGENT_MERGE_ROWS { self.env.compute(write) } else { self.env.background(write) };
@@ -243,6 +271,8 @@ impl LiveShards {
         let bytes = state.shards_mut().map(|shard| shard.bytes()).sum::<u64>() + state.pushed.bytes();
         gauge!("baton_server_live_bytes").set(bytes as f64);
         gauge!("baton_server_live_runs").set(state.shards_mut().map(|shard| shard.runs()).sum::<usize>() as f64);
+        let numbers: BTreeSet<_> = state.shards_mut().flat_map(|shard| shard.run_numbers()).collect();
+        self.partials.retain(|number| numbers.contains(number));
         state.is_being_tidied = state.listed_at.is_some() || bytes > 0;
         state.is_being_tidied
     }

@@ -4,8 +4,9 @@ use crate::tail::{Bundle, known_section};
 use baton_scan::Input;
 use baton_segment::{Error, Rows, Segment, Split};
 use baton_types::{
-    FileLimits, Intervals, TableSpec,
+    FileLimits, Interval, Intervals, Millis, TableSpec,
     live::{TickNumber, TickRange},
+    time::MINUTE,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -19,6 +20,8 @@ const MAX_RUN_DURATION: Duration = Duration::from_secs(100);
 /// Nor further apart than this, unless it has few rows. A refresh reads half a minute or so, and would seldom cover a longer run.
 const MAX_LARGE_RUN_DURATION: Duration = Duration::from_secs(20);
 const FEW_RUN_ROWS: u64 = 100_000;
+/// A row that is older than this when its run is merged counts as late.
+const LATE_AFTER: Millis = 3 * MINUTE;
 /// The most intervals by which the time of a run is described.
 const MAX_SPANS: usize = 64;
 
@@ -32,12 +35,37 @@ pub(super) struct Run {
     pub range: TickRange,
     /// When the first of its ticks was listed, and when the last.
     pub listed: (Instant, Instant),
+    pub punctual: Option<Punctual>,
+}
+
+/// The time of nearly all a merged run's rows. Most windows have all of it, but each has another share of the late ones.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Punctual {
+    /// No other run of this process has the same.
+    pub number: u64,
+    pub time: Interval,
 }
 
 impl Run {
     pub fn of_slice(segment: Segment, tick: TickNumber, spans: Intervals, listed_at: Instant) -> Self {
         let bundle = Bundle { rows: segment.sections()[0].rows() as u64, segment, spans, batches: 1 };
-        Self { bundle, ticks: vec![tick], range: tick..TickNumber(tick.0 + 1), listed: (listed_at, listed_at) }
+        Self {
+            bundle,
+            ticks: vec![tick],
+            range: tick..TickNumber(tick.0 + 1),
+            listed: (listed_at, listed_at),
+            punctual: None,
+        }
+    }
+
+    /// Names its punctual rows, so that partials of those can be kept.
+    pub fn numbered(self, number: u64, now: Millis) -> Self {
+        let time = self.bundle.spans.intersect(&Interval::new(now - LATE_AFTER, now).into()).hull();
+        Self { punctual: (!time.is_empty()).then_some(Punctual { number, time }), ..self }
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.bundle.rows
     }
 
     pub fn bytes(&self) -> u64 {
@@ -84,7 +112,13 @@ impl Run {
         let spans = runs.iter().flat_map(|run| run.bundle.spans.iter()).collect::<Intervals>().coarsen(MAX_SPANS);
         let start = runs.iter().map(|run| run.range.start).min().expect("there are runs");
         let end = runs.iter().map(|run| run.range.end).max().expect("there are runs");
-        Ok(Self { bundle: Bundle { spans, ..bundle }, ticks, range: start..end, listed: Self::listed(runs) })
+        Ok(Self {
+            bundle: Bundle { spans, ..bundle },
+            ticks,
+            range: start..end,
+            listed: Self::listed(runs),
+            punctual: None,
+        })
     }
 
     fn listed(runs: &[Arc<Self>]) -> (Instant, Instant) {

@@ -69,6 +69,10 @@ impl HeldShard {
         self.runs.len()
     }
 
+    pub fn run_numbers(&self) -> impl Iterator<Item = u64> {
+        self.runs.iter().filter_map(|it| Some(it.run.punctual?.number))
+    }
+
     /// Notes a committed tick, whose slice is a hole until it is [filled](Self::fill). Returns whether that hole is new.
     pub fn list(&mut self, number: TickNumber, hole: Hole) -> bool {
         if number < self.first || self.id_of(number) == Some(hole.id) {

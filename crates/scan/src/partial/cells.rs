@@ -1,8 +1,9 @@
 //! A scan's groups with the time as a further key. Those *cells* give the scan's own groups for any part of their time.
 
 use super::{Body, Partial};
+use crate::vector::Cell;
 use baton_types::{
-    Interval,
+    Interval, Millis,
     scan::{Aggregate, Expr, Function, Output, Scan},
 };
 
@@ -34,7 +35,17 @@ impl Partial {
     }
 
     /// The partial of `scan` for the rows of some cells, which `of` has made. A key that `of` lacks takes the cells' time.
-    pub fn of_cells(scan: &Scan, (cells, of): (&Self, &Scan), selected: &[u32]) -> Self {
+    pub fn of_cells(scan: &Scan, cells: (&Self, &Scan), selected: &[u32]) -> Self {
+        Self::of_groups(scan, cells, selected, None)
+    }
+
+    /// As [`Self::of_cells`], but if there is a `first_key`, all groups have that and `of` lacks it.
+    pub(super) fn of_groups(
+        scan: &Scan,
+        (cells, of): (&Self, &Scan),
+        selected: &[u32],
+        first_key: Option<Millis>,
+    ) -> Self {
         let mut partial = Self::empty(scan);
         let (
             Body::Groups(groups),
@@ -48,6 +59,10 @@ impl Partial {
         assert!(cells.ceilings.is_none(), "a sieve leaves cells out");
         let (mut targets, mut ids) = (vec![0; selected.len()], Vec::new());
         for (column, key) in keys.iter().enumerate() {
+            if let (0, Some(time)) = (column, first_key) {
+                groups.keys.columns[0].intern_cells(selected.len(), |_| Cell::Word(time), &mut targets);
+                continue;
+            }
             let source = theirs.iter().position(|it| it == key).unwrap_or(0);
             let values = cells.keys.columns[source].values();
             let value = |nth: usize| values.get(cells.keys.id(source, selected[nth]) as usize);

@@ -374,6 +374,11 @@ fn a_dense_unrounded_refresh_reads_only_its_head() {
 }
 
 #[test]
+fn viewers_share_the_partials_of_live_runs() {
+    (0..2).for_each(live_scripts::viewers_share_the_partials_of_runs);
+}
+
+#[test]
 fn a_missed_guess_reads_nothing_twice() {
     SCRIPT_SEEDS.for_each(live_scripts::a_missed_guess_reads_nothing_twice);
 }
