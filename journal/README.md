@@ -131,6 +131,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [long-queries](long-queries.md) | Asynchronous queries, exports, and the lease on their version |
 | [streamed-results](streamed-results.md) | 100 million rows to PostgreSQL's clients; 24b06c36 streams joins in shares |
 | [views](views.md) | How a view is expanded, names that are bound late, and tables created from a query |
+| [materialized-views](materialized-views.md) | Which time a refresh computes, who runs it, and how an erasure waits for it |
 | [estimates](estimates.md) | Bounds that hold: heavy tails, ratios, and the winners of a top-N |
 | [console](console.md) | The console |
 | [ci](ci.md) | Where CI's time went, how its steps share the cores, and which scripts became cases |

@@ -36,7 +36,7 @@ Now whole chunks are watched, and a later export ends the watch only over the ve
 
 ## What is left
 
-- An hour that gets events all the time cannot be corrected until they stop. A `REPLACE` statement whose fence is the offsets that its own query read would do that.
+- An hour that gets events all the time cannot be corrected by files until they stop. [`REPLACE`](#replace) corrects it by a query.
 - Files from another user's export, from a plain query or from over a week ago are not protected. Nor are those of `COPY TO`: a small result has no lease that knows its time, and each would need a commit.
 - If a broker dies between the two checks, a row that was saved in those milliseconds is hidden. The catalog would have to make the check itself.
 - A deletion between the export and the load is undone by it, as by any load.
@@ -52,3 +52,26 @@ For files from a plain query no rule was found that is both whole and bearable, 
 | Refuse every replacement that hides rows which its user has not exported | It is the only whole rule. But every existing `--replace` would fail until it had `--overwrite`, and would then be as unprotected as now |
 | Watch each query that reads all rows and columns of some time | Queries would commit, and could not while the catalog is down. A look at a small table would refuse its next replacement, and files that are pieced together from filtered queries would pass |
 | Refuse a replacement with fewer rows than it hides, or with files older than those rows | Both are guesses: a correction may remove rows, and an edit moves the file's time |
+| Refuse where a stream has written into the time, unless its user has exported it | It leaves the loss where the later row came by a load, as in the script |
+
+Since `REPLACE` gives a safe way, one rule is now bearable: refuse unless the user has exported the time, or all its rows came by one load or one replacement. A nightly job and a
+reloaded dimension would pass. It needs a mark in the table's changes that tells a replacement from a load, and `--overwrite` in about 75 files of tests. It has not been built.
+
+## `REPLACE`
+
+A statement knows the version that it reads, so it needs no watch. Its fence is that version's offsets (`catalog/src/replace.rs`).
+
+| How the query and the fence get one version | Why, or why not |
+|---|---|
+| Begin the load, and read exactly the version of that commit | The same commit may save more events after it, and a broker need not ever hold that version |
+| Begin the load, and read a later version up to the fence | Every way of reading a table would need a limit on its offsets |
+| **Lease a version, and begin the load with that version's fence** | Chosen. The catalog refuses if a later event has left the tail meanwhile, since it may have lost its offset. The statement then takes a new version, up to five times |
+
+A load, a deletion or another replacement in its time would be hidden or undone, so it makes the statement fail. Sparing a load's rows would have meant freezing its files against compaction
+until the statement ends, and a deletion would have had to be applied to the new rows, whose columns may mean something else by then. In a table with a key, a load's rows outrank the
+changes that were streamed during it, so there every change makes it fail.
+
+The columns go by name, since Druid's do and its form was promised. An `INSERT`'s go by position, so the example of the guide would have put a price into the campaign's column.
+
+`DELETE` and `OVERWRITE WHERE` plan their condition as that of a query, and take the scan's time and filter (`sql/src/plan/inspect.rs`). The route's compiler for conditions knows no zone,
+parameter or dialect, so in a session in Tokyo a `DELETE` would have removed other hours than the `SELECT` before it had shown.

@@ -132,6 +132,7 @@ impl<'a> Query<'a> {
             join_rewrites: self.join_rewrites,
             may_stream: false,
             starts_guarded: false,
+            narrows_joined_times: false,
             partitioned: self.partitioned,
         }
     }

@@ -145,6 +145,11 @@ impl Snapshot for RestrictedSnapshot {
         self.pinned.view(name).filter(|view| self.may_read_view(view))
     }
 
+    fn materialized_views(&self) -> Vec<(String, Option<Arc<ViewSpec>>)> {
+        let readable = self.pinned.materialized_views().into_iter().filter(|(name, _)| self.may_read(name));
+        readable.map(|(name, query)| (name, query.filter(|query| self.may_read_view(query)))).collect()
+    }
+
     fn definitions_mark(&self) -> u64 {
         self.pinned.definitions_mark()
     }

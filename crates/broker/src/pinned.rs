@@ -356,6 +356,11 @@ impl Snapshot for Pinned {
         self.catalog.view(name).or_else(|| self.lease.as_ref()?.view(name)).cloned()
     }
 
+    fn materialized_views(&self) -> Vec<(String, Option<Arc<baton_types::ViewSpec>>)> {
+        let views = self.catalog.materialized_views();
+        views.map(|(table, view)| (table.spec.name.clone(), Some(view.definition.query.clone()))).collect()
+    }
+
     fn definitions_mark(&self) -> u64 {
         self.catalog.definitions_mark()
     }

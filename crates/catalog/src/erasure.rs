@@ -6,8 +6,8 @@
 //! its interval. Either way it hides the same rows.
 
 use crate::{
-    Cause, ClosedDays, Corrections, KeptSummary, Refusal, SegmentEntry, Table, TailPiece, encode,
-    rules::MAX_CHANGE_BYTES, table::Change, tombstone::fence_of,
+    Cause, ClosedDays, Corrections, KeptSummary, Refusal, SegmentEntry, Table, TailPiece, Tombstone, commit::Step,
+    encode, rules::MAX_CHANGE_BYTES, table::Change, tombstone::fence_of,
 };
 use baton_types::{
     ChoiceId, Choices, FileId, HiddenRows, Interval, Intervals, Offset, Offsets, Partition, Summary, Value, Version,
@@ -202,6 +202,17 @@ impl Table {
         if self.closing.closed.iter().filter(lists_erased).any(has_days_without_leaf) {
             self.relist(version);
         }
+    }
+
+    /// The same for a materialized view, when a `deletion` in a table below has reached it. The value may be in any of its columns.
+    pub(crate) fn drop_choices_after(&mut self, deletion: &Tombstone, step: &Step) {
+        let erased = lists_in(&deletion.filter);
+        let is_erased = |(_, value): &(_, &Value)| erased.iter().any(|(_, all)| all.binary_search(value).is_ok());
+        let chosen = self.physical.choices.summaries.iter().map(|summary| ValueLists::of_summary(summary));
+        let listed = chosen.flat_map(|lists| lists.values().filter(is_erased).collect::<Vec<_>>());
+        let filter = Filter::Any(listed.map(|(of, value)| Filter::In(of.clone(), vec![value.clone()])).collect());
+        self.drop_choices_that_list(&filter, step.version);
+        self.last_erasure = Some((step.version, step.at));
     }
 
     /// Notes that none of the [`Self::unprobed_events`] matches. Until then queries evaluate the tombstone's filter on

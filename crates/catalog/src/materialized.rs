@@ -243,8 +243,19 @@ impl Catalog {
 
     /// Whether a deletion in a table below the view is not done yet.
     pub fn is_erasing_below(&self, view: &MaterializedView) -> bool {
+        self.deletions_below(view).next().is_some()
+    }
+
+    fn deletions_below(&self, view: &MaterializedView) -> impl Iterator<Item = &Arc<Tombstone>> {
         let below = self.tables_below(view).into_iter().filter_map(|id| self.tables.get(&id));
-        below.flat_map(|table| &table.tombstones).any(|tombstone| tombstone.cause == Cause::Deleted)
+        below.flat_map(|table| &table.tombstones).filter(|tombstone| tombstone.cause == Cause::Deleted)
+    }
+
+    /// The deletions by a condition that have come after the version which the view has read.
+    fn new_erasures_below(&self, view: TableId) -> Vec<Arc<Tombstone>> {
+        let Some(view) = self.materialized_view(view) else { return Vec::new() };
+        let is_new = |it: &&Arc<Tombstone>| view.basis().is_some_and(|basis| it.version > basis.read_at);
+        self.deletions_below(view).filter(is_new).filter(|it| !it.filter.is_true()).cloned().collect()
     }
 
     /// The views whose own text names this table or view.
@@ -278,8 +289,9 @@ impl Catalog {
                 table.begin_insert(load, statement, &step)?;
             }
             ViewOp::Finish { table: id, load, files, refresh } => {
-                let mut step = self.step(retired);
+                let (mut step, erasures) = (self.step(retired), self.new_erasures_below(id));
                 let (table, view) = self.view_mut(id)?;
+                erasures.iter().for_each(|deletion| table.drop_choices_after(deletion, &step));
                 let began = table.loads.get(&load).map(|it| it.began);
                 table.finish_refresh(load, files, &refresh.time, &mut step)?;
                 let read_at = refresh.basis.read_at;

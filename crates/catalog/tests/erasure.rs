@@ -1,9 +1,11 @@
 //! The races between a deletion, its probe, and the jobs that are under way, and which leaves a forgetting must rewrite.
 
-use baton_catalog::{Catalog, Closing, Draft, Forget, Op, Probe, Refusal, Table, TableOp};
+use baton_catalog::{
+    Catalog, Closing, Draft, Forget, Insert, Op, Probe, Refresh, Refusal, Table, TableOp, ViewDefinition, ViewOp,
+};
 use baton_types::{
     Choices, Column, ColumnType, Content, FileId, FileRef, Grain, Interval, Intervals, Level, LoadId, Millis,
-    SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value, Version,
+    SegmentMeta, Span, Summary, SummarySection, TableId, TableSpec, Value, Version, ViewSpec,
     scan::{Expr, Filter, Output, Scan},
     time::{DAY, MINUTE},
 };
@@ -272,6 +274,62 @@ fn a_summary_that_tuning_chose_does_not_keep_an_erased_value_in_its_filter() {
     fixture.change(TableOp::Tune { revision: fixture.table().physical.revision, choices: choices.into() }).unwrap();
     fixture.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe: None }).unwrap();
     assert_eq!(fixture.table().physical.choices.summaries, others);
+}
+
+impl Fixture {
+    fn commit(&mut self, op: Op) {
+        let mut draft = Draft::new(&self.0, 0, 0);
+        draft.add([op]).unwrap();
+        self.0 = draft.catalog().clone();
+    }
+
+    /// Makes the view, or begins its next refresh, and finishes that with one file for all time.
+    fn refresh(&mut self, name: &str, source: &str) -> TableId {
+        let load = LoadId(self.0.version.0 + 100);
+        let (query, broker) = (Default::default(), String::new());
+        let statement = Insert { query, label: None, user: None, token: 0, started: 0, broker, incarnation: 0 }.into();
+        self.commit(Op::View(match self.0.table(name) {
+            Some(view) => ViewOp::Begin { table: view.id, load, statement },
+            None => {
+                let (sql, columns, known_columns, dialect) = Default::default();
+                let query =
+                    ViewSpec { name: name.into(), sql, columns, reads: [source.into()].into(), known_columns, dialect };
+                let (every, lookback) = (Span(MINUTE), Span(0));
+                let definition = ViewDefinition { query: query.into(), zone: None, is_druids: false, every, lookback };
+                let spec = TableSpec { name: name.into(), ..TableSpec::clone(&spec(&[], None)) }.into();
+                ViewOp::Create { spec, definition: definition.into(), load, statement }
+            }
+        }));
+        let table = self.0.tables.values().find(|it| it.loads.contains_key(&load)).unwrap().id;
+        let basis = self.0.basis_for(self.0.materialized_view(table).unwrap());
+        let rows = file(load.0, Content::Rows { rows: 1, key: None, layout: Default::default() });
+        self.commit(Op::Table(table, TableOp::Stage { load, files: vec![rows] }));
+        let refresh = Refresh { basis, time: Intervals::all(), rows: 1 }.into();
+        self.commit(Op::View(ViewOp::Finish { table, load, files: 1, refresh }));
+        table
+    }
+}
+
+#[test]
+fn a_deletion_is_done_only_when_no_view_has_a_file_that_is_made_of_its_rows() {
+    let mut it = Fixture::new(&[], None);
+    let (low, high) = (it.refresh("low", "t"), it.refresh("high", "low"));
+    let of = |filter| Arc::new(Summary::groups(filter, Vec::new(), []));
+    let choices = Choices { summaries: vec![of(is("shop", 7)), of(is("shop", 8))], ..Choices::default() }.into();
+    it.commit(Op::Table(high, TableOp::Tune { revision: it.0.tables[&high].physical.revision, choices }));
+    it.change(TableOp::Delete { interval: OLD_DAY, filter: Filter::TRUE, probe: None }).unwrap();
+    it.change(TableOp::Delete { interval: Interval::ALL, filter: is("user", 7), probe: None }).unwrap();
+    let is_done_after_tidying = |it: &mut Fixture, tables: &[TableId]| {
+        tables.iter().for_each(|table| it.commit(Op::Table(*table, TableOp::Tidy)));
+        it.table().tombstones.is_empty()
+    };
+    assert!(!is_done_after_tidying(&mut it, &[high, low, TABLE]) && it.table().timeline.is_empty());
+    it.refresh("low", "t");
+    assert!(!is_done_after_tidying(&mut it, &[high, low, TABLE]));
+    it.refresh("high", "low");
+    assert!(!is_done_after_tidying(&mut it, &[low, TABLE]));
+    assert!(is_done_after_tidying(&mut it, &[high, low, TABLE]));
+    assert_eq!(it.0.tables[&high].physical.choices.summaries, [of(is("shop", 8))]);
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! Ticks commit whole, and a range of them has exactly the rows that the table says, whatever else happens to it.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Draft, LiveOp, LiveRows, NewTick, Op, Refusal, ShardSeal, Slices, Table, TableOp, decode,
-    encode,
+    Catalog, Checkpoint, Draft, Insert, LiveOp, LiveRows, NewTick, Op, Refusal, Replace, ShardSeal, Slices, Table,
+    TableOp, decode, encode,
 };
 use baton_types::{
     Content, Epoch, FileId, FileRef, Interval, Intervals, LoadId, Millis, NodeId, Offset, Partition, SegmentMeta,
@@ -264,6 +264,48 @@ fn any_action(random: &mut StdRng) -> Action {
         16..18 => Action::Forget(random.random_range(0..3)),
         18 => Action::Delete(one, other),
         _ => Action::Shard,
+    }
+}
+
+impl World {
+    /// The op that begins a `REPLACE` of the first hour, whose query reads this version.
+    fn replace(&self) -> TableOp {
+        let (query, broker) = (Default::default(), String::new());
+        let statement = Insert { query, label: None, user: None, token: 0, started: 0, broker, incarnation: 0 }.into();
+        let replace =
+            Replace { interval: hour(0), read_at: self.catalog.version, fence: self.table().fence(), statement };
+        TableOp::BeginReplace { load: LoadId(0), replace }
+    }
+}
+
+#[test]
+fn a_replace_spares_the_events_after_its_version_or_is_refused() {
+    for (seals, is_accepted) in [(vec![], true), (vec![Action::Write, Action::Seal], false)] {
+        let mut world = World::new();
+        world.act(Action::Border);
+        world.act(Action::Tick(vec![0], 2));
+        let (begin, fence) = (world.replace(), world.table().fence());
+        world.act(Action::Tick(vec![0], 2));
+        seals.into_iter().for_each(|action| world.act(action));
+        assert_eq!(world.commit(begin).is_ok(), is_accepted);
+        if is_accepted {
+            world.commit(TableOp::FinishLoad { load: LoadId(0), files: 0 }).unwrap();
+            assert_eq!(world.table().tombstones[0].fence, fence);
+        }
+    }
+}
+
+#[test]
+fn a_replace_undoes_no_load_however_many_changes_have_followed() {
+    for (loaded_hour, later_changes) in [(0, 0), (0, 17_000), (2, 17_000)] {
+        let mut world = World::new();
+        world.commit(world.replace()).unwrap();
+        world.act(Action::Load(loaded_hour, false));
+        let read_at = Version(world.catalog.version.0 - 1);
+        (0..later_changes).for_each(|_| world.act(Action::Delete(5, 5)));
+        let changed = world.table().time_changed_after(read_at);
+        assert!(changed.overlaps(hour(loaded_hour)) && !changed.overlaps(hour(1)));
+        assert_eq!(world.commit(TableOp::FinishLoad { load: LoadId(0), files: 0 }).is_ok(), loaded_hour != 0);
     }
 }
 

@@ -1,7 +1,7 @@
 //! The objects that one user sees, with their ids, and the rows that describe them.
 
 use crate::{
-    Category, DATABASE, Session, SettingChange, Table, Type, Value,
+    Category, DATABASE, Session, SettingChange, Table, TableKind, Type, Value,
     convert::{parse_identifiers, quote_identifier},
     schema::{CATALOG, INFORMATION, SCHEMA},
     translate,
@@ -103,7 +103,11 @@ impl Catalog {
                     "oid": id,
                     "relname": table.name,
                     "relnamespace": self.find(Type::REGNAMESPACE, &table.schema),
-                    "relkind": if table.is_view { "v" } else { "r" },
+                    "relkind": match table.kind {
+                        TableKind::Table => "r",
+                        TableKind::View => "v",
+                        TableKind::MaterializedView => "m",
+                    },
                     "relnatts": table.columns.len(),
                     "relacl": [format!("{}=r/{}", quote_identifier(user), OWNER.1)],
                 })

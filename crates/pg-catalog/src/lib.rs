@@ -58,9 +58,16 @@ pub struct Table {
     pub schema: String,
     pub name: String,
     pub columns: Vec<Column>,
-    pub is_view: bool,
+    pub kind: TableKind,
     /// The query of a view that a user has made.
     pub definition: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum TableKind {
+    Table,
+    View,
+    MaterializedView,
 }
 
 /// What a query can learn about its connection.

@@ -37,7 +37,7 @@ pub static SCHEMA: LazyLock<Schema> = LazyLock::new(|| {
                 let (schema, name) = qualified(&it.name);
                 let (columns, defaults) = it.columns.iter().map(column).unzip();
                 all.tables.push(CatalogTable {
-                    table: Table { schema, name, columns, is_view: false, definition: None },
+                    table: Table { schema, name, columns, kind: crate::TableKind::Table, definition: None },
                     defaults,
                 });
             }

@@ -72,8 +72,6 @@ CREATE TABLE pg_index (
 CREATE TABLE pg_indexes (schemaname name, tablename name, indexname name, tablespace name, indexdef text);
 CREATE TABLE pg_inherits (inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool);
 CREATE TABLE pg_language (oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanacl text[]);
-CREATE TABLE pg_matviews (
-  schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text);
 CREATE TABLE pg_opclass (
   oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool,
   opckeytype oid);
@@ -108,6 +106,11 @@ CREATE VIEW pg_views AS
 SELECT nspname AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(pg_class.oid) AS definition
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'v';
 
+CREATE VIEW pg_matviews AS
+SELECT nspname AS schemaname, relname AS matviewname, pg_get_userbyid(relowner) AS matviewowner, NULL::name AS tablespace,
+  false AS hasindexes, true AS ispopulated, pg_get_viewdef(pg_class.oid) AS definition
+FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE relkind = 'm';
+
 CREATE VIEW pg_user AS
 SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
   rolbypassrls AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
@@ -119,7 +122,7 @@ FROM pg_namespace;
 
 CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS table_name,
-  CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type, NULL::name AS self_referencing_column_name,
+  CASE relkind WHEN 'v' THEN 'VIEW' ELSE 'BASE TABLE' END AS table_type, NULL::name AS self_referencing_column_name,
   NULL::text AS reference_generation, NULL::name AS user_defined_type_catalog, NULL::name AS user_defined_type_schema,
   NULL::name AS user_defined_type_name, 'NO' AS is_insertable_into, 'NO' AS is_typed, NULL::text AS commit_action
 FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace;

@@ -8,7 +8,7 @@ fn table(name: &str, columns: &[(&str, Type)]) -> Table {
         schema: "druid".into(),
         name: name.into(),
         columns: columns.iter().map(column).collect(),
-        is_view: false,
+        kind: baton_pg_catalog::TableKind::Table,
         definition: None,
     }
 }

@@ -107,6 +107,12 @@ pub struct Options {
     /// Whether the first plan already keeps all guards. [`Engine::stream`] sets this, since it cannot take back rows to try again.
     #[serde(with = "baton_types::format::Since0_4_1")]
     pub starts_guarded: bool,
+    // This lets a materialized view of a join by a range of time compute hours, where it would compute the table. It is off because
+    // it acts only on plans that are not cached, so other queries would read more or less by chance. Refreshes turn it on. See
+    // journal/materialized-views.md.
+    /// Whether a side of a join is read only in the time in which it can have partners.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub narrows_joined_times: bool,
 }
 
 /// What decides the meaning of a query's text, where that is not the same for all queries.
@@ -188,6 +194,7 @@ impl Default for Options {
             dialect: Dialect::BATON,
             may_stream: false,
             starts_guarded: false,
+            narrows_joined_times: false,
         }
     }
 }

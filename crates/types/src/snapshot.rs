@@ -118,6 +118,11 @@ pub trait Snapshot: Send + Sync {
         None
     }
 
+    /// The names of the tables that are materialized views. Each has its query, unless the reader may not know that.
+    fn materialized_views(&self) -> Vec<(String, Option<Arc<ViewSpec>>)> {
+        Vec::new()
+    }
+
     /// Changes with any table's definition, any view, and the format.
     fn definitions_mark(&self) -> u64 {
         0

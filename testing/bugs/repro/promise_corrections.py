@@ -70,7 +70,8 @@ def check_delete(c):
     for condition, words in {
         "v IN (SELECT v FROM t)": "no subquery",
         "v > 0) OR (TRUE": "unexpected",
-        "v > 0 LIMIT 1": "LIMIT",
+        "v > 0 LIMIT 1": "only a condition",
+        "v > 0 RETURNING *": "only a condition",
         "RANDOM() < 0.5": "",
         "10 / v > 1": "could fail",
         "nothing = 1": "nothing",
@@ -84,7 +85,7 @@ def check_delete(c):
 
     import psycopg
     with psycopg.connect(f"host=127.0.0.1 user=admin password={ADMIN}", autocommit=True) as pg:
-        promised((found := pg.execute("DELETE FROM d WHERE k = %s AND v < %s", ("a", 3)).rowcount) == 2, f"{found} rows")
+        promised((found := pg.execute("DELETE FROM d AS x WHERE x.k = %s AND v < %s", ("a", 3)).rowcount) == 2, f"{found} rows")
         pg.execute("SET TIME ZONE 'Asia/Tokyo'")
         # Noon there is 03:00 in UTC.
         noon, one = (f"TIMESTAMP '{iso(START)[:10]} {hour}:00:00'" for hour in (12, 13))

@@ -16,6 +16,13 @@ SHAPES = {
     "SELECT DATE_TRUNC('hour', e.__time) AS __time, o.owner, SUM(e.v) AS v FROM t e JOIN owners o USING (k) GROUP BY 1, 2": HOUR,
     "SELECT __time, k, RANK() OVER (PARTITION BY __time ORDER BY v DESC, k) AS r FROM hourly": HOUR,
     "SELECT __time, v FROM t UNION ALL SELECT __time, v FROM hourly": HOUR,
+    "SELECT c.__time, COUNT(i.v) AS n FROM t c LEFT JOIN t i ON i.k = c.k AND i.__time BETWEEN c.__time - INTERVAL '15' HOUR "
+    "AND c.__time GROUP BY 1": 3 * DAY,
+    "SELECT c.__time, COUNT(i.v) AS n FROM t c LEFT JOIN t i ON i.k = c.k AND i.__time BETWEEN c.__time - INTERVAL '1' HOUR "
+    "AND c.__time GROUP BY 1": 2 * HOUR + 10 * MINUTE,
+    "SELECT __time, v FROM t c WHERE NOT EXISTS (SELECT 1 FROM t i WHERE i.k = c.k AND i.__time > c.__time AND i.__time < c.__time "
+    "+ INTERVAL '1' HOUR)": 2 * HOUR + 10 * MINUTE,
+    "SELECT c.__time, COUNT(*) AS n FROM t c JOIN t i ON i.k = c.k AND i.__time <= c.__time GROUP BY 1": ALL,
     "SELECT __time, SUM(v) OVER (ORDER BY __time, k) AS total FROM hourly": ALL,
     "SELECT __time, v * 1.0 / (SELECT SUM(v) FROM t) AS part FROM hourly": ALL,
     "SELECT MIN(__time) AS __time, k FROM t GROUP BY 2": ALL,
@@ -41,8 +48,10 @@ def state(c, name, column):
     return c.rows(f"SELECT {column} FROM sys.materialized_views WHERE table_name = '{name}'")[0][0]
 
 
-def create(c, name, query, every="1d", **fields):
-    return c.rows(f"CREATE MATERIALIZED VIEW {name} WITH (every = '{every}') AS {query}", **fields)
+def create(c, name, query, **fields):
+    """The view is refreshed only when it is told to be. Its lookback may be too short for its query."""
+    lookback = "1h" if " t i " in query else "0s"
+    return c.rows(f"CREATE MATERIALIZED VIEW {name} WITH (every = '1d', lookback = '{lookback}') AS {query}", **fields)
 
 
 def check_shapes(c):
@@ -131,6 +140,7 @@ def check_names(c):
     c.rows("CREATE TABLE next AS SELECT *, 1 AS more FROM t WHERE v > 290")
     c.rows("ALTER TABLE model RENAME TO backup")
     refuses(c, "REFRESH MATERIALIZED VIEW high", "no table")
+    refuses(c, "REFRESH MATERIALIZED VIEW high", "is told why", token=user(c, "keeper", "high", ["admin"]))
     promised("no table" in (error := state(c, "low", "error")), f"the view's error is {error}")
     refuses(c, "ALTER MATERIALIZED VIEW high RENAME TO model", "made of itself")
     c.rows("ALTER TABLE next RENAME TO model")
@@ -149,7 +159,7 @@ def check_expiry_and_erasure(c):
     c.load("people", [row(-20 * DAY, 1, "old"), row(0, 2, "ada"), row(0, 3, "bob")])
     create(c, "copied", "SELECT * FROM people")
     create(c, "counted", "SELECT k, COUNT(*) AS n FROM copied GROUP BY 1")
-    saved(c, "people", [row(0, 4, "cy"), row(0, 4, "cy")], partition=None)
+    saved(c, "people", [row(HOUR, 4, "cy"), row(HOUR, 4, "cy")], partition=None)
     need(c.call("/v1/tables/people?confirm=true", {**spec, "retention": "10d"}, method="PUT")[0] == 200, "the retention was refused")
     equals(c, "counted", "SELECT k, COUNT(*) FROM people GROUP BY 1", "expiry and a repeated event")
 

@@ -28,7 +28,7 @@ const OWNER_TOKEN: u64 = u64::from_le_bytes(*b"refreshs");
 /// How a view's query is planned. Its text keeps its own dialect, as a plain view's does.
 pub(crate) fn options(definition: &ViewDefinition) -> Options {
     let dialect = Dialect { is_druids: definition.is_druids, ..Dialect::BATON };
-    Options { time_zone: definition.zone, dialect, plan_cache: false, ..Options::default() }
+    Options { time_zone: definition.zone, dialect, plan_cache: false, narrows_joined_times: true, ..Options::default() }
 }
 
 pub(crate) fn require_repeatable(inspection: &Inspection) -> Result<(), ApiError> {

@@ -4,7 +4,7 @@
 //! plan touches a changed row, the answer there is what it was. So no list of the queries that qualify has to be kept right.
 
 use super::{options, require_repeatable};
-use crate::{ApiError, Service};
+use crate::{ApiError, Service, statements::quoted};
 use arrow_array::RecordBatch;
 use baton_broker::{Lease, QueryOptions};
 use baton_catalog::ViewDefinition;
@@ -18,7 +18,7 @@ use tokio::sync::mpsc::Sender;
 
 /// A refresh computes at most so many intervals, since each leaves a tombstone. Beyond that the narrowest gaps are closed.
 const MAX_INTERVALS: usize = 32;
-/// How long before a row the bucket that it falls into may start, for buckets that no [`Grain`] of the guesses has. A month that
+/// How far from a row the guesses reach, for buckets that none of their [`Grain`]s has, and for joins beyond `lookback`. A month that
 /// ends summer time is an hour longer.
 const BUCKET_LENGTHS: [Millis; 6] =
     [HOUR, DAY + HOUR, 7 * DAY + HOUR, 31 * DAY + HOUR, 92 * DAY + HOUR, 366 * DAY + HOUR];
@@ -48,7 +48,7 @@ impl ViewQuery {
     /// The query for the view's rows in `time`, and for those without a time if `or_null`. No table can store those, so they must
     /// make a refresh fail, and not be passed over.
     fn text(&self, time: &Intervals, or_null: bool) -> (String, Vec<Parameter>) {
-        let whole = format!("SELECT * FROM \"{}\"", self.spec.name.replace('"', "\"\""));
+        let whole = format!("SELECT * FROM {}", quoted(&self.spec.name));
         if time.covers(Interval::ALL) {
             return (whole, Vec::new());
         }
@@ -114,9 +114,10 @@ fn guesses(changed: &Intervals, definition: &ViewDefinition, chunk: Span) -> Vec
     let grains = [Grain::every(HOUR).period, Grain::every(DAY).period, Period::Months(1)];
     let buckets = grains.map(|period| near.widen(&Grain { period, zone: definition.zone }));
     let earlier = BUCKET_LENGTHS.map(|length| stretched(&near, length, 0));
+    let around = BUCKET_LENGTHS.map(|length| stretched(&near, length, length));
     let in_chunks =
         |time: Intervals| time.widen(&Grain::every(chunk.0)).intersect(&Intervals::all()).coarsen(MAX_INTERVALS);
-    let mut guesses: Vec<_> = [near].into_iter().chain(buckets).chain(earlier).map(in_chunks).collect();
+    let mut guesses: Vec<_> = [near].into_iter().chain(buckets).chain(earlier).chain(around).map(in_chunks).collect();
     guesses.retain(|guess| !guess.covers(Interval::ALL));
     guesses.sort_by_key(Intervals::length);
     guesses.dedup();

@@ -61,7 +61,7 @@ impl Statement<'_> {
     /// The interval that the condition of `OVERWRITE WHERE` stands for.
     async fn overwritten(&self, condition: &str) -> Result<Interval, ApiError> {
         let Inspection { selection, variation, .. } =
-            self.inspect(&rows_where(&self.change.name, condition), &[]).await?;
+            self.inspect(&rows_where(&self.change.name, None, condition), &[]).await?;
         if let Some(variation) = variation {
             return Err(invalid(format!("OVERWRITE WHERE needs fixed times, but {variation}")));
         }

@@ -49,10 +49,16 @@ impl Statement<'_> {
     pub(super) async fn refresh(&self, caller: &Caller, table: &Table) -> Result<Prepared, ApiError> {
         let below = caller.catalog.materialized_view(table.id).map(|view| caller.catalog.tables_below(view));
         let tables: Vec<_> = below.into_iter().flatten().chain([table.id]).collect();
-        self.await_streams(&caller.catalog, tables.iter().copied()).await?;
+        // An error can quote a name or a row of the tables below.
+        let may_know_why = caller.reads_everything();
+        let concealed = |error: ApiError| match error.code {
+            _ if may_know_why => error,
+            code => code.because("the view could not be refreshed; an admin of the cluster is told why"),
+        };
+        self.await_streams(&caller.catalog, tables.iter().copied()).await.map_err(concealed)?;
         let mut rows = 0;
         for id in tables.into_iter().filter(|id| caller.catalog.materialized_view(*id).is_some()) {
-            rows = self.make_level(id).await?;
+            rows = self.make_level(id).await.map_err(concealed)?;
         }
         Ok(Prepared { op: None, changed: Changed { rows, has_no_effect: true, ..Changed::default() }, load: None })
     }

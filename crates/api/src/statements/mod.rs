@@ -11,7 +11,7 @@ mod syntax;
 mod write;
 
 pub use columns::{Mapping, destinations};
-pub use syntax::{Action, Change, is_change};
+pub use syntax::{Action, Change, is_change, quoted};
 pub(crate) use write::OpenLoad;
 
 use crate::{
@@ -172,7 +172,7 @@ impl Statement<'_> {
                 .await?
                 .value;
             let columns = columns::of_result(&own.schema, names)?;
-            let quoted: Vec<_> = columns.iter().map(|it| format!("\"{}\"", it.name.replace('"', "\"\""))).collect();
+            let quoted: Vec<_> = columns.iter().map(|it| quoted(&it.name)).collect();
             format!("SELECT * FROM (\n{}\n) AS renamed ({})", query.text, quoted.join(", "))
         };
         let description =

@@ -203,15 +203,29 @@ impl Change {
 
     fn delete(mut tokens: Tokens<'_>) -> Result<(Self, Option<Cow<'_, str>>), ApiError> {
         let name = relation(&mut tokens)?;
-        let condition = match tokens.peek() {
-            None => "TRUE",
-            Some(_) if tokens.eat("where") => until(&mut tokens, |_| false)?,
-            Some(_) => return Err(malformed(&tokens)),
+        let is_other_clause = |rest: &Tokens| {
+            let mut rest = rest.clone();
+            // A column may be called `limit`.
+            rest.eat_any(&["using", "returning", "order by"])
+                || rest.eat("limit")
+                    && rest.next().is_some_and(|it| it.text.starts_with(|it: char| it.is_ascii_digit()))
         };
+        let has_alias =
+            tokens.eat("as") || tokens.peek().is_some_and(|it| !it.is("where")) && !is_other_clause(&tokens);
+        let alias = has_alias.then(|| identifier(&mut tokens)).transpose()?;
+        let condition = if tokens.eat("where") { until(&mut tokens, is_other_clause)? } else { "TRUE" };
+        if is_other_clause(&tokens) {
+            return Err(
+                Code::Unsupported.because("DELETE takes only a condition, and no USING, ORDER BY, LIMIT or RETURNING")
+            );
+        }
+        if tokens.peek().is_some() {
+            return Err(malformed(&tokens));
+        }
         if Tokens::new(condition).any(|token| token.is("select")) {
             return Err(Code::Unsupported.because("DELETE takes no subquery; run that first, and list its values"));
         }
-        let query = rows_where(&name, condition);
+        let query = rows_where(&name, alias.as_deref(), condition);
         Ok((Self { action: Action::Delete, name, columns: Vec::new() }, Some(query.into())))
     }
 
@@ -238,8 +252,13 @@ impl Change {
 }
 
 /// The query that selects the rows of `table` for which `condition` holds. Its brackets must match.
-pub fn rows_where(table: &str, condition: &str) -> String {
-    format!("SELECT 1 FROM \"{}\" WHERE ({condition}\n)", table.replace('"', "\"\""))
+pub fn rows_where(table: &str, alias: Option<&str>, condition: &str) -> String {
+    let alias = alias.map(|alias| format!(" AS {}", quoted(alias))).unwrap_or_default();
+    format!("SELECT 1 FROM {}{alias} WHERE ({condition}\n)", quoted(table))
+}
+
+pub fn quoted(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// Consumes and returns the text up to its end, or to where `is_next` holds after its first token and outside of brackets. Its own brackets match.

@@ -98,18 +98,25 @@ fn large_results_stream_to_postgres_clients() {
 }
 
 #[test]
-fn a_dbt_project_runs_twice() {
+fn a_dbt_project_runs_again() {
     let (python, (cluster, port)) = (install::python("dbt", include_str!("dbt/requirements.txt")), start());
     let (output, dbt) = (tempfile::tempdir().unwrap(), python.with_file_name("dbt"));
     let ask = |sql| cluster.post("/v1/sql", &json!({"query": sql}).to_string()).1["rows"].as_array().cloned().unwrap();
-    for _ in 0..2 {
+    for flags in [&[][..], &[], &["--full-refresh"]] {
         run(cluster.command().args(["load", "visits", "visits.ndjson"]));
         let mut build = Command::new(&dbt);
-        build.args(["build", "--project-dir", "dbt", "--profiles-dir", "dbt"]).env("PGPORT", &port);
+        build.args(["build", "--project-dir", "dbt", "--profiles-dir", "dbt"]).args(flags).env("PGPORT", &port);
         run(build.envs(["DBT_TARGET_PATH", "DBT_LOG_PATH"].map(|name| (name, output.path()))));
         assert_eq!(ask("SELECT visits FROM total"), ask("SELECT COUNT(country) FROM visits"));
+        assert_eq!(ask("SELECT SUM(visits) FROM daily"), ask("SELECT visits FROM total"));
     }
-    let relations = json!([["countries", "TABLE"], ["known_visits", "VIEW"], ["total", "VIEW"], ["visits", "TABLE"]]);
+    let relations = json!([
+        ["countries", "TABLE"],
+        ["daily", "TABLE"],
+        ["known_visits", "VIEW"],
+        ["total", "VIEW"],
+        ["visits", "TABLE"]
+    ]);
     assert_eq!(json!(ask("SHOW TABLES")), relations);
 }
 

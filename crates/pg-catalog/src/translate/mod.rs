@@ -88,7 +88,7 @@ pub static VIEWS: LazyLock<Vec<Table>> = LazyLock::new(|| {
             schema: view.schema.clone(),
             name: view.name.clone(),
             columns: columns.collect(),
-            is_view: true,
+            kind: crate::TableKind::View,
             definition: None,
         }
     };

@@ -171,7 +171,10 @@ impl PlanCache {
         let is_skipped = attempt == Attempt::Shortcuts && statement.options.starts_guarded;
         let attempt = if is_skipped { Attempt::Guarded } else { attempt };
         let before = work_budget::left();
-        let bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[], &[])?;
+        let mut bound = BoundPlan::new(Arc::new(self.planner.plan(&query, attempt, snapshot)?), &[], &[])?;
+        if statement.options.narrows_joined_times {
+            bound.narrow_joined_times()?;
+        }
         Ok(BoundPlan { steps: before - work_budget::left(), ..bound })
     }
 

@@ -7,7 +7,7 @@ use crate::{
     resolve::catalog::{SYSTEM, TABLES},
     typing::values,
 };
-use baton_pg_catalog::{Category, Column, Error, Session, SettingChange, Statement, Table, Type};
+use baton_pg_catalog::{Category, Column, Error, Session, SettingChange, Statement, Table, TableKind, Type};
 use baton_types::{ColumnType, QueryError, Snapshot, Value, ViewSpec};
 use datafusion::{
     arrow::{
@@ -17,7 +17,7 @@ use datafusion::{
     error::{DataFusionError, Result},
 };
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 /// The metadata key under which a result column records its PostgreSQL type, which can be more specific than ours.
 const TYPE_KEY: &str = "postgres_type";
@@ -102,15 +102,20 @@ fn tables(snapshot: &dyn Snapshot) -> Vec<Table> {
         let column =
             |it: &Arc<Field>| Column { name: it.name().clone(), kind: type_of(it), is_nullable: it.is_nullable() };
         let columns = fields.fields().iter().map(column).collect();
-        Table { schema: schema.into(), name: name.into(), columns, is_view: false, definition: None }
+        Table { schema: schema.into(), name: name.into(), columns, kind: TableKind::Table, definition: None }
     };
-    let users = snapshot.tables().into_iter().map(|it| table(TABLES, &it.name, &it.arrow_schema()));
+    let materialized: BTreeMap<_, _> = snapshot.materialized_views().into_iter().collect();
+    let users = snapshot.tables().into_iter().map(|it| {
+        let table = table(TABLES, &it.name, &it.arrow_schema());
+        let Some(query) = materialized.get(&it.name) else { return table };
+        Table { kind: TableKind::MaterializedView, definition: query.as_ref().map(|it| it.sql.clone()), ..table }
+    });
     let view =
         |it: Arc<ViewSpec>| Table { definition: Some(it.sql.clone()), ..table(TABLES, &it.name, &it.arrow_schema()) };
     // System tables are reported as views, which keeps them out of the lists of tables that client tools show.
     let system = snapshot.system_tables().into_iter().map(|(name, schema)| table(SYSTEM, name, &schema));
     let views = snapshot.views().into_iter().map(view).chain(system);
-    users.chain(views.map(|it| Table { is_view: true, ..it })).collect()
+    users.chain(views.map(|it| Table { kind: TableKind::View, ..it })).collect()
 }
 
 fn refusal(error: Error) -> DataFusionError {

@@ -22,6 +22,7 @@ use std::{
 const ALLOWED: Options = Options {
     may_stream: false,
     starts_guarded: false,
+    narrows_joined_times: false,
     time_zone: None,
     plan_cache: true,
     estimate: true,

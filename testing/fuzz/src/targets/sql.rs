@@ -110,6 +110,7 @@ impl Target for Queries {
         let options = Options {
             may_stream: false,
             starts_guarded: false,
+            narrows_joined_times: true,
             time_zone: time_zone.expect("it exists"),
             plan_cache: input.len().is_multiple_of(3),
             estimate: input.len().is_multiple_of(5),

@@ -193,15 +193,22 @@ pub(super) fn waits_for(scan: usize, other: usize, filters: &[KeyFilter]) -> boo
     awaited.contains(&other)
 }
 
-fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut Vec<Candidate<'a>>) {
+/// Whether the left and the right side may be filtered. That is so only if their rows without a partner leave no trace.
+pub(super) fn filtered_sides(join: &Join) -> [bool; 2] {
     use JoinType::*;
     // `NOT IN` also asks whether the subquery has a null, or any row at all.
     if join.null_equality != NullEquality::NullEqualsNothing || join.null_aware {
-        return;
+        return [false; 2];
     }
-    // A side may be filtered only if its rows without a partner leave no trace.
-    let filters_left = matches!(join.join_type, Inner | Right | LeftSemi | RightSemi);
-    let filters_right = matches!(join.join_type, Inner | Left | LeftSemi | RightSemi | LeftAnti | LeftMark);
+    [
+        matches!(join.join_type, Inner | Right | LeftSemi | RightSemi),
+        matches!(join.join_type, Inner | Left | LeftSemi | RightSemi | LeftAnti | LeftMark),
+    ]
+}
+
+fn add_candidates<'a>(join: &Join, sources: &'a [Arc<PlanSource>], found: &mut Vec<Candidate<'a>>) {
+    use JoinType::*;
+    let [filters_left, filters_right] = filtered_sides(join);
     let is_test = !matches!(join.join_type, Inner | Left | Right);
     for (left, right) in &join.on {
         let (left, right) = ((&*join.left, left), (&*join.right, right));
@@ -276,7 +283,7 @@ fn reads_time(value: &scan::Expr) -> bool {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Role {
+pub(super) enum Role {
     /// The scan's column has every value that the key can have, other than null.
     Gives,
     /// Taking the rows with some value out of the scan changes only the rows of the plan whose key is that value, or null.
@@ -290,7 +297,7 @@ fn origins(plan: &LogicalPlan, key: &Expr, role: Role) -> Vec<(Arc<PlanSource>, 
     place.map(|place| origins_at(plan, place, role)).unwrap_or_default()
 }
 
-fn origins_at(plan: &LogicalPlan, place: usize, role: Role) -> Vec<(Arc<PlanSource>, usize)> {
+pub(super) fn origins_at(plan: &LogicalPlan, place: usize, role: Role) -> Vec<(Arc<PlanSource>, usize)> {
     let width = |input: &LogicalPlan| input.schema().fields().len();
     let passed_on = |input| origins_at(input, place, role);
     match plan {

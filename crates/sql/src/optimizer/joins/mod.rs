@@ -10,6 +10,7 @@ mod lookups;
 mod one_tenant;
 mod reading;
 mod sizes;
+mod times;
 
 pub use key_filters::{KeyFilter, Unmatched, Use, choose_key_filters};
 pub use lookups::Lookups;

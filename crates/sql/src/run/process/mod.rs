@@ -533,6 +533,7 @@ impl Host<'_> {
                 Request::Tables => pipes.send(&self.snapshot()?.tables(), None).await?,
                 Request::Table(name) => pipes.send(&self.snapshot()?.table(&name), None).await?,
                 Request::Views => pipes.send(&self.snapshot()?.views(), None).await?,
+                Request::MaterializedViews => pipes.send(&self.snapshot()?.materialized_views(), None).await?,
                 Request::View(name) => pipes.send(&self.snapshot()?.view(&name), None).await?,
                 Request::Sampling(scan, need, row_budget) => {
                     pipes.send(&self.snapshot()?.sampling(&scan, &need, row_budget).await, None).await?;

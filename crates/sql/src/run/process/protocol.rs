@@ -94,6 +94,7 @@ pub enum Request {
     Table(String),
     /// `Vec<Arc<ViewSpec>>`
     Views,
+    MaterializedViews,
     /// `Option<Arc<ViewSpec>>`
     View(String),
     /// [`RowsAnswer`]

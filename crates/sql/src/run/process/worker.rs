@@ -327,6 +327,10 @@ impl Snapshot for BrokerSnapshot {
         self.ask(Request::Views).0
     }
 
+    fn materialized_views(&self) -> Vec<(String, Option<Arc<ViewSpec>>)> {
+        self.ask(Request::MaterializedViews).0
+    }
+
     fn view(&self, name: &str) -> Option<Arc<ViewSpec>> {
         self.ask(Request::View(name.into())).0
     }

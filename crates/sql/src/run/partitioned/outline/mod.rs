@@ -1,6 +1,6 @@
 //! The outline of a plan: its operators without their expressions. It says just enough to tell how their rows may be divided.
 
-mod bounds;
+pub mod bounds;
 pub mod halves;
 mod number;
 
