@@ -69,6 +69,7 @@ STEPS = [
     Step("queries-names", 2, BUILT, f"{QUERIES} --families names --queries 600"),
     Step("queries-everyday", 2, BUILT, f"{QUERIES} --families everyday,subqueries --queries 500"),
     Step("queries-postgresql", 2, BUILT, f"{QUERIES} --families names,relational --postgresql --routed-every 5 --queries 300"),
+    Step("sketches", 2, BUILT, f"{BUGS} promise_sketches"),
     Step("audit-retention", 2, BUILT, f"{AUDIT} --short --seconds 1 --rate 100 --retention 4"),
     Step("bugs-open", 4, FETCHED, f"{BUGS} --only open --jobs $(nproc) --timeout 300"),
     Step("audit-plants", 4, BUILT, f"{AUDIT} --plants"),

@@ -132,6 +132,7 @@ impl<'a> Search<'a> {
             offsets: None,
             hidden: Vec::new(),
             blocks: None,
+            at_grain: false,
         };
         let plan = ScanPlan { segments: vec![PlannedSegment { segment, piece }], ..ScanPlan::default() };
         self.read(count, plan).await.as_ref().ok().map(count_of)

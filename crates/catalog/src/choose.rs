@@ -233,6 +233,7 @@ impl<'a, 's, F: Fn(&Summary) -> bool> Chooser<'a, 's, F> {
                     offsets: None,
                     hidden,
                     blocks: None,
+                    at_grain: false,
                 };
                 local.pieces.push(PlannedSegment { segment: file, piece });
             }

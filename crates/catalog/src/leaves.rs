@@ -170,7 +170,7 @@ impl Table {
             let first_leaf = self.leaves(hull).map(|leaf| leaf.file.spans.hull().from).min().unwrap_or(hull.to);
             let judged = hull.intersect(Interval::new(first_leaf.min(hull.to - ZONE_CYCLE), hull.to));
             let fits = |level: &Level| is_answered && has_buckets_made_of(scan, *level, judged);
-            let finest = self.coarsest_grain().and_coarser_in_leaves().find(fits);
+            let finest = self.coarsest_grain().max(Level::Hour).and_coarser_in_leaves().find(fits);
             gone = gone.union(&finest.map_or(time.clone(), |level| time.intersect(&unwanted.widen(&level.grain()))));
         }
         gone
@@ -275,6 +275,7 @@ impl Table {
                     offsets: None,
                     hidden: hidden.clone(),
                     blocks: None,
+                    at_grain: *reads_times,
                 };
                 plan.segments.push(PlannedSegment { segment: leaf, piece });
             }

@@ -22,6 +22,9 @@ pub struct SegmentPiece {
     /// If this is set, the piece has only rows of these blocks. The section must be one of raw rows.
     #[serde(with = "baton_types::format::Since0_4")]
     pub blocks: Option<(u32, u32)>,
+    /// Whether the scan may take the time of a summary's cell for that of its rows, as under `keep.grain`.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub at_grain: bool,
 }
 
 impl SegmentPiece {
@@ -289,8 +292,15 @@ impl Table {
         // A query can list many times, and each piece takes only those that concern it.
         let wanted = &wanted.touching(&segment.file.spans);
         let (intervals, hidden) = self.apply_tombstones(wanted, |tombstone| tombstone.over_during(segment, wanted));
-        let piece =
-            SegmentPiece { file: segment.file.file, section: 0, intervals, offsets: None, hidden, blocks: None };
+        let piece = SegmentPiece {
+            file: segment.file.file,
+            section: 0,
+            intervals,
+            offsets: None,
+            hidden,
+            blocks: None,
+            at_grain: false,
+        };
         segment.file.spans.meets(&piece.intervals).then_some(piece)
     }
 
@@ -345,6 +355,7 @@ impl Table {
                     offsets,
                     hidden: piece.hidden.clone(),
                     blocks: None,
+                    at_grain: false,
                 },
                 &file.spans,
             )

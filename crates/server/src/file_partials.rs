@@ -11,7 +11,8 @@ type Open<'a> = (RequestedPiece<'a>, OpenSegment);
 
 /// Whether the piece is all the raw rows of a file on this server's disk, and those are at least so many.
 fn is_whole_file(((_, piece), source): &Open, least_rows: u64) -> bool {
-    let SegmentPiece { file: _, section: 0, intervals, offsets: None, hidden, blocks: None } = piece else {
+    let SegmentPiece { file: _, section: 0, intervals, offsets: None, hidden, blocks: None, at_grain: false } = piece
+    else {
         return false;
     };
     let section = source.on_disk().and_then(|mapped| mapped.segment.sections().first());

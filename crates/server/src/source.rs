@@ -48,7 +48,7 @@ impl OpenSegment {
     }
 
     pub fn input(&self, piece: &SegmentPiece) -> Input {
-        let SegmentPiece { file: _, section, intervals, offsets, hidden, blocks: _ } = piece.clone();
+        let SegmentPiece { file: _, section, intervals, offsets, hidden, blocks: _, at_grain } = piece.clone();
         let (section, blocks) = match self {
             Self::Excerpt { blocks, .. } => (0, blocks.clone()),
             Self::Disk(_) | Self::DeepStore(_) => (section.into(), piece.block_range()),
@@ -65,6 +65,7 @@ impl OpenSegment {
             hidden,
             only,
             rewritten: None,
+            at_grain,
             partners: Vec::new(),
         }
     }

@@ -24,8 +24,10 @@ RAW_DAYS, ALL_DAYS = 2, 8
 STORM_SECONDS = 40
 FORGETTING_STORM_SECONDS = 12
 ASKERS = 4
+# A batch has too few values to fill a theta sketch, so this is exact.
+REACH = ["APPROX_COUNT_DISTINCT_DS_THETA", "v", None]
 # Each answers something that the other cannot, so the loss of either shows.
-SUMMARIES = [dict(by=["batch"], aggregates=["COUNT(*)", "SUM(v)", "MAX(v)"]), dict(by=["batch", "n"], aggregates=["COUNT(*)", "SUM(v)"])]
+SUMMARIES = [dict(by=["batch"], aggregates=["COUNT(*)", "SUM(v)", "MAX(v)", "DS_THETA(v)"]), dict(by=["batch", "n"], aggregates=["COUNT(*)", "SUM(v)"])]
 
 
 class History:
@@ -87,7 +89,7 @@ class History:
         window = sorted((self.today + DAY - rng.randrange((ALL_DAYS + 2) * DAY)) // unit * unit for _ in range(2))
         only, needs_rows = rng.choice([None, None, rng.randrange(20)]), rng.random() < .15
         with_max = only is None and rng.random() < .5
-        q = questions.question("groups", ["batch"], [questions.COUNT, questions.SUM_V] + [["MAX", "v", None]] * with_max, window=window,
+        q = questions.question("groups", ["batch"], [questions.COUNT, questions.SUM_V] + [["MAX", "v", None], REACH] * with_max, window=window,
                                where=[["n", "=", only]] * (only is not None) + [["v", ">=", 2**29]] * needs_rows)
         body = dict(query=questions.sql(self.table.name, q), cache=rng.random() < .5, summaries=rng.random() < .85,
                     allow_partial=rng.random() < .4, timeout_ms=20_000)
@@ -114,7 +116,7 @@ class History:
             for number in present | set(got):
                 values = [v for t, n, v in all_rows[number] if window[0] <= t < window[1] and (only is None or only == n)
                           and (v >= 2**29 or not needs_rows) and not any(start <= t < end for start, end in missing)]
-                right = (len(values), sum(values), *[max(values)] * with_max) if values and number not in deleted else None
+                right = (len(values), sum(values), *[max(values), len(set(values))] * with_max) if values and number not in deleted else None
                 require(got.get(number) == right, "rolled-up", f"batch {number} has {got.get(number)}, not {right}: {said}")
             self.counts["right answers from a table that is rolled up"] += 1
             self.counts["right answers about a forgotten value"] += bool(was_forgotten)

@@ -66,16 +66,20 @@ fn a_supervisors_spec_gives_a_table_that_logs_in_by_oauth_and_has_druids_columns
 fn what_is_not_carried_over_is_named() {
     let (table, notes) = convert(&supervisor());
     let lost = "rollup,queryGranularity,taskCount,tuningConfig,lateMessageRejectionPeriod,missingValue,ssl.truststore.password,\
-        the column owner; its function lookup,the column all_ids; the flattenSpec,the filtered metric wins,thetaSketch";
+        the column owner; its function lookup,the column all_ids; the flattenSpec,the filtered metric wins";
     for what in lost.split(',') {
         assert!(notes.lines().any(|note| note.contains("not carried over") && note.contains(what)), "{what}: {notes}");
     }
     assert!(!notes.contains("changeit") && !notes.contains("correct the table file"), "{notes}");
     assert!(!table.to_string().contains("owner"), "{table}");
+    let users = json!({"name": "users", "type": "theta", "as": "TO_THETA(\"user\")"});
+    assert!(table["columns"].as_array().unwrap().contains(&users) && !notes.contains("thetaSketch"), "{table} {notes}");
     assert!(notes.contains("make status a long if its values are whole"), "{notes}");
 
     let mut spec = supervisor();
     spec["spec"]["dataSchema"]["transformSpec"]["transforms"][3]["expression"] = "domain + first_cat".into();
+    spec["spec"]["dataSchema"]["metricsSpec"][4]["type"] = "hyperUnique".into();
+    assert!(convert(&spec).1.contains("not carried over: the hyperUnique sketch of users"));
     assert!(convert(&spec).1.contains("the column owner; its + works on numbers or on text"));
     spec["spec"]["dataSchema"]["transformSpec"]["filter"] =
         json!({"type": "javascript", "dimension": "a", "function": ""});

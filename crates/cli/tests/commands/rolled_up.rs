@@ -2,7 +2,10 @@
 
 use crate::*;
 use baton_testkit::Kafka;
-use baton_types::time::{DAY, HOUR, MINUTE};
+use baton_types::{
+    Format, TableSpec,
+    time::{DAY, HOUR, MINUTE},
+};
 
 const HISTORY: &str = include_str!("../../../../testing/datasketches/history.ndjson");
 const ANSWERS: &str = include_str!("../../../../testing/datasketches/answers.json");
@@ -57,7 +60,13 @@ fn assert_reach_as_in_java(cluster: &Cluster) {
 
 #[test]
 fn druids_history_and_live_events_give_one_reach_before_and_after_they_are_rolled_up() {
-    let (cluster, kafka) = (Cluster::start(BATON, &["--expiry-undo", "1s"]), Kafka::start());
+    let (cluster, kafka) = (
+        Cluster::start(
+            BATON,
+            &["--expiry-undo", "1s", "--seal-lag", "1s", "--seal-rows", "1", "--rollback-window", "1s"],
+        ),
+        Kafka::start(),
+    );
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
     let (old, handover) = (now / DAY * DAY - 20 * DAY, now / DAY * DAY - 10 * DAY);
     kafka.create_topic("reach", 1);
@@ -94,19 +103,31 @@ fn druids_history_and_live_events_give_one_reach_before_and_after_they_are_rolle
         json!([{"by": ["advertiser"], "aggregates": ["SUM(\"count\")", "DS_THETA(users)", "DS_HLL(devices)"]}]);
     table["keep"] = json!({"raw": "2d", "grain": "30m"});
     run(cluster.command(), &["table", "update", "-", "--yes"], &table.to_string()).unwrap();
-    let has_raw_rows = "SELECT COUNT(*) FROM sys.segments WHERE origin <> 'rollup'";
-    let ask = |sql: &str| cluster.post("/v1/sql", &json!({"query": sql}).to_string()).1;
-    wait_for("the roll-up", || {
-        let is_gone =
-            ask(&format!("SELECT users FROM reach WHERE __time < '{}'", time(handover as u64)))["error"] == "rows_gone";
-        (is_gone && rows(cluster.command(), has_raw_rows) == json!([[0]])).then_some(())
-    });
+    wait_for("the roll-up", || (cluster.get("/v1/status").1["tables"][0]["rows"] == 0).then_some(()));
+    refused(cluster.command(), &["sql", "SELECT users FROM reach"], &["only summaries are left"]);
     assert_reach_as_in_java(&cluster);
 
     // The window cuts both half hours, and only the second starts in it.
     let [from, to] = [10, 40].map(|minutes| time((handover + minutes * MINUTE) as u64));
-    let reply = ask(&format!(r#"SELECT SUM("count") FROM reach WHERE __time >= '{from}' AND __time < '{to}'"#));
+    let query = format!(r#"SELECT SUM("count") FROM reach WHERE __time >= '{from}' AND __time < '{to}'"#);
+    let reply = cluster.post("/v1/sql", &json!({"query": query}).to_string()).1;
     let in_second = (100..40_000).chain(30_000..60_000).filter(|i| i % 60 >= 30).count();
     assert_eq!(reply["rows"], json!([[in_second]]), "{reply}");
     assert_eq!(reply["rolled_up"], json!([{"table": "reach", "from": from, "to": to, "grain": "30m"}]));
+}
+
+#[test]
+fn sketches_and_grains_wait_for_the_end_of_an_upgrade() {
+    let changes = [
+        ("columns", json!([{"name": "__time", "type": "timestamp"}, {"name": "users", "type": "hll"}])),
+        ("summaries", json!([{"aggregates": ["DS_THETA(s)"]}])),
+        ("keep", json!({"raw": "2d", "grain": "1h"})),
+    ];
+    let check = |spec: &Value| Format::V0_4_1.check(&TableSpec::from_json(&spec.to_string()).unwrap());
+    assert_eq!(check(&table("t")), Ok(()));
+    for (option, value) in changes {
+        let mut spec = table("t");
+        spec[option] = value;
+        assert!(check(&spec).unwrap_err().to_string().contains("baton upgrade finish"), "{option}");
+    }
 }

@@ -87,6 +87,7 @@ pub(super) fn live_sections(table: &Table, files: &[FileId]) -> Vec<SegmentPiece
             offsets: None,
             hidden: Vec::new(),
             blocks: None,
+            at_grain: false,
         }));
     }
     pieces

@@ -74,6 +74,8 @@ pub struct Input {
     /// The scan, rewritten to use a summary's own columns or JSON path columns, if this section needs that. Callers
     /// leave it `None`, and the code that runs the scan fills it in.
     pub rewritten: Option<Arc<Scan>>,
+    /// Whether the scan may take the time of a summary's cell for that of its rows. Otherwise reading it is an error.
+    pub at_grain: bool,
     /// Filters of a join, which a scan is free to ignore.
     pub partners: Vec<baton_types::shuffle::PartnerFilter>,
 }
@@ -89,6 +91,7 @@ impl Input {
             hidden: Vec::new(),
             only: None,
             rewritten: None,
+            at_grain: false,
             partners: Vec::new(),
         }
     }

@@ -84,10 +84,7 @@ pub(crate) fn stored_in(section: &Section, function: &Function) -> Result<Option
     let nulls = named("NULLS", &column.name);
     // Segments leave out columns that are all null. So a key may be absent too, but then it needs no state.
     let is_key = column.name != TIME && section.column(&column.name)?.is_some();
-    let state = state_field(function, column);
-    // Under a grain, a function of the time that the summary does not keep is one of its cells' times.
-    let is_of_cells = column.name == TIME && state.as_ref().is_some_and(|it| !section.has_column(&it.name));
-    Ok((!is_key && !is_of_cells && section.column(&nulls)?.is_some()).then_some((nulls, state)))
+    Ok((!is_key && section.column(&nulls)?.is_some()).then(|| (nulls, state_field(function, column))))
 }
 
 /// The column under whose name a summary stores an aggregate: the aggregate's own column, or else `VALUE(n)`.
@@ -173,18 +170,20 @@ fn rewrite_for_summaries(scan: &Scan, inputs: &mut [Input]) {
     let mut scans = SharedScans::default();
     // Even in a plain summary, these may read a column of another name. See `Rewriter::pick_among_cells`.
     let picks = matches!(&scan.output, Output::Groups { aggregates, .. } if aggregates.iter().any(|it| it.function.picking_extreme().is_some()));
-    let mut known = Vec::<(SummaryId, Option<Arc<Scan>>)>::new();
+    let mut known = Vec::<((SummaryId, bool), Option<Arc<Scan>>)>::new();
     for input in inputs {
         let Ok(section) = input.section() else { continue };
         let (Some((id, _)), Some(summary)) = (section.summary(), section.definition()) else {
             input.rewritten = forget::blank_columns(scan, None, &input.hidden).map(|it| scans.share(it));
             continue;
         };
-        let position = known.iter().position(|(other, _)| *other == id).unwrap_or_else(|| {
-            let by_cells_times = || rewrite::rewrite(&summary.with_time_as_key()?, scan);
-            let needs_rewriting = picks || !is_plain(summary);
-            let rewritten = needs_rewriting.then(|| rewrite::rewrite(summary, scan).or_else(by_cells_times)).flatten();
-            known.push((id, rewritten.map(Arc::new)));
+        let position = known.iter().position(|(other, _)| *other == (id, input.at_grain)).unwrap_or_else(|| {
+            let rewritten = match input.at_grain {
+                true => summary.with_time_as_key().and_then(|it| rewrite::rewrite(&it, scan)),
+                false if is_plain(summary) && !picks => None,
+                false => rewrite::rewrite(summary, scan),
+            };
+            known.push(((id, input.at_grain), rewritten.map(Arc::new)));
             known.len() - 1
         });
         let rewritten = known[position].1.clone();

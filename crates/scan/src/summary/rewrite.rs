@@ -7,7 +7,7 @@
 use super::{state_field, value_column};
 use crate::partial::state::operand;
 use baton_types::{
-    Column, Summary, Value,
+    Column, Level, Summary, TIME, Value,
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
 };
 
@@ -36,6 +36,10 @@ struct Rewriter<'a>(&'a Summary);
 impl Rewriter<'_> {
     fn key_column(self, position: usize) -> Expr {
         let key = &self.0.keys()[position];
+        // See `Summary::with_time_as_key`. Every cell starts at a whole minute.
+        if key.as_column().is_some_and(|it| it.name == TIME) {
+            return Expr::TimeFloor(Level::Minute.grain());
+        }
         Expr::Column(Column { name: Summary::key_name(position, key), kind: key.kind() })
     }
 

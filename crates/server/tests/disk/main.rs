@@ -93,7 +93,15 @@ fn spec() -> TableSpec {
 }
 
 fn piece(&file: &FileRef) -> SegmentPiece {
-    SegmentPiece { file, section: 0, intervals: Intervals::all(), offsets: None, hidden: vec![], blocks: None }
+    SegmentPiece {
+        file,
+        section: 0,
+        intervals: Intervals::all(),
+        offsets: None,
+        hidden: vec![],
+        blocks: None,
+        at_grain: false,
+    }
 }
 
 fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {

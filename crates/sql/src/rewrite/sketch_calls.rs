@@ -26,6 +26,11 @@ pub(super) fn is_of_sketches(name: &str) -> bool {
         || matches!(name, "decode_base64_complex" | "complex_decode_base64")
 }
 
+/// Whether an operand is one of those before the sketches, which say how large the result may be and in which form.
+pub(super) fn is_size(operand: &Expr) -> bool {
+    digits(operand).or(text(operand)).is_some_and(|it| it.starts_with("HLL_") || it.parse::<f64>().is_ok())
+}
+
 fn drop_arguments(call: &mut ast::Function, places: impl std::ops::RangeBounds<usize>) {
     if let FunctionArguments::List(list) = &mut call.args {
         list.args.drain(places);
@@ -68,9 +73,9 @@ impl Rewriter<'_> {
             {
                 return Err(unsupported("the size of a sketch must be known"));
             }
-            // A union or an intersection may begin with its size, and one of HLLs then has its form too.
-            [size, _, ..] if digits(size).is_some() && name.contains("_sketch_") => {
-                drop_arguments(&mut call, ..if name.starts_with("hll") { 2 } else { 1 });
+            operands @ [_, _, ..] if name.contains("_sketch_") => {
+                let sizes = operands.iter().take_while(|it| is_size(it)).count();
+                drop_arguments(&mut call, ..sizes);
                 sketch_values::kind_given_by(name)
             }
             _ => kind_of_aggregate(name).or_else(|| sketch_values::kind_given_by(name)),

@@ -3,7 +3,11 @@
 //! `THETA_SKETCH_ESTIMATE(DS_THETA(x))` and the like become the aggregates that give that number, which run where the
 //! data is. A sketch of quantiles is never a value. The others are, unless [counts serve better](super::sketch_forms).
 
-use super::{Rewriter, arguments, digits, number, sketch_calls::kind_of_aggregate, take, text};
+use super::{
+    Rewriter, arguments, digits, number,
+    sketch_calls::{is_size, kind_of_aggregate},
+    take, text,
+};
 use crate::error::{invalid, unsupported};
 use baton_types::datasketch::{SketchKind, SketchResult};
 use datafusion::{
@@ -85,8 +89,7 @@ impl Set {
                 return Ok(Self::Sketch(crate::pushdown::place_in(sketches, sketch)));
             }
         };
-        // Literals before the sketches say how large the result may be.
-        let parts = arguments(call).into_iter().skip_while(|it| matches!(it, Expr::Value(_)));
+        let parts = arguments(call).into_iter().skip_while(|it| is_size(it));
         let parts = parts.map(|part| Self::of(part, sketches)).collect::<Result<Vec<_>>>()?;
         if parts.is_empty() { Err(refusal()) } else { Ok(operation(parts)) }
     }

@@ -69,10 +69,15 @@ impl Theta {
         match (&self.values, &self.sketches) {
             (None, Some(union)) => union.to_sketch(is_ordered),
             (Some(few), None) if few.num_retained() <= 1 << THETA_LG_SIZE => few.compact(is_ordered),
+            (Some(many), None) => {
+                let mut least = many.clone();
+                least.trim();
+                least.compact(is_ordered)
+            }
             (None, None) => ThetaSketchBuilder::default().build().expect("its size is valid").compact(is_ordered),
-            _ => {
-                let mut all = Self::default();
-                all.merge(self);
+            (Some(values), Some(union)) => {
+                let mut all = Self { values: None, sketches: Some(union.clone()) };
+                all.add_sketch(values);
                 all.compact(is_ordered)
             }
         }
@@ -125,6 +130,11 @@ impl SketchUnion {
             Item::Long(long) => self.add_hashable(kind, long),
             Item::Double(double) => self.add_hashable(kind, canonical_float::from_f64(double)),
             Item::Text([]) | Item::Utf8([]) => {}
+            Item::Text(text) if kind == SketchKind::Hll && text.is_ascii() => {
+                let mut units = SmallVec::<[[u8; 2]; 64]>::from_elem([0; 2], text.len());
+                units.iter_mut().zip(text).for_each(|(unit, byte)| unit[0] = *byte);
+                self.add_hashable(kind, raw_bytes::from_slice(units.as_flattened()));
+            }
             Item::Text(text) if kind == SketchKind::Hll => {
                 let units: SmallVec<[u8; 128]> =
                     String::from_utf8_lossy(text).encode_utf16().flat_map(u16::to_le_bytes).collect();

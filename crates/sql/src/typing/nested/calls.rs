@@ -391,7 +391,14 @@ impl ScalarUDFImpl for TypedFunction {
     }
 
     fn return_type(&self, given: &[DataType]) -> Result<DataType> {
-        Ok(self.lower(given.iter().map(|kind| Typed::new(Expr::default(), kind.clone())).collect())?.kind)
+        let result = self.lower(given.iter().map(|kind| Typed::new(Expr::default(), kind.clone())).collect())?.kind;
+        // They would become strings, which `DS_THETA` counts instead of uniting them.
+        let is_sketch =
+            |kind: &DataType| crate::typing::shown_kind(element_of(kind).unwrap_or(kind)).sketch().is_some();
+        if element_of(&result).is_some() && given.iter().any(is_sketch) {
+            return Err(invalid("an array cannot hold sketches; unite them, or cast them to VARCHAR"));
+        }
+        Ok(result)
     }
 
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
