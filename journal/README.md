@@ -78,6 +78,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [funnels](funnels.md) | `FUNNEL`, and the first row of each key, as aggregates in the scan |
 | [everyday-sql](everyday-sql.md) | Local times, series, and whose functions to use |
 | [mergeable-states](mergeable-states.md) | Variances, `LATEST` and percentiles without sending rows |
+| [stored-sketches](stored-sketches.md) | Druid's theta sketches and HLLs in columns and summaries, beside intersections that stay exact |
 | [subqueries](subqueries.md) | `IN`, `EXISTS`, `ANY` and `ALL` in linear time |
 | [runaway-queries](runaway-queries.md) | Stopping a query on a broker: budgets that operators check, against a process that can be killed |
 | [clients](clients.md) | Druid's native queries and PostgreSQL's protocol, and what a real Druid answered |

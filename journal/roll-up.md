@@ -55,4 +55,21 @@ took 6 s of wall time on a busy machine, and the 144 answers that were asked for
 | After | 30 MB | 16 MB | 304 MB | 350 MB |
 
 That is a poor saving. This table has about 2,300 rows an hour, so its hourly cells probably have only a few rows each, and they are kept whether or not they pay.
-A table of millions of rows an hour should not have that problem, but was not measured. Thin tables need a way to keep days alone, or to drop the hours of old leaves.
+A table of millions of rows an hour should not have that problem, but was not measured. Thin tables can keep days alone, with a grain of `1d`. Nothing drops the hours of old leaves.
+
+## Any window, at a grain
+
+**The problem.** Grafana and Superset write windows whose edges are not whole hours. Once such an edge lay in a rolled-up day the panel was refused, so with `"raw": "90d"` "the last six months"
+never worked, and nor did any day in India. With `keep.grain`, a cell counts if its start is in the window. That is additive over any division of time, so caches, rounds and partial answers needed no change.
+
+| Question | Chosen | The other way, and why not |
+|---|---|---|
+| Is it the default? | No | An answer would silently differ from the one that the raw rows gave the day before. |
+| Where are finer cells kept? | In sections of new levels, of 5 to 30 minutes | Times floored into a section of minutes need no new level. But the leaf would then claim a precision that it lacks, once the option was taken out. |
+| Who knows a day's grain? | Each leaf, by its finest section. Leaves merge only with their like | The day's list. It would have to be rewritten when the option changes, and hourly leaves of earlier releases would need a migration. |
+| May a scan read `__time` of a cell? | Only if its piece says so | Always. Servers would lose the check that stops a planner's bug from giving rounded times as exact. |
+| What does the reply name? | The part of the window before the end of the rolled-up days, and the table's coarsest grain | The leaves that were read. That would tell a user with a row filter when hidden rows are, and a cached answer reads none. |
+
+A roll-up now moves rows to earlier times, so it drops cached answers for whole days. Setting or removing the option drops them too. A query that no summary answers is refused for the same time as before,
+so that a window between two starts of buckets does not seem empty. `promise_sketches.py grains` holds sliding windows against a model, for three grains, with and without a row filter.
+Estimates from the kept sample count rows at their own times, and so can differ from the summary's answer by the buckets at a window's edges.

@@ -32,6 +32,7 @@ paths:
                 partitioned: {type: boolean}
                 estimate: {type: boolean, default: false, description: "Allows an estimate, as estimates.md describes. An export refuses it"}
                 estimate_rows: {type: integer, minimum: 1, description: About the most rows that a query may read if it allows an estimate}
+                approximate_count_distinct: {type: boolean, default: false}
                 time_zone: {type: string}
                 label: {type: string}
       responses:
@@ -624,6 +625,10 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
         rows: {type: array, items: {type: array, items: {}}}
         complete: &boolean {type: boolean}
+        rolled_up:
+          description: The time that was read at a table's keep.grain, if any was
+          type: array
+          items: {type: object, properties: {table: {type: string}, from: {type: string}, to: {type: string}, grain: {type: string}}}
         exact: {type: boolean, description: "If it is false, the answer has confidence, bounds and estimate"}
         not_estimated: {type: string, description: Why the answer is exact although an estimate was allowed and may have been cheaper}
         confidence: {type: number}
