@@ -239,6 +239,9 @@ def grains(c: Cluster) -> None:
             update(c, tables[name], keep={"raw": "2d", "grain": "5m"})
         reply = expect(c, before_first, [[sum(row["__time"] // grain * grain < first for row in rows)]])
         promised([it["grain"] for it in reply.get("rolled_up", [])] == [keep.get("grain", "1h")], f"{name} names {reply.get('rolled_up')}")
+        ends = {"minTime": iso(first // grain * grain), "maxTime": iso(max(row["__time"] for row in rows) // grain * grain)}
+        found = c.call("/druid/v2", {"queryType": "timeBoundary", "dataSource": name})[1]
+        promised(found == [{"timestamp": ends["minTime"], "result": ends}], f"the time boundary of {name} is {found}")
         check_windows(c, name, rows, grain, draw)
         check_windows(c, name, [row for row in rows if row["k"] == "a"], grain, draw, token=user(c, f"of_{name}", name, ["read"], "k = 'a'"))
         refused(c, f"SELECT * FROM {name} WHERE __time BETWEEN '{iso(first)}' AND '{iso(first)}'", "rows_gone")

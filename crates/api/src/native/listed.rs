@@ -158,6 +158,11 @@ enum Bound {
 /// The statement that finds the earliest or the latest time. A scan for one row reads only the oldest or the newest
 /// segments, where `MIN` and `MAX` would visit them all.
 fn edge(scope: &Scope, bound: Bound) -> String {
+    // Rolled-up rows have a time then, but only an aggregate can read it.
+    if scope.table.0.keep.grain.is_some() {
+        let extreme = if bound == Bound::MinTime { "MIN" } else { "MAX" };
+        return format!("SELECT {extreme}(__time) {} HAVING COUNT(*) > 0", scope.rows);
+    }
     format!(
         "SELECT __time {} ORDER BY __time {} LIMIT 1",
         scope.rows,
