@@ -148,9 +148,8 @@ The windows' own code has 1.3%, partials 2.2% and gathering 1.5%, and no functio
 - **A large deletion still costs every panel that it may change a reading of raw rows,** and the aim for a publisher with 1% of the rows is missed. Summaries would need their erased rows in a file of their own.
 - **An admin's refresh is dearer than with families,** by the figures [above](#what-it-costs), and the aims of 0.6 ms and 120 µs are missed. No fully optimised build with these changes has been timed against the one before.
 - No seed of the simulation keeps a streamed table without live shards, as an unfinished upgrade does. Only the tests of upgrades on real processes reach that for long.
-- The ingesters' index of bundles stays, since tables with one shard still read their tails for old time.
 - A broker does not remember that a holder has declined, so each piece may cost a second round trip while that holder has a hole.
 - A scan that kills its nodes is stopped after two of them. If it kills one holder and the other declines, the count starts again with the ingesters.
 - Long queries and partitioned group-bys read no live piece, since they cannot plan again.
 
-`BundleIndex` has not been deleted, since ingesters still answer scans of their tails. The broker has no folder for each stage of a query yet.
+[What is left of the old path](bytes-of-an-event.md#what-was-deleted-and-what-stays) has an entry of its own. The broker has no folder for each stage of a query yet.

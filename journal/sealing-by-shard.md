@@ -83,6 +83,6 @@ live pieces alone. It was read jointly with the window's other parts, which lost
 - **A deletion that reaches the tail sends openings to the ingesters** until those have sealed up to it. Deletions every few seconds keep the table there. Live pieces would need hidden rows, with a tick as their fence.
 - **Seals yield to queries.** A holder that is saturated for 75 s fails its seal, and openings then ask more nodes, just when that hurts most. This was not tested under load.
 - The number of shards does not follow the holders' memory, nor the queries. Shards have equal ranges, so with 32 of them the largest tenant's has four times the mean.
-- Both servers fetch a seal's file from deep storage, although one has just written it. That is what checks deep storage's copy.
+- Both servers fetched a seal's file from deep storage, although one had just written it. [That one now keeps it](bytes-of-an-event.md).
 - Seals of fewer than 200,000 rows still wait three minutes for their summaries. That concerns streams of under 200,000 events a second on 32 shards.
 - Its fallback has met faults only in the simulation and on one machine, at a tenth of the target's rate or less.

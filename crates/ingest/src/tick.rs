@@ -31,6 +31,8 @@ use tokio::{
 const GATHERING: Duration = Duration::from_millis(2);
 /// The least that a written checkpoint waits for the others of its tick, in percent of the checkpoint interval.
 const STRAGGLERS_PERCENT: u32 = 1;
+/// The most that a slow store adds to that. Writes that take long also differ by more.
+const SLOW_STORE_PERCENT: u32 = 25;
 /// The most checkpoints in a tick, and the most bytes in its request unless it has only one. etcd bounds a commit.
 const MAX_CHECKPOINTS: usize = 1_024;
 const MAX_REQUEST_BYTES: usize = 512 << 10;
@@ -187,9 +189,11 @@ impl Ticker {
     async fn save(self: Arc<Self>, mut parts: Vec<Part>) {
         let began = Instant::now();
         let slices = self.slice(&parts).await;
-        // Leaving a checkpoint out means slicing again, so it is worth waiting for as long as that takes.
-        let patience = began.elapsed().max(self.context.config.checkpoint_interval * STRAGGLERS_PERCENT / 100);
+        // Leaving a checkpoint out means slicing and pushing again, so it is worth waiting for as long as that takes.
+        let interval = self.context.config.checkpoint_interval;
+        let patience = began.elapsed().max(interval * STRAGGLERS_PERCENT / 100);
         futures::future::select_all(parts.iter().map(|part| Box::pin(part.until_written()))).await;
+        let patience = patience.max(began.elapsed().min(interval * SLOW_STORE_PERCENT / 100));
         _ = timeout_at(Instant::now() + patience, join_all(parts.iter().map(Part::until_written))).await;
         let late: Vec<_> = parts.extract_if(.., |part| !part.is_written() || part.is_abandoned()).collect();
         let slices = late.iter().all(|part| part.rows.is_none()).then_some(slices);
