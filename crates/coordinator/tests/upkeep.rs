@@ -1,14 +1,15 @@
 //! The policy for compaction and summaries, run for days of table time with jobs that only make up their files.
 
 use baton_catalog::{
-    Catalog, Checkpoint, Closing, Draft, FirstChoice, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece, Table,
-    TableOp,
+    Catalog, Checkpoint, Closing, Draft, FirstChoice, LiveOp, LogIdentity, Op, Sampler, SegmentEntry, SegmentPiece,
+    Table, TableOp,
 };
 use baton_coordinator::upkeep::{self, UpkeepPolicy, UpkeepTask};
 use baton_types::{
     Choices, Column, ColumnType, Content, DeclaredSummary, FileId, FileLayout, FileRef, Format, Interval, Intervals,
     Keep, Layout, Level, LoadId, Millis, Offset, Partition, SegmentMeta, Span, Summary, SummarySection, TableId,
     TableSpec, Value,
+    live::{Sharding, ShardingId},
     sample::{Ladder, Method, Need, Sampling, WeightedColumn},
     scan::Expr,
     scan::{Aggregate, Filter, Function, Output, Precision, Scan},
@@ -957,4 +958,45 @@ fn a_history_is_cut_once_there_are_servers_enough_and_gets_summaries_across_its_
     world.policy.servers = 64;
     world.settle(now);
     assert_eq!(world.tasks, []);
+}
+
+#[test]
+fn seals_that_are_summarised_one_by_one_are_merged_once_where_shards_seal() {
+    let most_rewrites = |shards: u16| {
+        let mut world = World::new();
+        let sharding =
+            Sharding { id: ShardingId(1), key: world.table().shard_key_of("n").filter(|_| shards > 1), shards };
+        let begin = LiveOp::Begin(sharding.into(), vec![Vec::new(); shards.into()]);
+        world.commit([Op::Table(TABLE, TableOp::Live(begin))]);
+        for from in (START..START + 16 * MINUTE).step_by(MINUTE as usize / 2) {
+            world.hand_off(Partition(0), Interval::new(from, from + MINUTE / 2), 560_000);
+            world.settle(from + 4 * MINUTE);
+        }
+        let table = world.table();
+        assert!(table.timeline.iter().filter(|it| !it.is_summary() && !it.is_attachment()).count() <= 4);
+        table.timeline.iter().map(|it| it.rewrites()).max()
+    };
+    assert_eq!([1, 2].map(most_rewrites), [Some(2), Some(1)]);
+}
+
+#[test]
+fn a_replacement_costs_no_work_for_the_rows_of_earlier_ones_until_it_is_undone() {
+    let (mut world, day) = (World::new(), Interval::new(START, START + DAY));
+    let mut tasks = Vec::new();
+    for load in (1..=6).map(LoadId) {
+        world.commit([Op::Table(TABLE, TableOp::BeginLoad { load, replace: Some(day) })]);
+        let files =
+            vec![world.file(day.into(), Content::Rows { rows: 500_000, key: None, layout: Default::default() })];
+        world.commit([Op::Table(TABLE, TableOp::Stage { load, files })]);
+        world.commit([Op::Table(TABLE, TableOp::FinishLoad { load, files: 1 })]);
+        world.settle(LATER);
+        tasks.push(std::mem::take(&mut world.tasks).len());
+    }
+    assert!(tasks[1..].iter().all(|count| *count == tasks[1]), "{tasks:?}");
+    let last = world.table().tombstones.last().unwrap().version;
+    world.commit([Op::Table(TABLE, TableOp::Rollback(last))]);
+    world.settle(LATER);
+    let table = world.table();
+    let read = table.plan(&Scan::count(Filter::TRUE), &Intervals::all(), |_| true).segments;
+    assert!(matches!(&read[..], [only] if only.segment.is_summary() && only.segment.rows() == 500_000));
 }

@@ -8,8 +8,7 @@ Right: the value leaves `sys.tuning` with the deletion, as in the control, whose
 """
 from _life import *
 
-# Tuning gives the summary up only in a round that sees the replaced file, which stays for the rollback window.
-TUNED = ["--tuning-patience", "0s", "--tuning-interval", "1s", "--tuning-rows", "1", "--summary-rows", "10", "--query-log-retention", "5s", "--rollback-window", "15s"]
+TUNED = ["--tuning-patience", "0s", "--tuning-interval", "1s", "--tuning-rows", "1", "--summary-rows", "10", "--query-log-retention", "5s", "--rollback-window", "1s"]
 # With a larger budget, tuning makes another choice with the value once it has given the summary up.
 TUNED += ["--tuning-bytes-percent", "50"]
 
@@ -24,7 +23,8 @@ def attempt(c, table, is_given_up):
     c.load(table, rows)
     need(until(lambda: ask() and holders() == ["chosen"], 40), "tuning chose no summary with the value")
     if is_given_up:
-        c.load(table, rows[:1], "--replace", between(day, day + DAY))
+        # Each of these rows is a cell of its own, so the summary no longer shrinks them.
+        c.load(table, [{**row, "email": value, "k": f"k{row['n']}"} for row in rows], "--replace", between(day, day + DAY))
         need(until(lambda: ask() and holders() == ["dropped"], 40), f"tuning did not give the summary up: {holders()}")
     time.sleep(9)  # The query log forgets the value, so that tuning does not choose it again.
     need(holders(), "the value went before the deletion")

@@ -1,0 +1,90 @@
+# The bytes of an event, and what is left of the old live path
+
+## The problem
+
+[On 120 servers](where-the-time-goes.md), a stream of 600,000 events a second had 25 MB/s once it was stored, and Baton moved 1,060 MB/s for it. The network there congested at about that rate, so bulk bytes lengthened every query.
+The nodes' counters of that run say where they went, once tuning's backfill had ended.
+
+| MB/s | What for |
+|--:|---|
+| 70 | Ingesters wrote checkpoints, at 75 bytes a row, and the ids of `dedupe`, at 16 bytes but nearly three times over |
+| 95 | Ingesters read. Followers fetched every checkpoint, and the scrub of both ingesters read as much again |
+| 100 | Ingesters pushed slices, at 86 bytes a row for each of two holders |
+| 125 | Servers wrote seals, merges, summaries and samples. Each row was merged 1.8 times within half an hour |
+| 330 | Servers read. Both holders fetched every new file |
+
+**A wrong guess** was that slices are twice as large as checkpoints. Both are about twice as large as *sealed* rows, which have 45 bytes. A small file has nearly as many distinct strings as rows, and stores them plainly: 40% of a checkpoint is its dictionaries.
+
+## What was changed
+
+Most changes have a counter of their own, so one pair of runs shows what each gains by itself.
+
+```sh
+scripts/python scripts/count-stream-bytes target/release/baton
+```
+
+That is the production mix at 40,000 events a second for nine minutes, with 8 servers, 4 ingesters, 4 shards and 21 queries a second. Answers were checked, and events counted. **Each build ran once,** and tuning was at work in both.
+
+@TABLE@
+
+**Followers.** While a tail is left to the shards, their holders have its rows twice, the leader once, and deep storage and the log too. So its follower fetches nothing, reports that it lacks nothing, and is asked nothing. Nobody scrubs or bundles that tail.
+As soon as ingesters have to seal, the follower fetches as before. A takeover never waited for the tail, and followers never had the ids of `dedupe`, so neither changes.
+The price: while a leader is lost and not yet replaced, a query that needs its tail reads deep storage, and fails if that is down too.
+
+**The writer keeps its file.** A server remembers its jobs' outputs for 20 s, in the memory that jobs leave unused. If it is a home of the file's shard and has room, it gets the first copy, and takes that from memory.
+
+| Question | Chosen | Not chosen, and not built |
+|---|---|---|
+| Who checks deep storage's copy before the inputs go? | The other holder, by fetching it. If the writer ends up alone, it is asked to hold the file again, which reads and mends the original | Sending the file from the writer to the other holder. It moves as many bytes, and checks nothing |
+| Where does the file wait? | In memory. A file that does not fit is fetched as before | On the writer's disk. A file that is placed elsewhere would be litter there, and count against its room |
+| A writer without room | It gets no copy | Letting it overflow. Balancing would move the file later, which reads it twice |
+
+**One merge for a shard's seals.** Each seal is summarised at once, and four summaries merge. Their raw files then lay below one summary, where nothing new was thought to arrive, so they were merged eagerly, and again when 16 had come together.
+Below a summary of the open hour they now wait until they fill a file. A shard then has up to 15 small files for eight minutes, where it had up to six. What that costs an opening was not measured.
+
+**Summaries of replaced rows.** The run's counters had 20 jobs a second that took almost no CPU time, and their number grew all the time. By reading, those were the labels', which are replaced each minute. Replaced rows stay while that can be undone,
+and each replacement made the empty summaries of all earlier ones stale. Such summaries are now dropped, and hidden rows get none.
+
+**Slices are sent with LZ4.** These are for one checkpoint of 10,000 rows, by the command-line tools on a busy machine.
+
+| | Bytes a row | MB/s: compressing; decompressing |
+|---|--:|--:|
+| As it is | 75 | |
+| **LZ4** | **54** | **980; 8,000** |
+| zstd, level -1 | 52 | 510; not read |
+| zstd, level 1 | 51 | 150; 780 |
+
+Compressing the dictionaries as sealed files do would also shrink the holders' memory, but every refresh would decode them, and each slice would train its own symbols.
+
+**Ids.** A busy partition's files of ids were merged in sixteens, and those again into 16 MiB. A merged file of a megabyte is now left alone unless the partition has over 64 files.
+Their index was built again whenever it had grown by a seventh. Building and probing it took 8.6% of the ingesters' CPU. While ids have under half of their memory it now starts half full, for 2.4 bytes an id more, which are not charged.
+
+**Late checkpoints.** On [a cell](a-cell.md), writes took 345 ms, and a third of the checkpoints were left out of their tick. Each time the tick was sliced and pushed again, so slices took 214 bytes an event where they take 167 otherwise.
+A tick now waits for the others as long again as its first write took, up to a quarter of the interval. One machine's store is too fast to show the gain.
+
+## What was deleted, and what stays
+
+The index of bundles is gone. So are bundling ahead of a commit, the parts that a merged checkpoint kept, and the copy of the unsaved checkpoint. All served refreshes, which read live shards now.
+
+| What stays | Why |
+|---|---|
+| The leader keeps the checkpoints that it has written, and answers for them | That moves no byte and encodes nothing. Exact scans of over 8 million live rows, long queries and partitioned group-bys still read tails. From deep storage they would fetch the stream once more, onto all servers |
+| Ingesters' seals, merges and followers' copies | Tables with a key, tables with one shard, an unfinished upgrade, and every failure of a shard's seal need them |
+| Bundles, while scans pay for them | With one shard and late events, every opening reads the tails. A thousand thin partitions have tens of thousands of checkpoints |
+| `CopyTail`, and an empty reply to `CopyUnsaved` | Servers copy keyed changes by the first, and brokers of 0.4.1 send both |
+
+**Tables with one shard still take the old path.** Sealing them by shard would give a thin table a tiny file every 30 s, unless holders kept a whole chunk, and it would change what `--seal-rows` and `--seal-lag` mean. That was not tried.
+
+## Checks
+
+`testing/sim/src/stream_scripts.rs` requires that no ingester reads a file, that every file of a seal is read before its commit, also with one replica, and that an empty follower saves within 1.5 s of being named.
+Its first limit on a seal's reads was 1.25 a file, and one seed had 1.4, since two of its four servers had no room. The limit is now 1.75, where the former code has 2 or more, and at most a fifth of the files may be read by their own writer.
+
+## Aims that are missed, and what is left to try
+
+- **300 MB/s and 500,000 events a second for each core.** @MISS@
+- **A row is still encoded twice before it is visible,** as a checkpoint and as a slice. A checkpoint belongs to one partition and has its offsets, which seals by ingesters, tombstones' fences and rebuilding from the log all need.
+  Making slices the stored form means replacing those three.
+- **Parsing has a quarter of an ingester's time,** and its dictionaries' look-ups are the largest item. Nothing was changed there.
+- **Checkpoints are written plainly.** LZ4 would save 21 bytes an event, but files in deep storage are read as segments by several roles.
+- **Files that are not cut by shard** are placed without regard to their writer.
