@@ -33,8 +33,13 @@ def refuses(c, sql, words, **fields):
 
 def saved(c, table, rows, **options):
     """Appends rows, and waits until queries count them."""
-    c.append(table, rows, **options)
-    need(until(lambda: c.sql(f"SELECT COUNT(*) FROM {table}", max_lag_ms=0)[0] == 200), "the events were not saved")
+    reply = c.append(table, rows, **options)
+
+    def is_saved():
+        offsets = c.call(f"/v1/tables/{table}/offsets")[1]
+        return all(offsets[str(it["partition"])]["saved"] >= it["to"] for it in reply.get("partitions", [reply]))
+
+    need(until(is_saved, 60), "the events were not saved")
 
 
 @contextlib.contextmanager

@@ -6,7 +6,6 @@ Needs the Python package psycopg.
 from _corrections_kit import (
     SMALL,
     START,
-    at,
     gives,
     held_up,
     iso,
@@ -34,8 +33,7 @@ def check_replace(c):
     c.load("t", [row(0, 1), row(HOUR, 2)])
     saved(c, "t", [row(1, 3)])
     with held_up(c, CORRECT, "t") as running:
-        c.append("t", [row(2, 4)])
-        c.rows(f"SELECT COUNT(*) FROM t WHERE __time < {at(0)}", max_lag_ms=0)
+        saved(c, "t", [row(2, 4)])
     promised((reply := running.result())[0] == 200 and reply[1]["rows"][0][:2] == ["REPLACE", 2], f"REPLACE gave {reply}")
     saved(c, "t", [row(3, 5)])
     values(c, 2, 4, 5, 10, 30)
@@ -122,8 +120,7 @@ def check_other_tables(c):
     c.rows(double)
     values(c, 4, 6, table="keyed")
     with held_up(c, double, "keyed") as running:
-        c.append("keyed", [row(0, 7, "a")])
-        c.sql(f"SELECT COUNT(*) FROM keyed WHERE __time < {at(0)}", max_lag_ms=0, timeout_ms=5000)
+        saved(c, "keyed", [row(0, 7, "a")])
     promised("has a key and has changed" in str(running.result()), f"after a change of a key, REPLACE gave {running.result()}")
     c.rows("DELETE FROM keyed WHERE v = 4")
     values(c, 7, table="keyed")

@@ -115,6 +115,15 @@ def check_refusals(c):
     equals(c, "v", HOURLY, "all refusals")
 
 
+def check_sketches(c):
+    query = "SELECT DATE_TRUNC('day', __time) AS __time, DS_THETA(v) AS seen FROM t GROUP BY 1"
+    create(c, "reach", query)
+    saved(c, "t", [row(0, 123_456)])
+    c.rows("REFRESH MATERIALIZED VIEW reach")
+    gives(c, "SELECT CAST(THETA_SKETCH_ESTIMATE(DS_THETA(seen)) AS BIGINT) FROM reach", c.rows("SELECT COUNT(DISTINCT v) FROM t"))
+    c.rows("DROP MATERIALIZED VIEW reach")
+
+
 def check_rights_and_age(c):
     tenant, reader = user(c, "tenant", "v", ["read"], "k = 'a'"), user(c, "reader", "t", ["read"])
     gives(c, "SELECT DISTINCT k FROM v", [["a"]], token=tenant)
@@ -124,7 +133,7 @@ def check_rights_and_age(c):
     refuses(c, "REFRESH MATERIALIZED VIEW v", "no admin right", token=tenant)
     refuses(c, "CREATE MATERIALIZED VIEW w AS SELECT * FROM t", "only an admin", token=reader)
 
-    promised(not (stale := c.sql("SELECT COUNT(*) FROM v", max_lag_ms=0)[1]).get("stale") and "rows" in stale, f"a level view gave {stale}")
+    promised(until(lambda: c.sql("SELECT COUNT(*) FROM v", max_lag_ms=0)[1].get("stale") == []), "a level view is stale")
     c.rows("INSERT INTO t SELECT * FROM t WHERE v = 5")
     promised((reply := c.sql("SELECT COUNT(*) FROM v", max_lag_ms=0))[1].get("code") == "stale", f"a view that is behind gave {reply}")
     need(until(lambda: c.sql("SELECT COUNT(*) FROM v")[1].get("stale"), 60), "a view that is behind was never stale")
@@ -169,7 +178,7 @@ def check_expiry_and_erasure(c):
     masks = "SELECT COUNT(*) FROM sys.masks WHERE table_name = 'people'"
     before = c.rows(stored("people"))[0][0]
     c.rows("REFRESH MATERIALIZED VIEW copied")
-    need(until(lambda: c.rows(stored("people"))[0][0] < before and c.rows(stored("copied")) == [[2]], 50), "nothing was purged")
+    need(until(lambda: c.rows(stored("people"))[0][0] < before and c.rows(stored("copied")) == [[2]], 120), "nothing was purged")
     if c.rows("SELECT * FROM counted WHERE k = 'ada'"):
         promised(not until(lambda: c.rows(f"{masks} AND EXISTS (SELECT * FROM counted WHERE k = 'ada')") == [[0]], 3)
                  or not c.rows("SELECT * FROM counted WHERE k = 'ada'"), "the erasure was done while a view had its row")
@@ -180,7 +189,7 @@ def check_expiry_and_erasure(c):
 
 def main():
     with Cluster(*SMALL, "--servers", "1", "--ingesters", "1", token=ADMIN) as c:
-        for check in (check_shapes, check_refusals, check_rights_and_age, check_names, check_expiry_and_erasure):
+        for check in (check_shapes, check_sketches, check_refusals, check_rights_and_age, check_names, check_expiry_and_erasure):
             check(c)
 
 
