@@ -552,15 +552,24 @@ impl<'a> Selector<'a> {
         Ok(effort)
     }
 
-    /// Puts into `listed` the rows that the index lists, from the first block that pruning leaves of `rows` to the last.
+    /// Puts into `listed` the rows that the index lists, in and near the blocks that pruning leaves of `rows`.
     fn list_rows(&mut self, rows: Range<usize>) {
+        /// A gap between such blocks is skipped if it has about so many listed rows, which cost more than a seek in the list.
+        const SKIPPED_ROWS: f64 = 32.0;
         let mut candidates = self.candidates(rows.start / BLOCK..rows.end.div_ceil(BLOCK));
-        let near = candidates.next().map(|first| first * BLOCK..(candidates.next_back().unwrap_or(first) + 1) * BLOCK);
-        drop(candidates);
+        let mut runs = SmallVec::<[Range<usize>; 1]>::from_iter(candidates.next().map(|first| first..first + 1));
+        // With fewer listed rows than blocks, looking at each block's bounds would cost more than it spares.
+        match self.indexed_share().map(|share| share * BLOCK as f64).filter(|it| *it >= 1.0 && !self.has_row_filter) {
+            Some(rows_per_block) => candidates.for_each(|block| match runs.last_mut() {
+                Some(run) if (block - run.end) as f64 * rows_per_block < SKIPPED_ROWS => run.end = block + 1,
+                _ => runs.push(block..block + 1),
+            }),
+            None => runs.iter_mut().zip(candidates.rev()).for_each(|(run, last)| run.end = last + 1),
+        }
         let Self { listings, listed, only, .. } = self;
         listed.clear();
-        if let Some(near) = near {
-            let near = near.start.max(rows.start)..near.end.min(rows.end);
+        for run in runs {
+            let near = (run.start * BLOCK).max(rows.start)..(run.end * BLOCK).min(rows.end);
             listings.iter_mut().for_each(|listing| listing.rows(near.clone(), listed));
         }
         if listings.len() > 1 {
