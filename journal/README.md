@@ -95,6 +95,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [door](door.md) | Fair shares and shedding by queueing delay, and what a refusal costs |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [overload-and-sick-nodes](overload-and-sick-nodes.md) | Hedges when everybody is slow, ingestion first in deep storage, reads that wait on brokers, and nodes that are far worse than their peers |
+| [analysts-on-a-cluster](analysts-on-a-cluster.md) | What an estimate may read, exact extremes beside it, and keeping its pieces out of the way of refreshes |
 | [choosing-samples](choosing-samples.md) | The orders, weights and steps of samples, chosen from the estimates that are asked for |
 | [clustering](clustering.md) | One copy of the rows that serves filters on any of several columns |
 | [tuning](tuning.md), [advise](advise.md) | A table that tunes itself from a log of its queries, and the advice that came before |
