@@ -1,13 +1,14 @@
 //! Chooses the sample that an estimate reads, from the scan and one version of the table alone. See docs/concepts/samples.md.
 
-use crate::{KeptSummary, PlannedSegment, Table, TailPiece, choose};
+use crate::{KeptSummary, PlannedSegment, ScanPlan, Table, TailPiece, choose};
 use baton_types::{
     Content, Interval, Intervals, Layout, Millis, Summary, SummaryShape,
     sample::{self, FIRST_LEVEL, LAST_LEVEL, LEVEL_STEP, Ladder, Method, Need, Sampling},
     scan::{Aggregate, Expr, Filter, Function, Output, Scan},
     time::{DAY, HOUR, MINUTE},
 };
-use std::cell::LazyCell;
+use parking_lot::Mutex;
+use std::sync::Arc;
 
 /// The first so many pieces of a plan do not count towards its budget, so that a small budget goes to rows.
 const FREE_PIECES: usize = 256;
@@ -56,7 +57,11 @@ pub struct Sampler<'a> {
     shares: Vec<(&'a str, f64)>,
     /// The share of the rows that are known to pass the whole filter.
     matching_share: f64,
+    /// The plans that have been made to their ends. They do not depend on the shares, so each is judged several times.
+    plans: Arc<Mutex<Vec<PlanOf<'a>>>>,
 }
+
+type PlanOf<'a> = (Scan, Arc<ScanPlan<'a>>);
 
 /// What the catalog alone can tell.
 pub enum FirstChoice {
@@ -97,7 +102,8 @@ impl<'a> Sampler<'a> {
         answers: &'a (dyn Fn(&Summary, &Scan) -> bool + Sync),
     ) -> Self {
         let matching_share = f64::from(scan.filter.is_true());
-        Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares: Vec::new(), matching_share }
+        let (shares, plans) = Default::default();
+        Self { table, scan, intervals, row_budget: row_budget as f64, answers, shares, matching_share, plans }
     }
 
     /// Chooses without a pilot, if the choice is the same whether the scan's conditions hold for all rows or for none.
@@ -138,7 +144,7 @@ impl<'a> Sampler<'a> {
     fn with_shares(&self, mut shares: impl Iterator<Item = f64>) -> Self {
         let of_columns = self.prunable_conditions().into_iter().map(|(column, _)| column).zip(&mut shares).collect();
         let matching_share = self.countable_filter().and(shares.next()).unwrap_or(self.matching_share);
-        Self { shares: of_columns, matching_share, ..*self }
+        Self { shares: of_columns, matching_share, plans: self.plans.clone(), ..*self }
     }
 
     /// Takes in the result of the pilot: the count of all rows, and then the others.
@@ -204,11 +210,10 @@ impl<'a> Sampler<'a> {
     fn densest_within(&self, scan: &Scan, methods: &[Method], first: u8, row_budget: f64) -> Option<Sampling> {
         let at = |level| methods.iter().map(move |method| Sampling { method: method.clone(), level });
         let judge = |sampling: &Sampling| self.judge(&sampled(scan, sampling), Some(sampling.level), row_budget);
-        let unavoidable_rows = LazyCell::new(|| {
-            at(LAST_LEVEL).filter_map(|it| judge(&it).rows_read()).reduce(f64::min).unwrap_or(f64::INFINITY)
-        });
-        let is_affordable =
-            |rows: f64| rows <= row_budget || rows <= *unavoidable_rows + LEAST_SHARE_FOR_STORED_SAMPLES * row_budget;
+        let is_affordable = |rows: f64| {
+            let mut unavoidable = at(LAST_LEVEL).filter_map(|it| judge(&it).rows_read());
+            rows <= row_budget || unavoidable.all(|it| rows <= it + LEAST_SHARE_FOR_STORED_SAMPLES * row_budget)
+        };
         let levels = sample::levels().filter(|level| *level >= first);
         let densest = levels.flat_map(at).find(|it| judge(it).rows_read().is_some_and(is_affordable));
         densest.or_else(|| at(LAST_LEVEL).find(|it| !matches!(judge(it), Verdict::Gone)))
@@ -234,11 +239,7 @@ impl<'a> Sampler<'a> {
             rows += kept * read + if pieces > FREE_PIECES { opening } else { 0.0 };
             rows <= row_budget && matching <= most_matching
         };
-        let answers = |summary: &Summary| (self.answers)(summary, scan);
-        let Some(plan) = self.table.plan_while(scan, self.intervals, answers, scan.is_subtractable(), is_affordable)
-        else {
-            return Verdict::TooLarge;
-        };
+        let Some(plan) = self.plan_while(scan, is_affordable) else { return Verdict::TooLarge };
         let in_tails: f64 = plan.tails.iter().map(|piece| self.rows_in_tail(piece)).sum();
         let read_in_tails = in_tails * self.share_sought(&self.table.physical.current_layout().1);
         let one_in = sample::inverse_probability(level.unwrap_or(0), 0);
@@ -250,6 +251,18 @@ impl<'a> Sampler<'a> {
         } else {
             Verdict::TooLarge
         }
+    }
+
+    /// The scan's plan, unless one of its pieces is not `accepted`.
+    fn plan_while(&self, scan: &Scan, mut accepted: impl FnMut(&PlannedSegment) -> bool) -> Option<Arc<ScanPlan<'a>>> {
+        let mut plans = self.plans.lock();
+        if let Some((_, plan)) = plans.iter().find(|(planned, _)| planned == scan) {
+            return plan.segments.iter().all(&mut accepted).then(|| plan.clone());
+        }
+        let answers = |summary: &Summary| (self.answers)(summary, scan);
+        let plan = Arc::new(self.table.plan_while(scan, self.intervals, answers, scan.is_subtractable(), accepted)?);
+        plans.push((scan.clone(), plan.clone()));
+        Some(plan)
     }
 
     /// Less than all if the digest can answer for the tails.

@@ -126,3 +126,19 @@ impl Class {
         &CLASSES[self.0]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_has_the_class_of_its_whole_query_unless_it_is_protected() {
+        let tier = |priority, nodes| Class::of(WorkKind { priority, may_overrun: false, nodes }, ms(2)).policy().tier;
+        let of_one_and_many = |priority| [tier(priority, 1), tier(priority, 32)];
+        for priority in [Priority::New, Priority::Continued, Foreseen] {
+            assert_eq!(of_one_and_many(priority), [Tier::Cheap, Tier::Expensive]);
+        }
+        assert_eq!(of_one_and_many(Dashboard), [Tier::Cheap; 2]);
+        assert_eq!(of_one_and_many(Refresh), [Tier::Refresh; 2]);
+    }
+}
