@@ -88,6 +88,12 @@ A request with its own `estimate_rows` is still refused, since nothing bounds th
 A query of 250 ms on 32 nodes is 8 ms on each, so it ran on the cheap threads, and on all four of each server. A request now says how many nodes share its scan. Unless it is a dashboard's, its class follows its cost times that number.
 And a further thread needs 0.3 ms of work for each node, up to 10 ms. One machine cannot show what that gains. `SCHED_IDLE` for the expensive threads was not tried: large dashboards share them, and would starve on a full machine.
 
+## On real machines
+
+One run of a cell with about a million events a second had the limit on matching rows and the search for extremes. The dearest 150 shapes of query included 9,414 analysts' queries, which cost **57 ms** on average:
+`markets` 74, `domains` 60, `delays` 60, `prices` 45 and `reach` 41. The list leaves the cheaper shapes out. The run was overloaded for much of its time, and its backfill of samples had reached 40%.
+It had fewer servers than the target, and so a smaller budget. So it does not compare with the 600 ms, and the target's cluster has not been measured again.
+
 ## Checks
 
 The judge found no wrong answer among 78, and the bounds of 3,402 of 3,408 estimated cells held the truth. `crates/sql/tests/sql/estimates.rs` compares the extremes with the exact ones.
