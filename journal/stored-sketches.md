@@ -77,7 +77,7 @@ On 20,000 rows each took under 6 ms of scans' CPU, and under 7 ms when refreshed
 - **A raw column of one-value sketches is 37 times dearer to scan than Baton's own count of the plain value.** Each row is decoded and parsed. Remembering a dictionary's entries, or a short cut for sketches of one value, should
   take most of that away. Until then such a table wants its summary from the start.
 - **Thin cells make a roll-up larger than its rows.** That table had 58 MB of rows and 246 MB of leaves, with four sketches at three levels. A theta sketch takes 7 bytes a value until it is full. A grain of `1d` keeps one level.
-- An overlap of rolled-up days is first planned as exact and refused, at every refresh. A result that is streamed gets no second plan, and so gets `rows_gone`.
+- An overlap of rolled-up days is first planned as exact and refused, at every refresh. One whose result is too large for a broker gets no second plan, and so fails.
 - A load takes about as long for `TO_THETA` as for `MD5`, since it evaluates computed columns row by row.
 - A column of sketches cannot forget a person, though a theta sketch could lose a hash that the request named.
 - Moving frames of windows, `hyperUnique`, and sketches of quantiles as values are refused.

@@ -376,7 +376,10 @@ impl Table {
         let closed = self.closing.closed_days_at(hull.from).filter(|(days, _)| days.covers(hull));
         let (_, summaries) = closed.ok_or_else(|| Refusal::Stale(format!("{hull} is not closed with one list")))?;
         let Content::Summaries(sections) = &leaf.content else { unreachable!("the caller set raw files apart") };
-        let finest = sections.iter().filter_map(|it| it.level).min().filter(|it| Level::GRAINS.contains(it));
+        // Leaves keep their levels. Raw rows go to the table's grain, which may have been another when the job began.
+        let own = sections.iter().filter_map(|it| it.level).min().filter(|it| Level::GRAINS.contains(it));
+        let of_inputs = inputs.iter().filter_map(|input| input.finest_level()).max();
+        let finest = of_inputs.or(self.spec.keep.grain.and(own));
         let wanted: Vec<_> = finest.unwrap_or(Level::Hour).and_coarser_in_leaves().map(Some).collect();
         let mut listed_sections = 0;
         for KeptSummary { id, definition, .. } in summaries.iter().filter(|it| !it.definition.is_sample()) {

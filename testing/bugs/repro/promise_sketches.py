@@ -253,6 +253,7 @@ def grains(c: Cluster) -> None:
         connection.execute(query)
     promised(len(notices) == 1 and "at a grain of 30m" in str(notices), f"PostgreSQL's client is told {notices}")
     promised("ROLLED UP: table halves" in c.cli("sql", query).stderr, "the command does not name the grain")
+    promised("ROLLED UP: table halves" in c.cli("export", query, f"{c.dir}/count.csv").stderr, "an export does not name the grain")
     # Without a grain, leaves answer only what they know exactly, and a deletion rewrites them at their own grain.
     for name in ("halves", "days"):
         update(c, tables[name], keep={"raw": "2d"})
