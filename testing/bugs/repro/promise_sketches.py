@@ -264,6 +264,21 @@ def grains(c: Cluster) -> None:
     promised("rolled_up" not in reply, "an exact answer names a grain")
 
 
+def views(c: Cluster) -> None:
+    """A materialized view keeps sketches, and follows its table's rows when a roll-up moves them."""
+    rows = events(300, 5, days=1)
+    table = c.create("source", {"k": "string", "u": "string"}, summaries=[{"by": ["k"], "aggregates": ["DS_THETA(u)"]}])
+    c.load("source", [{key: row[key] for key in ("__time", "k", "u")} for row in rows])
+    c.rows("CREATE MATERIALIZED VIEW minutes WITH (every = '1h') AS SELECT DATE_TRUNC('minute', __time) AS __time, DS_THETA(u) AS people FROM source GROUP BY 1")
+    for grain in (MINUTE, DAY):
+        if grain == DAY:
+            update(c, table, keep={"raw": "2d", "grain": "1d"})
+            rolled_up(c, "source")
+        c.rows("REFRESH MATERIALIZED VIEW minutes")
+        wanted = [len({row["__time"] // grain for row in rows}), Theta.of(users(rows)).estimate()]
+        expect(c, "SELECT COUNT(*), THETA_SKETCH_ESTIMATE(DS_THETA(people)) FROM minutes", [wanted])
+
+
 def faults(c: Cluster) -> None:
     """Nodes die while days are loaded and rolled up. Every answer is right, and so is the last after all have restarted."""
     draw, rows = random.Random(4), []
@@ -292,7 +307,7 @@ def faults(c: Cluster) -> None:
     check_windows(c, "f", rows, 15 * MINUTE, draw)
 
 
-SCENARIOS: list[Callable[[Cluster], None]] = [values, history, erasure, approximate, grains, faults]
+SCENARIOS: list[Callable[[Cluster], None]] = [values, history, erasure, approximate, grains, views, faults]
 
 
 def main() -> None:
