@@ -5,6 +5,7 @@ Every question groups by the partition, and counts. So an answer without offsets
 import bisect
 import collections
 import datetime
+import multiprocessing
 import pathlib
 import pickle
 import sys
@@ -13,7 +14,7 @@ import numpy as np
 
 LOADED, NO_TENANT, NEVER = -1, -1, 1 << 62
 COLUMNS = ["p", "off", "time", "tenant", "k", "v", "src"]
-FRESH_WITHIN = 15
+FRESH_WITHIN, WORKERS = 15, 4
 
 
 def millis(text):
@@ -37,11 +38,11 @@ def window(question, now):
     return start - start % question["round"], now if question["ends"] else NEVER
 
 
-def groups(rows, mask, by):
+def groups(rows, mask, by, of):
     key = rows["time"][mask] // by * by if isinstance(by, int) else rows[by][mask]
     keys, inverse, counts = np.unique(key * 64 + rows["p"][mask] + 1, return_inverse=True, return_counts=True)
-    sums = np.zeros(len(keys), np.int64)
-    np.add.at(sums, inverse, rows["v"][mask])
+    sums = np.full(len(keys), NEVER * (of == "MIN"), np.int64)
+    {"SUM": np.add, "MIN": np.minimum, "MAX": np.maximum}[of].at(sums, inverse, rows["v"][mask])
     return {(key % 64 - 1, key // 64): (n, total) for key, n, total in zip(keys.tolist(), counts.tolist(), sums.tolist())}
 
 
@@ -106,6 +107,9 @@ class Judge:
             if (met & below(least) & ~hidden).any() or (hidden & ~below(most)).any():
                 self.broken("a change hides exactly what was saved", {}, f"{change['kind']} {change['version']}: {least}, {change['fence']}, {most}")
             rows["died"][hidden] = change["version"]
+            if change["kind"] == "REPLACE":
+                new = {"p": LOADED, "born": change["version"], "died": NEVER}
+                rows = {name: np.concatenate([column, np.full(hidden.sum(), new[name]) if name in new else column[hidden]]) for name, column in rows.items()}
         return rows
 
     def grant_at(self, version):
@@ -113,6 +117,9 @@ class Judge:
 
     def rows_are_right(self, answer):
         reply, question, version = answer["reply"], answer["question"], self.version(answer)
+        if question.get("is_view"):
+            version, reply = reply["rows"][0][-1], reply | {"rows": [row[:-1] for row in reply["rows"]]}
+            self.counts["answers of the view"] += 1
         if any(it["after"] < version < it["version"] for it in self.record["changes"] if it.get("is_unsure")):
             self.counts["not judged: beside a load whose version is unknown"] += 1
             return
@@ -138,7 +145,7 @@ class Judge:
         for p in self.partitions:
             offsets, n = rows["off"][mask & (rows["p"] == p)], sum(it[0] for key, it in got.items() if key[0] == p)
             ends.append(min(max(offsets[n] if n < len(offsets) else NEVER, least[p]), most[p]))
-        right = groups(rows, mask & (rows["off"] < np.array([*ends, NEVER])[rows["p"]]), question["by"])
+        right = groups(rows, mask & (rows["off"] < np.array([*ends, NEVER])[rows["p"]]), question["by"], question.get("of", "SUM"))
         if got != right or len(got) != len(reply["rows"]) or reply["complete"] == bool(reply["missing"]):
             wrong = [(key, got.get(key), right.get(key)) for key in sorted(got.keys() | right.keys()) if got.get(key) != right.get(key)]
             return self.broken("exactly once", answer, f"version {version}, {reply['as_of']['now']}: {len(wrong)} groups (key, got, right) {wrong[:4]}")
@@ -185,9 +192,12 @@ class Judge:
                     self.broken("queries outlive the fault", failed[0], f"{len(failed)} of {len(asked)} failed in {fault}: {str(failed[0]['reply'])[:300]}")
 
     def verdict(self):
-        for answer in self.answers:
-            if answer["question"]:
-                self.rows_are_right(answer)
+        global JUDGE  # The workers inherit the model.
+        JUDGE = self
+        with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
+            for counts, findings in pool.map(judge_share, range(WORKERS)):
+                self.counts += counts
+                self.findings += findings
         self.never_backwards()
         self.outlives_faults()
         self.counts["grants and revocations"] = len(self.record["grants"])
@@ -195,6 +205,14 @@ class Judge:
         for name, count in sorted((self.counts + self.record["counts"]).items()):
             print(f"{count:10,} {name}")
         return self.findings
+
+
+def judge_share(worker):
+    JUDGE.counts, JUDGE.findings = collections.Counter(), []
+    for answer in JUDGE.answers[worker::WORKERS]:
+        if answer["question"]:
+            JUDGE.rows_are_right(answer)
+    return JUDGE.counts, JUDGE.findings
 
 
 def finds_planted_wrongs(record):

@@ -47,6 +47,7 @@ def parse_options():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--shards", action="store_true", help="eight servers, and several shards that must seal the tails and divide the files")
     parser.add_argument("--text-tenants", action="store_true", help="the tenant column is a string, not a long")
+    parser.add_argument("--statements", action="store_true", help="also DELETE and REPLACE in SQL, a materialized view, and sys.usage")
     parser.add_argument("--storms", action="store_true", help="faults overlap, so queries need not outlive them")
     parser.add_argument("--upgrade-from", metavar="BINARY", help="upgrade from it between the faults, and finish halfway")
     parser.add_argument("--only", help="a pattern for the names of the faults")
@@ -78,7 +79,7 @@ class Run:
         self.stop, self.tokens, self.failures, self.began = threading.Event(), {"admin": cluster.admin_token}, [], time.time()
         self.record = {"within": WITHIN, "users": USERS, "sent": [[] for _ in range(PARTITIONS)], "acked": [[] for _ in range(PARTITIONS)],
                            "asked": [], "changes": [], "grants": [], "confirmed": [], "faults": [], "counts": collections.Counter()}
-        self.has_new_rule, self.metrics = not self.options.upgrade_from, {}
+        self.has_new_rule, self.has_statements, self.metrics = not self.options.upgrade_from, self.options.statements and not self.options.upgrade_from, {}
 
     def spawn(self, function, *args):
         def guarded(rng):
@@ -156,12 +157,13 @@ class Run:
         period = lambda ms: f"'PT{ms // 1000}S'"
         key = f"TIMESTAMP_TO_MILLIS(TIME_FLOOR(__time, {period(by)}))" if isinstance(by, int) else "number" if by == "tenant" else by
         start = f"TIME_FLOOR({start}, {period(question['round'])})" if question["round"] > 1 else start
-        return f"SELECT p, {key}, COUNT(*), SUM(v) FROM ev WHERE __time >= {start}{' AND __time < NOW()' * question['ends']} AND {self.where(question)} GROUP BY 1, 2"
+        return f"SELECT p, {key}, COUNT(*), {question.get('of', 'SUM')}(v) FROM ev WHERE __time >= {start}{' AND __time < NOW()' * question['ends']} AND {self.where(question)} GROUP BY 1, 2"
 
     def panel(self, rng, user):
         back = rng.choice([5 * SECOND, 20 * SECOND, MINUTE, 5 * MINUTE, HOUR, DAY, 7 * DAY])
         steps = [it for it in (SECOND, 10 * SECOND, MINUTE, HOUR) if back / 100 < it < back]
-        question = {"back": back, "round": rng.choice([1, 1, SECOND, MINUTE]), "ends": rng.random() < .5, "by": rng.choice(["k", "tenant", *steps])}
+        question = {"back": back, "round": rng.choice([1, 1, SECOND, MINUTE]), "ends": rng.random() < .5, "by": rng.choice(["k", "tenant", *steps]),
+                    "of": rng.choice(["SUM", "SUM", "SUM", "MIN", "MAX"])}
         if rng.random() < (.6 if user == "admin" else .15):
             question["tenants"] = rng.choice([[0], [1], [rng.randrange(TENANTS)], rng.sample(range(10), 3), [NO_TENANT], [NO_TENANT, 2]])
         return question | ({"k": rng.randrange(6)} if rng.random() < .3 else {})
@@ -183,6 +185,26 @@ class Run:
         while not self.stop.wait(.1):
             for broker in rng.sample(self.cluster.of("broker"), 2):
                 self.ask(broker, "admin", "SELECT 1")
+
+    def read_view(self, rng):
+        """Reads the view together with the version that it names."""
+        named = "(SELECT version FROM sys.materialized_views)"
+        while not self.stop.wait(1):
+            by = rng.choice(["k", "tenant"])
+            question = {"back": 30 * DAY, "round": 1, "ends": False, "by": by, "is_view": True}
+            self.ask(rng.choice(self.cluster.of("broker")), "admin", f"SELECT p, {by}, SUM(n), SUM(s), MAX({named}) FROM view GROUP BY 1, 2", question)
+
+    def count_usage(self):
+        """Brokers that were killed may lack their last minute, so only those that kept their process set a least count."""
+        asked = [it for it in self.record["asked"] if it["user"] in USERS]
+        cut_short = [it for it in self.record["faults"] if not it["what"].startswith(("pause", "isolate", "one_way", "cut", "some_links"))]
+        is_lost = lambda it: any(it["end"] > fault["start"] - 120 and it["start"] < fault["end"] + fault["rest"]
+                                 and (it["broker"] in fault["nodes"] or "etcd for good" in fault["what"]) for fault in cut_short)
+        least, sql = sum(it["status"] == 200 and not is_lost(it) for it in asked), f"SELECT SUM(queries) FROM sys.usage WHERE user_name IN {tuple(USERS)}"
+        until(lambda: (self.insist(sql)["rows"][0][0] or 0) >= sum(it["status"] == 200 for it in asked), 45, 3)
+        counted = self.insist(sql)["rows"][0][0] or 0
+        promised(least <= counted <= len(asked), f"sys.usage has {counted} queries, of {len(asked)} that were sent and {least} that it must have")
+        self.record["counts"].update({"tenants' queries sent": len(asked), "tenants' queries in sys.usage": counted})
 
     def explain(self, rng):
         """Shows how many live shards a refresh reads."""
@@ -240,6 +262,13 @@ class Run:
             change |= {"version": reply["as_of"]["version"], "is_unsure": True}
         self.note_change(change, {"time": span})
 
+    def replace_by_statement(self, span):
+        """Turns the span's rows into loaded ones, so an event that is both hidden and not copied shows, as does the opposite."""
+        within = "__time >= MILLIS_TO_TIMESTAMP({}) AND __time < MILLIS_TO_TIMESTAMP({})".format(*span)
+        after = self.insist("SELECT COUNT(*) FROM ev WHERE src = -1")["as_of"]["version"]
+        sql = f"REPLACE INTO ev OVERWRITE WHERE {within} SELECT __time, id, {LOADED} AS p, off, tenant, number, k, v, src FROM ev WHERE {within}"
+        self.note_change({"kind": "REPLACE", "rows": [], "after": after, "version": self.change("/v1/sql", {"query": sql})["version"]}, {"time": span})
+
     def correct(self, rng):
         while not self.stop.wait(rng.expovariate(1 / 10)):
             start, kind = now_ms() - rng.choice([0, 5 * SECOND, 30 * SECOND, 3 * MINUTE, HOUR, DAY]), rng.choice(["delete", "delete", "replace", "load"])
@@ -247,7 +276,11 @@ class Run:
                 condition = rng.choice([{"time": (start - 8 * SECOND, start + MINUTE), "tenants": [rng.randrange(4)]}, {"time": (start - 2 * SECOND, start)},
                                         {"time": (start - 3 * DAY, start + HOUR), "tenants": [rng.randrange(TENANTS)], "k": rng.randrange(6)}])
                 body = {"interval": "{}/{}".format(*condition["time"])} | ({"where": self.where(condition)} if "tenants" in condition else {})
-                self.note_change({"kind": "deletion", "rows": [], "version": self.change("/v1/tables/ev/delete", body)["version"]}, condition)
+                sql = "DELETE FROM ev WHERE __time >= MILLIS_TO_TIMESTAMP({}) AND __time < MILLIS_TO_TIMESTAMP({}) AND ".format(*condition["time"]) + self.where(condition)
+                request = ("/v1/sql", {"query": sql}) if self.has_statements and rng.random() < .5 else ("/v1/tables/ev/delete", body)
+                self.note_change({"kind": "deletion", "rows": [], "version": self.change(*request)["version"]}, condition)
+            elif self.has_statements and rng.random() < .6:
+                self.replace_by_statement((start - start % CHUNK, start - start % CHUNK + CHUNK))
             else:
                 self.load(rng, (start - start % CHUNK, start - start % CHUNK + CHUNK), 500, kind == "replace")
 
@@ -351,8 +384,12 @@ class Run:
         self.record["grants"].append({"start": 0, "version": version, "tenants": [0]})
         for back in DAY, HOUR, 5 * MINUTE:
             self.load(self.rng, (now_ms() - back - MINUTE, now_ms() - back + MINUTE), 20_000)
+        if self.has_statements:
+            select = "SELECT TIME_FLOOR(__time, 'PT1M') AS __time, p, k, number AS tenant, COUNT(*) AS n, SUM(v) AS s FROM ev GROUP BY 1, 2, 3, 4"
+            self.change("/v1/sql", {"query": f"CREATE MATERIALIZED VIEW view WITH (every = '2s') AS {select}"})
         self.began = time.time()
-        threads = [self.spawn(it) for it in [self.produce, self.correct, self.flip, self.hop, self.hop, self.explain] + [self.view] * self.options.viewers]
+        clients = [self.produce, self.correct, self.flip, self.hop, self.hop, self.explain] + [self.view] * self.options.viewers + [self.read_view] * self.has_statements
+        threads = [self.spawn(it) for it in clients]
         try:
             time.sleep(15)
             if self.options.upgrade_from:
@@ -366,6 +403,8 @@ class Run:
             raise self.failures[0]
         whole = {"back": 7 * DAY, "round": 1, "ends": False, "by": "tenant"}
         self.insist(self.sql(whole), whole, max_lag_ms=0)
+        if self.has_statements:
+            self.count_usage()
         self.note_metrics(self.cluster.baton)
         for (_, name), value in self.metrics.items():
             self.record["counts"][f"metric {name}"] += value
@@ -381,7 +420,7 @@ def main():
         with cluster:
             web.admin_token, check = cluster.admin_token, Run(cluster)
             try:
-                (table,) = check.conduct()["tables"]
+                (table,) = [it for it in check.conduct()["tables"] if it["name"] == "ev"]
             finally:
                 (options.dir / "record.pickle").write_bytes(pickle.dumps(check.record))
             is_right = promised(all(it.process.poll() is None for it in cluster.baton), "a node has died by itself")
