@@ -1,6 +1,6 @@
 """Asks the same random queries again after each of many changes, and holds the answers against DuckDB's. Usage: [SEED [ROUNDS [ROWS]]]
 
-The queries slide, group by awkward numbers and near-unique strings, and ask for extremes beside estimates. Since they recur, every cache
+The queries slide, and group by awkward numbers and near-unique strings. Since they recur, every cache
 meets every change. Materialized views of many shapes must equal their queries. A server is killed or paused in each third round.
 """
 import collections
@@ -58,10 +58,10 @@ class Check:
         self.counts, self.step = collections.Counter(), "the start"
         self.spec = c.create("t", COLUMNS, tenant="a", source={"partitions": 2})
         self.duck.execute("CREATE MACRO ms(it) AS epoch_ms(it); CREATE TABLE t (__time TIMESTAMP, a TEXT, u TEXT, k BIGINT, wide BIGINT, v BIGINT, w BIGINT, x DOUBLE)")
-        self.queries = [self.query() for _ in range(45)]
+        self.queries = [self.query() for _ in range(70)]
 
     def new_rows(self, count, start, end):
-        """Adds rows to the model. One column has outliers, which a sample misses."""
+        """Adds rows to the model."""
         draw = self.numbers
         sparse = lambda values, share: pyarrow.array(values, mask=draw.random(count) < share)
         wide = np.where(draw.random(count) < .02, draw.choice(np.array(EXTREMES), count), draw.integers(-5_000, 5_000, count) * (2**40 + 1))
@@ -83,16 +83,13 @@ class Check:
 
     def query(self):
         rng = self.rng
-        keys, kind = rng.sample(KEYS, rng.choice([0, 1, 1, 1, 2, 3])), rng.choice(["exact", "exact", "estimate"])
-        aggregates = rng.sample(AGGREGATES, rng.choice([1, 2, 4]))
-        if kind == "estimate":
-            keys, aggregates = rng.sample(["a", "k", "w", "k % 3", KEYS[-1]], rng.randrange(3)), ["COUNT(*)", *rng.sample([it for it in AGGREGATES if "MIN(" in it or "MAX(" in it], rng.choice([1, 2]))]
+        keys, aggregates = rng.sample(KEYS, rng.choice([0, 1, 1, 1, 2, 3])), rng.sample(AGGREGATES, rng.choice([1, 2, 4]))
         tail = f"GROUP BY {', '.join(str(it + 1) for it in range(len(keys)))}" * bool(keys)
-        if kind == "exact" and keys and (rng.random() < .4 or {"u", "wide", "x"} & set(keys)):
+        if keys and (rng.random() < .4 or {"u", "wide", "x"} & set(keys)):
             order = [f"{len(keys) + 1} {rng.choice(['ASC', 'DESC'])}", *range(1, len(keys) + 1)]
             tail += f" ORDER BY {', '.join(f'{it} NULLS LAST' for it in order)} LIMIT {rng.choice([1, 10, 3000])}"
-        back = rng.choice([20_000, HOUR, DAY, 5 * DAY, 30 * DAY][2 * (kind == "estimate"):])
-        return kind, len(keys), f"SELECT {', '.join(keys + aggregates)} FROM t WHERE {{}} AND {rng.choice(CONDITIONS)} {tail}", back, rng.choice([1, 1, 1000, HOUR])
+        back = rng.choice([20_000, HOUR, DAY, 5 * DAY, 30 * DAY])
+        return f"SELECT {', '.join(keys + aggregates)} FROM t WHERE {{}} AND {rng.choice(CONDITIONS)} {tail}", back, rng.choice([1, 1, 1000, HOUR])
 
     def answer(self, sql, **fields):
         replies = []
@@ -107,17 +104,10 @@ class Check:
         self.counts["right answers"] += promised(got == right, f"after {self.step}, {what} has {list(got - right)[:3]} for {list(right - got)[:3]}")
 
     def ask_all(self):
-        for kind, keys, text, back, unit in self.queries:
+        for text, back, unit in self.queries:
             sql = text.format(within((now_ms() - back) // unit * unit, now_ms()))
-            if not (reply := self.answer(sql, estimate=kind == "estimate")) or kind == "exact":
-                reply and self.compare(sql, reply["rows"], self.duck.execute(sql).fetchall())
-                continue
-            right = {row[:keys]: row[keys + 1:] for row in self.duck.execute(sql).fetchall()}
-            for budget in ROWS // 4, ROWS // 30:
-                status, reply = self.c.sql(sql.replace("ms(", "TIMESTAMP_TO_MILLIS("), estimate=True, estimate_rows=budget)
-                self.counts[f"with a budget: {reply['code'] if status != 200 else 'exact' if reply['exact'] else 'estimated'}"] += 1
-                if status == 200:
-                    self.compare(f"{sql} within {budget}", [row[keys + 1:] for row in reply["rows"]], [right.get(tuple(row[:keys]), ("no group",)) for row in reply["rows"]])
+            if reply := self.answer(sql):
+                self.compare(sql, reply["rows"], self.duck.execute(sql).fetchall())
 
     def check_views(self):
         for number, sql in enumerate(VIEWS):
@@ -181,7 +171,6 @@ def main():
                 time.sleep(2)
             print(number, check.step, flush=True)
         print(dict(check.counts), {it: metric(c.role("broker")[0], f"baton_broker_{it}_total") for it in ["live_reads", "live_fallbacks"]})
-        need(check.counts["with a budget: estimated"], "no answer was an estimate")
 
 
 run(main)

@@ -221,6 +221,8 @@ class Run:
             return 0 < replies[-1][0] < 500 and replies[-1][0] != 429
 
         need(until(attempt, 180, .3) and replies[-1][0] == 200, f"{path} got {replies[-1]}")
+        if path == "/v1/sql":
+            replies[-1][1]["version"] = replies[-1][1]["rows"][0][2]
         if "version" in replies[-1][1]:
             self.record["confirmed"].append((time.time(), replies[-1][1]["version"]))
         return replies[-1][1]
