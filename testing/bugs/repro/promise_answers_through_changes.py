@@ -20,13 +20,13 @@ from harness import DAY, HOUR, Cluster, need, now_ms, promised, run, until
 
 SEED, ROUNDS, ROWS = ([int(it) for it in sys.argv[1:]] + [1, 20, 400_000][len(sys.argv) - 1:])
 FLAGS = ("--servers 4 --ingesters 2 --brokers 1 --threads 2 --memory 3GiB --live-shard-rate 20 --live-retention 30s --checkpoint-interval 200ms --seal-lag 2s "
-         "--file-rows 40000 --summary-rows 2000 --sample-rows 10000 --tuning-interval 3s --garbage-grace 30s")
+         "--file-rows 40000 --summary-rows 2000 --sample-rows 10000 --tuning-interval 3s --garbage-grace 30s --file-cache-rows 0")
 COLUMNS = {"a": "string", "u": "string", "k": "long", "wide": "long", "v": "long", "w": "long", "x": "double"}
 EXTREMES = [-2**63, -2**63 + 1, -2**32, -1, 0, 1, 2**31, 2**53 + 1, 2**63 - 2, 2**63 - 1]
 KEYS = ["a", "u", "k", "wide", "w", "x", "k % 3", "v % 1000", "w > 50", "LENGTH(u)", "SUBSTRING(u, 1, 2)", "ms(DATE_TRUNC('hour', __time))", "ms(DATE_TRUNC('day', __time))"]
 AGGREGATES = ["COUNT(*)", "COUNT(w)", "SUM(v)", "SUM(w)", "MIN(v)", "MAX(v)", "MIN(wide)", "MAX(wide)", "MIN(x)", "MAX(x)", "MAX(u)", "ms(MAX(__time))", "ms(MIN(__time))",
               "COUNT(DISTINCT u)", "COUNT(DISTINCT wide)", "MAX(w) FILTER (WHERE k = 1)", "SUM(v) FILTER (WHERE u LIKE '%7%')"]
-CONDITIONS = ["TRUE", "TRUE", "a = 't0'", "a = 't1'", "a IN ('t2', 't7')", "a IS NULL", "k < 3", "w IS NULL", "w BETWEEN 40 AND 57", "u LIKE '%12%'", "u NOT LIKE 'u1%'", "x > 0", "v < 1000000"]
+CONDITIONS = ["TRUE", "TRUE", "k IN (1, 2)", "k IN (2, 3, 5)", "k IN (SELECT k FROM t WHERE w = 99 AND v > 50000000)", "a = 't0'", "a = 't1'", "a IN ('t2', 't7')", "a IS NULL", "k < 3", "w IS NULL", "w BETWEEN 40 AND 57", "u LIKE '%12%'", "u NOT LIKE 'u1%'", "x > 0", "v < 1000000"]
 HOURLY = "SELECT DATE_TRUNC('hour', __time) AS __time, k, COUNT(*) AS n, SUM(v) AS s FROM t GROUP BY 1, 2"
 VIEWS = [
     HOURLY,
@@ -123,10 +123,10 @@ class Check:
     def change(self):
         rng, start = self.rng, now_ms() - self.rng.choice([5_000, 60_000, HOUR, DAY, 4 * DAY]) - self.rng.randrange(2_000)
         end, hour = start + rng.choice([3_000, HOUR, DAY]), start // HOUR * HOUR
-        kind = rng.choice(["delete", "delete", "delete everywhere", "replace", "load", "load --replace", "swap", "late events"])
+        kind = rng.choice(["delete", "delete", "delete everywhere", "replace", "load", "load --replace", "swap", "late events", "rollback"])
         self.step = f"{kind} at {start} to {end}"
         if kind == "delete":
-            self.both(f"DELETE FROM t WHERE {within(start, end)} AND {rng.choice(CONDITIONS)}")
+            self.both(f"DELETE FROM t WHERE {within(start, end)} AND {rng.choice([it for it in CONDITIONS if 'SELECT' not in it])}")
         elif kind == "delete everywhere":
             self.both("DELETE FROM t WHERE " + rng.choice([f"w = {rng.randrange(9, 100)}", f"v >= {self.duck.execute('SELECT MAX(v) // 2 FROM t').fetchone()[0]}",
                                                            f"a = 't{rng.randrange(2, 9)}' AND NOT (w > 20)", f"wide = {rng.choice(EXTREMES[1:])}"]))
@@ -139,6 +139,11 @@ class Check:
         elif kind == "load --replace":
             self.duck.execute(f"DELETE FROM t WHERE {within(hour, hour + HOUR)}")
             self.load(3_000, hour, hour + HOUR, "--replace", f"{hour}/{hour + HOUR}", "--overwrite")
+        elif kind == "rollback":
+            day = (start - DAY) // DAY * DAY
+            version = self.c.rows(f"REPLACE INTO t OVERWRITE WHERE {within(day, day + DAY)} SELECT * FROM t WHERE {within(day, day + DAY)} AND k = 1")[0][2]
+            time.sleep(rng.choice([0, 8]))
+            self.c.cli("table", "rollback", "t", version, "--yes")
         elif kind == "swap":
             # The name `wide` comes to mean a new, empty column. Views do not read it.
             for columns in [it for it in self.spec["columns"] if it["name"] != "wide"], self.spec["columns"]:
