@@ -20,12 +20,13 @@ from harness import DAY, HOUR, Cluster, need, now_ms, promised, run, until
 
 SEED, ROUNDS, ROWS = ([int(it) for it in sys.argv[1:]] + [1, 20, 400_000][len(sys.argv) - 1:])
 FLAGS = ("--servers 4 --ingesters 2 --brokers 1 --threads 2 --memory 3GiB --live-shard-rate 20 --live-retention 30s --checkpoint-interval 200ms --seal-lag 2s "
-         "--file-rows 40000 --summary-rows 2000 --sample-rows 10000 --tuning-interval 3s --garbage-grace 30s --file-cache-rows 0")
+         "--file-rows 40000 --summary-rows 2000 --sample-rows 10000 --tuning-interval 3s --garbage-grace 30s --file-cache-rows 1")
 COLUMNS = {"a": "string", "u": "string", "k": "long", "wide": "long", "v": "long", "w": "long", "x": "double"}
 EXTREMES = [-2**63, -2**63 + 1, -2**32, -1, 0, 1, 2**31, 2**53 + 1, 2**63 - 2, 2**63 - 1]
-KEYS = ["a", "u", "k", "wide", "w", "x", "k % 3", "v % 1000", "w > 50", "LENGTH(u)", "SUBSTRING(u, 1, 2)", "ms(DATE_TRUNC('hour', __time))", "ms(DATE_TRUNC('day', __time))"]
+KEYS = ["a", "u", "k", "wide", "w", "x", "k % 3", "v % 1000", "w > 50", "LENGTH(u)", "SUBSTRING(u, 1, 2)", "ms(DATE_TRUNC('hour', __time))", "ms(DATE_TRUNC('day', __time))",
+        "ms(DATE_TRUNC('minute', __time))", "CASE WHEN {half} THEN 'now' WHEN k = 1 THEN 'before' END"]
 AGGREGATES = ["COUNT(*)", "COUNT(w)", "SUM(v)", "SUM(w)", "MIN(v)", "MAX(v)", "MIN(wide)", "MAX(wide)", "MIN(x)", "MAX(x)", "MAX(u)", "ms(MAX(__time))", "ms(MIN(__time))",
-              "COUNT(DISTINCT u)", "COUNT(DISTINCT wide)", "MAX(w) FILTER (WHERE k = 1)", "SUM(v) FILTER (WHERE u LIKE '%7%')"]
+              "COUNT(DISTINCT u)", "COUNT(DISTINCT wide)", "MAX(w) FILTER (WHERE k = 1)", "SUM(v) FILTER (WHERE u LIKE '%7%')", "SUM(CASE WHEN {half} THEN v ELSE -1 END)", "COUNT(*) FILTER (WHERE NOT ({half}))"]
 CONDITIONS = ["TRUE", "TRUE", "k IN (1, 2)", "k IN (2, 3, 5)", "k IN (SELECT k FROM t WHERE w = 99 AND v > 50000000)", "a = 't0'", "a = 't1'", "a IN ('t2', 't7')", "a IS NULL", "k < 3", "w IS NULL", "w BETWEEN 40 AND 57", "u LIKE '%12%'", "u NOT LIKE 'u1%'", "x > 0", "v < 1000000"]
 HOURLY = "SELECT DATE_TRUNC('hour', __time) AS __time, k, COUNT(*) AS n, SUM(v) AS s FROM t GROUP BY 1, 2"
 VIEWS = [
@@ -89,7 +90,7 @@ class Check:
             order = [f"{len(keys) + 1} {rng.choice(['ASC', 'DESC'])}", *range(1, len(keys) + 1)]
             tail += f" ORDER BY {', '.join(f'{it} NULLS LAST' for it in order)} LIMIT {rng.choice([1, 10, 3000])}"
         back = rng.choice([20_000, HOUR, DAY, 5 * DAY, 30 * DAY])
-        return f"SELECT {', '.join(keys + aggregates)} FROM t WHERE {{}} AND {rng.choice(CONDITIONS)} {tail}", back, rng.choice([1, 1, 1000, HOUR])
+        return f"SELECT {', '.join(keys + aggregates)} FROM t WHERE {{window}} AND {rng.choice(CONDITIONS)} {tail}", back, rng.choice([1, 1, 1000, HOUR])
 
     def answer(self, sql, **fields):
         replies = []
@@ -105,7 +106,7 @@ class Check:
 
     def ask_all(self):
         for text, back, unit in self.queries:
-            sql = text.format(within((now_ms() - back) // unit * unit, now_ms()))
+            sql = text.format(window=within((now_ms() - back) // unit * unit, now_ms()), half=within((now_ms() - back // 2) // unit * unit, now_ms() + DAY))
             if reply := self.answer(sql):
                 self.compare(sql, reply["rows"], self.duck.execute(sql).fetchall())
 
@@ -175,7 +176,8 @@ def main():
                 c.signal(server, signal.SIGCONT) if server["pid"] else c.restart(server)
                 time.sleep(2)
             print(number, check.step, flush=True)
-        print(dict(check.counts), {it: metric(c.role("broker")[0], f"baton_broker_{it}_total") for it in ["live_reads", "live_fallbacks"]})
+        print(dict(check.counts), {it: metric(c.role("broker")[0], f"baton_broker_{it}_total") for it in ["live_reads", "live_fallbacks"]},
+              "kept partials used:", sum(metric(it, "baton_server_kept_partials_total", "used") for it in c.role("server")))
 
 
 run(main)

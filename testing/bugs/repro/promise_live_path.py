@@ -37,7 +37,7 @@ SETTINGS = [*processes.SETTINGS, "--checkpoint-interval=1s", "--repair-grace=8s"
 LIVE, CUT = ["--live-shard-rate=100", "--live-retention=40s"], ["--file-rows=40000"]
 EVIDENCE = ["broker_live_reads_total", "broker_live_fallbacks_total", "server_live_fetches_total", "server_live_evictions_total",
             "server_live_merges_total", "broker_pin_missed_guesses_total", "ingest_refused_ticks_total", "ingest_late_checkpoints_total",
-            "shard_seals_total", "broker_windows_total", "jobs_total"]
+            "shard_seals_total", "broker_windows_total", "jobs_total", "server_kept_partials_total"]
 SHARDS_AT_WORK = ['shard_seals_total{result="done"}', 'jobs_total{kind="divide",result="done"}']
 
 
