@@ -44,7 +44,10 @@ impl Service {
             }
             let (version, subject) = (outcome?, by.credential.subject().map(tracing::field::debug));
             tracing::info!(user = by.name.as_deref(), subject, %version, "{what}");
-            self.broker.require_unfenced().await?;
+            // A long query changes nothing that a recovery must keep, and an export must work without deep storage.
+            if !matches!(op, Op::Query(..)) {
+                self.broker.require_unfenced().await?;
+            }
             return Ok(version);
         }
     }

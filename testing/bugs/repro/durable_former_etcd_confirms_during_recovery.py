@@ -47,6 +47,8 @@ def cut_off(c, deep, recover, confirm_deletions):
     sh(f"mkdir {c.dir}/empty {c.dir}/other && mount --bind {deep} {c.dir}/other && mount --make-private {c.dir}/other && mount --bind {c.dir}/empty {deep}")
     c.cli(*recover(f"{c.dir}/other"))
     confirm_deletions()
+    export = lambda: c.cli("export", "SELECT n FROM t", f"{c.dir}/rows.csv", check=False)
+    promised(until(lambda: export().returncode == 0, 30), f"an export needs deep storage: {export().stderr}")
     stop_all(c)
     sh(f"umount -l {deep} {c.dir}/other")
 
