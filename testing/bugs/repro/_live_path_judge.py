@@ -100,7 +100,7 @@ class Judge:
             self.counts[f"changes: {change['kind']}"] += 1
             if change["kind"] == "load":
                 continue
-            below = lambda offsets: rows["off"] < np.array([*offsets, NEVER])[rows["p"]]
+            below = lambda offsets, rows=rows: rows["off"] < np.array([*offsets, NEVER])[rows["p"]]
             met = matches(rows, change["condition"]) & (rows["born"] < change["version"]) & (rows["died"] == NEVER)
             least = self.bounds(change["version"] if change["kind"] == "deletion" else change["after"])[0]
             hidden, most = met & below(change["fence"]), self.bounds(change["version"])[1]

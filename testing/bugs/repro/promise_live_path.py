@@ -5,6 +5,7 @@ Events are late, repeat and have wrong stamps. Rows are deleted, loaded and repl
 _live_path_judge.py then judges every answer. A run that fails, or has KEEP=1, keeps its record and logs.
 """
 import argparse
+import bisect
 import collections
 import json
 import os
@@ -80,6 +81,7 @@ class Run:
         self.record = {"within": WITHIN, "users": USERS, "sent": [[] for _ in range(PARTITIONS)], "acked": [[] for _ in range(PARTITIONS)],
                            "asked": [], "changes": [], "grants": [], "confirmed": [], "faults": [], "counts": collections.Counter()}
         self.has_new_rule, self.has_statements, self.metrics = not self.options.upgrade_from, self.options.statements and not self.options.upgrade_from, {}
+        self.tenant_texts = {it: json.dumps(self.tenant(it)) for it in range(NO_TENANT, TENANTS)}
 
     def spawn(self, function, *args):
         def guarded(rng):
@@ -98,7 +100,7 @@ class Run:
 
     def line(self, row, event_id):
         p, off, at, tenant, k, v, src = row
-        return json.dumps({"__time": at, "id": event_id, "p": p, "off": off, "tenant": self.tenant(tenant), "number": tenant, "k": k, "v": v, "src": src})
+        return f'{{"__time":{at},"id":{event_id or "null"},"p":{p},"off":{off},"tenant":{self.tenant_texts[tenant]},"number":{tenant},"k":{k},"v":{v},"src":{src}}}'
 
     def new_row(self, rng, p, off, at, src=0):
         return p, off, at, NO_TENANT if rng.random() < .02 else int(TENANTS * rng.random() ** 3), rng.randrange(6), rng.getrandbits(36), src
@@ -113,13 +115,12 @@ class Run:
     def produce(self, rng):
         """Minutes with late events alternate with punctual ones, in which openings read live shards too."""
         producer = Producer({"bootstrap.servers": self.cluster.addresses("kafka"), "enable.idempotence": True, "log_level": 0})
-        recent, next_id = collections.deque(), 0
+        recent, next_id, now = [], 0, now_ms()
         while not self.stop.wait(.1):
-            now, places, oldest = now_ms(), [], time.time()
+            count, now, places, oldest, batch = min(now_ms() - now, SECOND) * self.options.rate // SECOND, now_ms(), [], time.time(), []
             has_late = (time.time() - self.began) // 75 % 2
-            while recent and recent[0][0] < time.time() - 15:
-                recent.popleft()
-            for _ in range(self.options.rate // 10):
+            del recent[:bisect.bisect(recent, (time.time() - 15,))]
+            for _ in range(count):
                 kind, next_id = rng.random(), next_id + 1
                 if recent and kind < .05:
                     sent_at, event_id, stamp, original = rng.choice(recent)
@@ -135,8 +136,12 @@ class Run:
                     if rng.random() < .1 and row[3] != NO_TENANT:
                         recent.append((time.time(), event_id, stamp, row))
                 self.record["sent"][row[0]].append((event_id, stamp, row))
-                producer.produce("ev", self.line(row, event_id), partition=row[0], timestamp=stamp,
-                                 on_delivery=lambda error, sent, off=row[1], places=places: places.append(not error and sent.offset() == off))
+                batch.append((row, event_id, stamp))
+            for row, event_id, stamp in batch:
+                # The producer keeps each partition's order, so its last record's offset vouches for the others.
+                is_last = row[1] + 1 == len(self.record["sent"][row[0]])
+                note = (lambda error, sent, off=row[1], places=places: places.append(not error and sent.offset() == off)) if is_last else None
+                producer.produce("ev", self.line(row, event_id), partition=row[0], timestamp=stamp, on_delivery=note)
             need(producer.flush(60) == 0 and all(places), "Kafka gave records other offsets than expected")
             need(time.time() - oldest < WITHIN / 1000, "a copy reached Kafka too late to be judged")
             for acked, sent in zip(self.record["acked"], self.record["sent"]):
@@ -397,6 +402,7 @@ class Run:
             if self.options.upgrade_from:
                 self.upgrade(self.rng)
             self.harm(self.rng)
+            self.record["counts"]["records a second"] = int(sum(map(len, self.record["sent"])) / (time.time() - self.began))
         finally:
             self.stop.set()
             for thread in threads:
