@@ -9,7 +9,7 @@ use crate::{
     gather::{Reader, Replies},
     key_spread,
     peers::Peer,
-    route::stable_hash,
+    route::{SubRequest, stable_hash},
     strategy::Strategy,
 };
 use arrow_array::RecordBatch;
@@ -39,6 +39,9 @@ const MAX_SUBSTITUTES: usize = 3;
 const MAX_SIZE_RATIO: u64 = 4;
 /// A result that is sent a share at a time is made from about this many bytes of runs for each share.
 const SHARE_BYTES: u64 = 4 << 20;
+/// A top-N is ranked in a pass of its own only if it reads so many rows for each of [`Partitioning::most_groups`]. With fewer,
+/// the further rounds cost more than spelling all its keys.
+const RANKED_ROWS_PER_GROUP: u64 = 8;
 
 /// When group-bys are partitioned, and how. The simulation makes these tiny.
 #[derive(Clone, Copy, Debug)]
@@ -148,7 +151,7 @@ impl GroupBy<'_> {
             return self.all_rows().await;
         };
         let with = |plan| GroupBy { plan, ..*self };
-        let plan = match self.plan.ranking(secret) {
+        let plan = match self.plan.ranking(secret).filter(|_| self.is_worth_ranking()) {
             Some(ranking) => {
                 let ranked = Box::pin(with(ranking.plan.clone()).all_rows()).await?;
                 ranking.second_pass(&ranked)
@@ -156,6 +159,13 @@ impl GroupBy<'_> {
             None => self.plan.without_unread_strings(secret),
         };
         Box::pin(with(plan).all_rows()).await
+    }
+
+    fn is_worth_ranking(&self) -> bool {
+        let Reader { broker, table, scan, .. } = self.reader;
+        let files = self.reader.plan(self.intervals).segments.into_iter();
+        let rows: u64 = files.map(|it| SubRequest::of_segment(it, table, scan).rows).sum();
+        rows / RANKED_ROWS_PER_GROUP >= broker.partitioning.most_groups
     }
 
     /// Runs the plan as it is.

@@ -8,10 +8,11 @@ import duckdb
 from harness import *
 
 COLUMNS = {"__time": {"type": "timestamp", "format": "epoch_ms"}, "visit": "string", "shop": "string", "team": "long", "cents": "long"}
-ROWS, STREAMED_ROWS = 500_000, 2_000
-# Half of the rows belong to a few thousand long visits, and nearly each other row to one of its own.
+# A top-N of fewer rows would be spelled in one pass.
+ROWS, STREAMED_ROWS = 1_200_000, 2_000
+# Most rows belong to a few thousand long visits, and nearly each other row to one of its own.
 EVENTS = f"""SELECT n % 8 * 40 * {DAY} + n AS __time,
-    CASE WHEN n % 997 > 0 THEN md5((CASE WHEN n % 4 < 2 THEN floor(pow(hash(n) % 1000000 / 1e6, 3) * 9000) ELSE n END)::VARCHAR) END AS visit,
+    CASE WHEN n % 997 > 0 THEN md5((CASE WHEN n % 4 < 3 THEN floor(pow(hash(n) % 1000000 / 1e6, 3) * 9000) ELSE n END)::VARCHAR) END AS visit,
     CASE WHEN n % 101 > 0 THEN 'shop-' || hash(n, 1) % 3 END AS shop, n % 11 AS team, CASE WHEN n % 7 = 0 THEN n % 500 END AS cents FROM range"""
 # The second's strings all tie, so it has to spell them all.
 REPORTS = [

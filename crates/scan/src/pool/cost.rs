@@ -148,7 +148,8 @@ impl<'a> CostModel<'a> {
         });
         // A function in the filter is computed for rows that are not selected too.
         let mut per_block = PER_BLOCK;
-        scan.filter.walk(&mut |part| per_block += f64::from(matches!(part, Expr::Call(_))) * PER_CALL * BLOCK as f64);
+        let is_function = |part: &Expr| matches!(part, Expr::Call(_) | Expr::Fingerprint(_));
+        scan.filter.walk(&mut |part| per_block += f64::from(is_function(part)) * PER_CALL * BLOCK as f64);
         Self { scan, per_input, per_block, per_row, may_overrun, group_limit: f64::INFINITY }
     }
 
@@ -236,7 +237,10 @@ impl<'a> CostModel<'a> {
                     may_read,
                 ))
             };
-            let sampled = self.can_select(input).then(|| work_budget::within(STEPS_PER_SAMPLE, look).ok()).flatten();
+            // Without the tables that lanes share, a fingerprint would have each sampled row's strings spelled.
+            let is_cheap = |it: &&Filter| !matches!(it, Filter::In(Expr::Fingerprint(_), _));
+            let may_look = self.can_select(input) && self.scan.filter.conjuncts().iter().all(is_cheap);
+            let sampled = may_look.then(|| work_budget::within(STEPS_PER_SAMPLE, look).ok()).flatten();
             let (left, rows) = sampled.transpose()?.unwrap_or((1.0, BLIND_SHARE * BLOCK as f64));
             blocks += weight * left;
             selected += weight * left * rows;

@@ -99,6 +99,10 @@ impl KeptVerdicts {
             Some(position) => _ = kept.remove(position),
             None => *bytes += verdicts.bytes,
         }
+        // Earlier scans' rows must not start a sweep, of which a small scan would pay for more than it needs.
+        if Arc::strong_count(verdicts) == 1 {
+            verdicts.rows_seen.store(0, Relaxed);
+        }
         kept.push_back(verdicts.clone());
         while *bytes > self.budget || kept.len() > Self::MAX_TABLES {
             *bytes -= kept.pop_front().expect("they have bytes").bytes;
