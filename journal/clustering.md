@@ -75,6 +75,37 @@ Six or more `LIKE '%word%'` terms of one column in an `OR`, or their negations i
 Fewer stay apart, since a single word can be sought in a dictionary that is still compressed. That threshold was not measured. Under a row filter the terms stay apart too.
 On a million URLs, 200 terms took 70 ms and 20 terms 52, where DuckDB took 2,332 and 358. In an earlier run, 51b8b753 took about 2 s for the 200.
 
+The verdicts of a pattern on a dictionary of 4,096 values or more are kept for later scans, in an eighth of the memory for cached tables. At first the rows of all those scans counted towards a sweep of the dictionary.
+Small searches that were repeated then took twice the CPU time, which we put down to those sweeps. So each scan now counts only its own rows. We have no figure for the gain that stands out from the noise.
+
+## Why the rate of `adx` did not move
+
+**The whole copy does not fit the budget beside the dashboards' summaries, so tuning seldom builds it.** These are the designs that it compared for 30 million rows, after 110 s of 50 queries/s. Costs are its own model's, in ms for a scan.
+Scans are split by whether their windows start at a whole minute. The others are 23% of all, and include the analysts'.
+
+| Clustered copy, as a share of the budget | Scans from a whole minute | Other scans | Penalty |
+|---|--:|--:|--:|
+| **None:** two indexes and 26 other structures | 0.11 | 1.23 | **1** |
+| 0.24, of few columns | 0.12 | 1.35 | 1.09 |
+| 0.69 | 0.42 | 1.38 | 1.70 |
+| 0.76, the widest | 0.38 | 0.90 | 1.45 |
+
+The dashboards' three largest summaries take 0.3, and new choices may fill 0.95. At 50 queries/s nearly every dashboard's query is a first opening, so the model is right to prefer those. At 7,000 the openings are few and
+the copy should win, but we doubt that it can be chosen and built within a run of 75 s. We guessed that the square root in the penalty was to blame. Letting it start at 100 ms, and not at 10, changed no choice.
+
+Another run, on a busier machine, took a copy without `advertiser`, `domain`, `cost_micros` and `user_id`. These are the means of 100 drawn queries of each template there, over 38 million rows, at a load of 85:
+
+| Template | Reads | Rows read for each match | The scan's CPU time for each match, ns |
+|---|---|--:|--:|
+| Latency by system | The copy, or a summary | 3.4 | 8 |
+| Series | The copy | 5.3 | 16 |
+| Campaign by country | The copy | 10 | 48 |
+| Reach | Raw rows | 26 | 37 |
+| Top domains | Raw rows | 31 | 85 |
+
+The model in C reads 5 rows for each match, and takes 4 ns. So the distance has three parts. Two templates have no copy. A top-N through a sieve reads its rows up to 1.8 times, with its trial and its sample. And each of a small top-N's
+rows is a group of its own, whose string is spelled, sent and merged. We did not close it. The first thing to try is `--tuning-bytes-percent 130`, in which both should fit.
+
 ## Left to do
 
 The aims were 30,000 queries/s of `adx`, and single queries four times as fast as the faster peer. The second has not been measured with this design, and the first is missed.
@@ -87,4 +118,4 @@ The aims were 30,000 queries/s of `adx`, and single queries four times as fast a
 - A narrow copy is replaced by a wider one only for a gain of 15%, so a choice from a young log tends to stay.
 - A copy that turns out larger than the whole budget is dropped, but is not remembered as rejected.
 - The simulation's files seldom have several blocks, so it covers the upkeep of copies and their rounded times, and the comparisons with DuckDB cover pruning.
-- `traces` and `portal` have not been tried. A dictionary's verdicts on a `LIKE` are still not kept between queries.
+- On `traces`, tuning takes a clustered copy too, and on `portal` none. We have not measured what that gains.

@@ -24,3 +24,43 @@ each under a key of its own. A node keeps a table of 16 bytes for each code of a
   It then runs the query as it was written, on the rows whose fingerprints begin like those. So the strings and the totals in the answer come from a pass that compares keys in full.
 - **If more than 2,048 groups tie with the last winner,** the second pass reads all rows, and the first was in vain.
 - **A scan under a row filter has no fingerprints.** It may not use tables that other users' scans have filled, and would have to spell each row's string anyway.
+- **A top-N of under a million rows is spelled in one pass.** So is one with a key that is a number, beside which the strings may be too few to narrow the second pass.
+
+## Figures
+
+These are of 12 million rows of `shop`, self-tuned, on two servers that shared four cores, **at a load of about 100 on 32 threads.** The old build was 9275d310, fully optimised.
+In the new one only `scan` and `segment` were, which counts against it. Both answered the same queries in turn, three times over, without the cache. Times are the servers' mean CPU time in ms, and all answers were equal.
+
+| Report | Queries | Old | New, with the tables still to make | New, afterwards |
+|---|--:|--:|--:|--:|
+| `customers-by-category`: a distinct count | 5 | 232, 199, 218 | 149 | 122, 131 |
+| `unsold-listing-pages`: a top-N with `HAVING` | 3 | 1,170, 1,772, 1,244 | 1,257 | 802, 701 |
+| `longest-visits`: a top-N of a summary | 5 | 66, 52, 50 | 106 | **72, 62** |
+
+The last row is why small top-Ns are no longer ranked first. The runs of the second report shrank from 161 MB to 101 for the whole table.
+
+**The gain is 1.6 to 2 times, where the loop in C promised 7.** What is left of the second report is spread thinly, and nearly all of it waits for memory. The shares are rough:
+
+| Part | Share |
+|---|--:|
+| The kernel: sockets, fresh pages and switches | 16% |
+| Finding each row's group in a table of 8 MB, and clearing that | 16% |
+| Putting a run's fingerprints and totals in the order of their partitions | 12% |
+| Copying and checking chunks | 6% |
+| Adding to totals, in the scan and the merge | 5% |
+| Reading fingerprints from their tables | 4% |
+| The merge's table | 4% |
+
+The model has one thread, no exchange and no checksums. It keeps a group's key and totals in one slot, where Baton has an array for each total and so misses the cache once for each.
+
+## Wrong guesses
+
+- **That the second pass could test whole fingerprints.** Two loads of 16 bytes for each row and a binary search took a seventh of the query. It now reads tables of 4 bytes, and tests a bitmap that lets one in 128 other groups through.
+- **That a second pass is nearly free.** It has two more rounds of requests, and its estimate spelled the strings of 32 blocks.
+
+## Left to try
+
+- A table that is indexed by the widest key's code, with the other keys checked in the slot. Its groups would come out in the order of the fingerprints' table.
+- Fingerprints for exports and for the first stage of a large join, which still spell all keys.
+- A distinct count of strings by few keys makes a bitset for each file, but still exchanges a record for each of its bits.
+- A distinct count of few, short strings gets fingerprints too, which are wider than its values. We did not measure that.

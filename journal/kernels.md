@@ -85,6 +85,11 @@ Sending 2.6 million groups (encode, decode, merge) costs 90 ms for each node, be
 finished partials can save much; the groups would have to not be made. [top-n.md](top-n.md) does that, but only for scans that
 do not fit in memory.
 
+## A store to nowhere
+
+On a cell's servers, up to a fifth of the busy time went to `compress`, which moves the lanes of a mask together. Under a row filter it runs on each batch, to list the codes that have not been measured, and soon there are none.
+Its output was then an empty vector, whose address has no page. A masked store there writes nothing and raises no fault, but took 54 ns on an EPYC, where any other takes 1.1. There were 64 for a batch. An empty mask now returns at once.
+
 ## How it is checked
 
 `crates/scan/tests/generated` compares a few thousand generated scans with a row-by-row reference, split, merged and encoded in

@@ -58,6 +58,23 @@ entries no longer grow with the groups. The mixed load took 10.0 cores at 3,000 
 - **The generated tests missed two of four planted bugs**: counting negative values in a ceiling, and rounding a ceiling down for the
   wire. Random data seldom cancels out or comes within 1%. A test with six such groups and every sieve of four buckets catches both.
 
+## Can it go?
+
+The sieve resembles US patent 12,380,098, of which we could read only the abstract and the first 2,000 characters of claim 1. Both take a sample, aggregate the likely winners exactly, and rule the rest out by
+statistics of hashed partitions. The claim sorts *groups* into candidates and others, in two structures that fit each core's cache. The sieve chooses *buckets*, and has one table of ceilings for all rows.
+This is no legal advice. **The project's owner should have counsel read the patent.**
+
+We meant to delete the sieve if a top-N on numbers came within 1.2 times of it. It did so for one of the two on `adx`. Without a trial, a top-N is grouped on a vocabulary's numbers, or else partitioned and [ranked by fingerprints](fingerprints.md).
+Of 250 drawn top-Ns over 38 million rows, 48 matched over 150,000. This is their mean CPU time in ms on two servers and a broker, each the best of three, at a load of 85 on 32 threads.
+
+| | Queries | With the sieve | Without | A trial of three times the groups | A third of the sample |
+|---|--:|--:|--:|--:|--:|
+| By domain | 21 | 47 | 43 | 41 | 43 |
+| By campaign and country | 27 | 34 | **73** | 35 | 34 |
+
+Thirteen of the second kind had to be partitioned without it, and then took 1.5 to 6 times as long. More rows or more nodes would favour the sieve further. So it stays, and so do its sizes, since the other two columns are within the noise.
+If it has to go, let `Strategy::trial` return `None`. Every top-N then takes those other paths, and is still exact.
+
 ## Limits
 
 It serves descending counts and sums. MIN, MAX, averages, sketches, ascending orders and sums with nulls first make all their groups.
