@@ -92,6 +92,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [changing-tables](changing-tables.md) | Renaming, widening and dropping columns without a rewrite, and replaying rejected events |
 | [sharing](sharing.md) | Limits for each user across the cluster, and traces |
 | [signed-tokens](signed-tokens.md) | Claims stay out of plans, and keys are in the catalog |
+| [usage](usage.md) | What each tenant and each panel costs: one meter on all nodes, and sums that fit a bound without any commit |
 | [door](door.md) | Fair shares and shedding by queueing delay, and what a refusal costs |
 | [overload](overload.md) | Who is refused when analysts want more than the cores can do |
 | [overload-and-sick-nodes](overload-and-sick-nodes.md) | Hedges when everybody is slow, ingestion first in deep storage, reads that wait on brokers, and nodes that are far worse than their peers |

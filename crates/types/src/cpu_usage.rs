@@ -19,8 +19,12 @@ use std::{
 const CHARGES_KEPT: Duration = Duration::from_secs(30);
 /// The longest that a period stays open, so that old charges age out even if nobody reads them.
 const LONGEST_PERIOD: Duration = Duration::from_secs(1);
+/// A connection's query also pays for what its thread did since it last read its clock, if that is at most this. So little is the
+/// runtime's own work and the reading of the reply that woke it. More would be another task's.
+const LONGEST_WAKING: Duration = Duration::from_micros(200);
 
 thread_local! {
+    static LAST_READING: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     static ACCOUNT: Cell<Option<AccountId>> = const { Cell::new(None) };
     static LAP: RefCell<Option<Lap>> = const { RefCell::new(None) };
 }
@@ -107,11 +111,16 @@ pub fn inherited_call<T>(work: impl FnOnce() -> T) -> impl FnOnce() -> T {
 }
 
 /// Runs a client's connection. The whole of each poll is charged to the payer that some work in it has, so a query also pays for
-/// reading its request and for writing its reply.
+/// being woken, for reading its request and for writing its reply.
 pub async fn charged_to_its_work<F: Future>(connection: F) -> F::Output {
     let mut connection = pin!(connection);
     poll_fn(|context| {
-        let _scope = Scope::enter(&Payer::default());
+        let scope = Scope::enter(&Payer::default());
+        LAP.with_borrow_mut(|lap| {
+            let is_prompt =
+                |lap: &&mut Lap| scope.is_outermost && lap.since.saturating_sub(LAST_READING.get()) <= LONGEST_WAKING;
+            lap.as_mut().filter(is_prompt).map(|lap| lap.since = LAST_READING.get())
+        });
         connection.as_mut().poll(context)
     })
     .await
@@ -163,7 +172,8 @@ impl Drop for Scope {
         if let Some(Lap { since, payer }) = self.is_outermost.then(|| LAP.take()).flatten()
             && !payer.is_nobody()
         {
-            payer.charge(ThreadUsage::cpu_time().saturating_sub(since));
+            LAST_READING.set(ThreadUsage::cpu_time());
+            payer.charge(LAST_READING.get().saturating_sub(since));
         }
     }
 }
