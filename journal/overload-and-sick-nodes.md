@@ -93,6 +93,31 @@ On a quieter machine the old build also answered all of the first kind, so this 
 On the target's cluster, 520e5873 ran the production mix at the target's rates without a collapse. It has many other changes too, above all far fewer requests for a query. While tuning ran, brokers made 365 second tries
 a second and held 15 reads back, and servers made almost no requests for ranges.
 
+## One full node is no overload
+
+On the target's cluster 1.8 queries a second were refused without any fault, and a cut-off machine failed 195. The messages were not kept, so we looked in the simulation, whose nodes until then never refused.
+With nodes that refuse at a queue of eight, it showed both. **Every failure was one node's refusal.** While the nodes were strained, the other holder was asked only within the budget for hedges, and that was spent.
+After a cut, the other holder got twice its load. If it refused, the query waited 3 s for the silent node and then failed.
+
+A refused request of up to 30 million rows is now sent again, after growing pauses, for 3 s or an eighth of the timeout (`gather/refusals.rs`). Five answers earn one such request, so a real overload still gets its 429 at once.
+
+| Refused of about 11,000 queries in six seeds of `a_part_of_the_nodes_fails_under_load` | Before | After |
+|---|--:|--:|
+| Each server in turn takes twenty times as long for 0.5 s | 297 | 0 |
+| A server and an ingester are cut off for 12 s | 49 | 0 |
+
+It costs waiting. Beside the slow servers, refreshes' p99 rose from 0.4 to 0.7 s to 1.2 to 1.9 s in the seeds that had refusals, since the queries that were refused are now the slowest. At 2.7 times that load, 67 of 8,920 refreshes
+were refused where 1,891 had been, and dear queries gave way in their place. A third more load than the script's still gives some refusals. Two wrong guesses: charging each repeat to the budget mended only a fifth of the failures,
+and to repeat only while the typical node is prompt mended no more, since a node that refuses replies fastest, and so counts as typical.
+
+Two changes come from reading, and no script shows their gain.
+
+- Once 128 reads were a second old, a broker refused all others, whichever nodes they needed. It now refuses only those that would go to a node with an overdue request.
+- A lane sheds only a backlog of over 64, and at its fewest turns that takes 10 s. A wait there now ends with a 429 after about 5 s, which a unit test shows. At 3 s it kept a long backlog from being shed, and `twice_the_capacity` failed.
+
+**The 16 analysts' queries that [timed out in two comparisons](measurements/adx-with-live-shards.md) are not explained for certain.** That wait in a lane is one candidate. A likelier one is on the nodes: a class with fewer than eight scans is never behind, an expensive
+class gets a few hundredths of a core on a full machine, and a step of 25 s has room for two such eights of 10 s. We did not reproduce it. `baton_broker_refusals_total` and the history of `sys.queries` can now tell them apart.
+
 ## Still open
 
 - **Refreshes still suffer beside analysts on that cluster.** They waited 430 ms at p99 for 0.5 ms of work, and 0.2% of the queries were refused, in bursts. Two brokers refused 40 each in an interval in which they held at most one
@@ -102,10 +127,10 @@ a second and held 15 reads back, and servers made almost no requests for ranges.
 - **The rule for ingesters was too late on the cluster.** A host twice kept five of a machine's eight cores for about 40 s, and events were 19 and 24 s late. Its ingesters got partitions back a minute after the first time, so some rule had fired.
   The second time, the coordinators were being restarted too. By the code, an ingester with 40% of its cores may save about half of what arrives, which is the rule's threshold, and a report without a lag starts the 4 s again.
   To try: keep the mark through such reports, and act on any backlog that grows while the peers have none.
-- **A rolling restart of brokers still empties their caches.** A broker that stops should push its windows to the peers, as `reuse/lending.rs` encodes them, and any broker should borrow on a miss for some minutes after that.
 - **A slow holder of a live shard keeps it.** Brokers avoid it after a hedge, but the coordinator does not replace it.
 - **A new broker** takes nobody for a flooder until it has seen 2 s without a queue, unless that tenant is being shed. No test shows that this ends the refusals of a large tenant after a restart.
 - **The first seconds of an overload** of openings look like a burst, so those queries wait for up to 4 s before they are refused.
 - The fewest turns of all brokers together can fill the nodes' queues. In the simulation that is why refreshes take 0.3 s beside dear queries, and not 0.1 s.
-- If only a few nodes are overloaded, the typical one is prompt, and nothing is held back. Those nodes then refuse by themselves.
+- If only a few nodes are overloaded, the typical one is prompt, and nothing is held back. Those nodes then refuse by themselves, and their reads wait.
+- The clients of a broker that is paused or cut off fail until their balancer notices. That was 161 and 230 queries on the cluster, and must be much of a zone's 1,660.
 - Openings that come together do not share their reads. The audit has none of these faults, and no sick broker has been tried on real processes.

@@ -4,7 +4,7 @@
 //! Data nodes refuse the scans that they are behind with, but by then that node has estimated the scan and others have
 //! begun it. So repeated refusals turn away the new reads of like size for a moment. Nodes also see neither the network
 //! nor a read that waits for something else, so the broker counts the reads that have been under way for too long. Both
-//! end as soon as their cause does. See journal/overload.md.
+//! end as soon as their cause does, and the count refuses only the reads that would wait for the same nodes. See journal/overload.md.
 
 use baton_types::{QueryError, scan::Priority};
 use parking_lot::Mutex;
@@ -32,8 +32,43 @@ const SHEDDING_PERIOD: Duration = Duration::from_millis(100);
 /// The first refusal after this long without any sheds no reads. Each further one sheds about twice as many as the
 /// last.
 const SHEDDING_RESET_AFTER: Duration = Duration::from_millis(500);
+/// See [`patience`]. A node's hiccup and a burst of openings are over by then.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
 /// Reads are shed by size class. Each class has eight times the rows of the one before.
 const SIZE_CLASSES: usize = u64::BITS.div_ceil(3) as usize;
+
+/// Who has refused a query for overload, as `baton_broker_refusals_total` counts it.
+#[derive(Clone, Copy)]
+pub(crate) enum Refuser {
+    Queries,
+    Misses,
+    TenantsReads,
+    Lanes,
+    Overdue,
+    Shedding,
+    Node,
+}
+
+impl Refuser {
+    pub fn count(self) {
+        let label = match self {
+            Self::Queries => "queries",
+            Self::Misses => "misses",
+            Self::TenantsReads => "tenants_reads",
+            Self::Lanes => "lanes",
+            Self::Overdue => "overdue",
+            Self::Shedding => "shedding",
+            Self::Node => "node",
+        };
+        metrics::counter!("baton_broker_refusals_total", "by" => label).increment(1);
+    }
+}
+
+/// For how long a read may wait for the nodes to have room, before it is refused. That leaves most of its time for the work, and a
+/// client who gives up sooner than the default timeout still gets its 429.
+pub(crate) fn patience(query: &crate::QueryOptions) -> Duration {
+    (query.timeout / 8).max(LEAST_PATIENCE)
+}
 
 /// Decides which reads are sent to the nodes at all.
 #[derive(Default)]
@@ -41,6 +76,7 @@ pub(crate) struct AdmissionControl {
     /// The number of overdue reads for each [`rank`]: light ones, then heavy ones.
     overdue: [[AtomicUsize; 2]; RANKS],
     shedding: [Mutex<Shedding>; SIZE_CLASSES],
+    pub repeats: crate::gather::RepeatBudget,
     pub in_stages: std::sync::Arc<crate::stages::Places>,
 }
 
@@ -103,17 +139,23 @@ impl Drop for OverdueGuard<'_> {
 }
 
 impl AdmissionControl {
-    /// Runs `read`, or refuses it at once.
+    /// Whether some read could be refused because of overdue light ones.
+    pub fn has_many_overdue(&self) -> bool {
+        self.overdue.iter().map(|it| it[0].load(Relaxed)).sum::<usize>() >= LIGHT_OVERDUE_THAT_STOP_HEAVY
+    }
+
+    /// Runs `read`, or refuses it at once. If it `avoids_slow_nodes`, overdue light reads do not count against it.
     pub async fn admit<T>(
         &self,
         priority: Priority,
-        rows: u64,
+        (rows, avoids_slow_nodes): (u64, bool),
         read: impl Future<Output = Result<T, QueryError>>,
     ) -> Result<T, QueryError> {
         let (rank, heavy) = class(priority, rows);
         let shedding = &self.shedding[rows.max(1).ilog2() as usize / 3];
         let is_shed = priority == Priority::New && shedding.lock().should_shed();
-        if is_shed || (priority != Priority::Continued && self.is_behind(rank, heavy)) {
+        if is_shed || (priority != Priority::Continued && self.is_behind(rank, heavy, avoids_slow_nodes)) {
+            if is_shed { Refuser::Shedding } else { Refuser::Overdue }.count();
             return Err(QueryError::Overloaded("the cluster is behind with the queries that it has; try again".into()));
         }
         let mut read = std::pin::pin!(read);
@@ -127,19 +169,23 @@ impl AdmissionControl {
                 read.await
             }
         };
-        if priority == Priority::New && matches!(outcome, Err(QueryError::Overloaded(_))) {
-            shedding.lock().extend();
+        if matches!(outcome, Err(QueryError::Overloaded(_))) {
+            Refuser::Node.count();
+            if priority == Priority::New {
+                shedding.lock().extend();
+            }
         }
         outcome
     }
 
     /// Whether too many reads of this rank or an earlier one are overdue. Heavy reads never get a light one refused.
-    fn is_behind(&self, rank: usize, heavy: bool) -> bool {
+    fn is_behind(&self, rank: usize, heavy: bool, avoids_slow_nodes: bool) -> bool {
         let overdue = |weight: usize| self.overdue[..=rank].iter().map(|it| it[weight].load(Relaxed)).sum::<usize>();
+        let light = if avoids_slow_nodes { 0 } else { overdue(0) };
         if heavy {
-            overdue(0) >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MAX_HEAVY_OVERDUE
+            light >= LIGHT_OVERDUE_THAT_STOP_HEAVY || overdue(1) >= MAX_HEAVY_OVERDUE
         } else {
-            overdue(0) >= MAX_LIGHT_OVERDUE
+            light >= MAX_LIGHT_OVERDUE
         }
     }
 }
@@ -158,7 +204,8 @@ mod tests {
     async fn admitted(admission: &AdmissionControl) -> String {
         let reads =
             [(Refresh, LIGHT), (Refresh, HEAVY), (Foreseen, LIGHT), (New, LIGHT), (New, HEAVY), (Continued, HEAVY)];
-        let outcomes = join_all(reads.map(|(priority, rows)| admission.admit(priority, rows, async { Ok(()) }))).await;
+        let outcomes =
+            join_all(reads.map(|(priority, rows)| admission.admit(priority, (rows, false), async { Ok(()) }))).await;
         outcomes.iter().map(|it| if it.is_ok() { '+' } else { '-' }).collect()
     }
 
@@ -173,7 +220,7 @@ mod tests {
             (Refresh, HEAVY, 500, "+-++-+"),
             (Refresh, LIGHT, 200, "-----+"),
         ] {
-            let stuck = join_all((0..count).map(|_| admission.admit::<()>(priority, rows, pending())));
+            let stuck = join_all((0..count).map(|_| admission.admit::<()>(priority, (rows, false), pending())));
             let probe = async {
                 sleep(2 * OVERDUE_AFTER).await;
                 admitted(&admission).await
@@ -187,10 +234,10 @@ mod tests {
     async fn a_dashboard_is_refused_only_because_of_dashboards() {
         let admission = AdmissionControl::default();
         for (priority, is_admitted) in [(New, true), (Foreseen, true), (Dashboard, false)] {
-            let stuck = join_all((0..500).map(|_| admission.admit::<()>(priority, LIGHT, pending())));
+            let stuck = join_all((0..500).map(|_| admission.admit::<()>(priority, (LIGHT, false), pending())));
             let probe = async {
                 sleep(2 * OVERDUE_AFTER).await;
-                admission.admit(Dashboard, HEAVY, async { Ok(()) }).await.is_ok()
+                admission.admit(Dashboard, (HEAVY, false), async { Ok(()) }).await.is_ok()
             };
             assert_eq!(tokio::join!(timeout(3 * OVERDUE_AFTER, stuck), probe).1, is_admitted, "{priority:?}");
         }
@@ -199,7 +246,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn repeated_refusals_by_nodes_pause_only_new_reads_of_their_size() {
         let admission = AdmissionControl::default();
-        let refuse = |rows| admission.admit::<()>(New, rows, async { Err(QueryError::Overloaded(String::new())) });
+        let refuse =
+            |rows| admission.admit::<()>(New, (rows, false), async { Err(QueryError::Overloaded(String::new())) });
         for (rows, paused) in [(HEAVY, "++++-+"), (LIGHT, "+++-++"), (HEAVY, "++++-+")] {
             for expected in [0, 1, 3, 7, 15, 31, 32, 32] {
                 _ = refuse(rows).await;

@@ -243,6 +243,60 @@ pub fn dear_queries_leave_room_for_refreshes(seed: u64) {
     });
 }
 
+/// What befalls a part of the data nodes.
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    /// Each server in turn takes twenty times as long for a moment, as when an analyst's query has its core.
+    Hiccups,
+    /// A server and an ingester can reach nobody, and nobody them.
+    ZoneCut,
+}
+
+/// No query fails, although nodes refuse scans once they have a queue. Refreshes and dear queries each come at 45% of the rate
+/// that all nodes can hold of the latter.
+pub fn a_part_of_the_nodes_fails_under_load(seed: u64, mishap: Mishap) {
+    const PANELS: Option<u32> = Some(20);
+    run_script(seed, steady, move |cluster| async move {
+        let (loaded, world) = (Loaded::start(cluster.clone()).await, &cluster.world);
+        loaded.send(100, 3, PANELS).await;
+        let capacity = loaded.limit_capacity().await;
+        world.capacities.refuse_at(8);
+        let servers: Vec<_> = cluster.with_role(Role::Server).map(|it| it.name).collect();
+        let suffer = async {
+            sleep(ms(2_000)).await;
+            match mishap {
+                Mishap::Hiccups => {
+                    for server in servers.iter().cycle().take(8) {
+                        world.capacities.slow_down(server, 20 * SCAN_TIME);
+                        sleep(ms(500)).await;
+                        world.capacities.slow_down(server, SCAN_TIME);
+                        sleep(ms(1_000)).await;
+                    }
+                }
+                Mishap::ZoneCut => {
+                    let ingester = cluster.with_role(Role::Ingester).nth(seed as usize % 3).expect("there are three");
+                    let all = || cluster.machines.iter().map(|it| it.name).chain([DEEP]);
+                    for cut in [servers[seed as usize % 4], ingester.name] {
+                        world.cuts.lock().extend(all().flat_map(|other| [(cut, other), (other, cut)]));
+                    }
+                    sleep(ms(12_000)).await;
+                    world.cuts.lock().clear();
+                }
+            }
+        };
+        let (rate, seconds) = (capacity * 45 / 100, 20);
+        let ((), refreshes, dear) =
+            tokio::join!(biased; suffer, loaded.send(rate, seconds, PANELS), loaded.send(rate, seconds, None));
+        let seen = format!(
+            "seed {seed}, {mishap:?}, {capacity} a second: refreshes {}; others {}",
+            refreshes.summary(),
+            dear.summary()
+        );
+        println!("{seen}");
+        assert_eq!([&refreshes, &dear].map(|it| it.answered.len() as u32), [rate * seconds; 2], "{seen}");
+    });
+}
+
 /// While deep storage is too slow for everybody, no partition changes its leader.
 pub fn a_slow_store_moves_no_partition(seed: u64) {
     run_script(seed, steady, |cluster| async move {

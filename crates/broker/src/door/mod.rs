@@ -12,7 +12,11 @@ mod queue;
 #[cfg(test)]
 mod tests;
 
-use crate::{Broker, QueryOptions, delays::Delays, overload};
+use crate::{
+    Broker, QueryOptions,
+    delays::Delays,
+    overload::{self, Refuser},
+};
 use baton_types::{AccountId, QueryError, scan::Priority};
 use parking_lot::Mutex;
 use queue::{Entry, FairQueue, Policy};
@@ -87,6 +91,7 @@ const LONGEST_HOLD: Duration = ms(1_000);
 struct Gate {
     queue: Mutex<FairQueue>,
     has_waiting: Notify,
+    refuser: Refuser,
 }
 
 /// Ends its turn, or its wait for one, when it is dropped.
@@ -98,15 +103,16 @@ impl Drop for Turn<'_> {
     }
 }
 
-fn refusal() -> QueryError {
+fn refusal(by: Refuser) -> QueryError {
+    by.count();
     QueryError::Overloaded(
         "more queries arrive than can be answered in time, and this is beyond your share; try again".into(),
     )
 }
 
 impl Gate {
-    fn new(policy: Policy) -> Self {
-        Self { queue: Mutex::new(FairQueue::new(policy, Instant::now())), has_waiting: Notify::new() }
+    fn new(refuser: Refuser, policy: Policy) -> Self {
+        Self { queue: Mutex::new(FairQueue::new(policy, Instant::now())), has_waiting: Notify::new(), refuser }
     }
 
     async fn enter(&self, id: u64, tenant: u64) -> Result<Turn<'_>, QueryError> {
@@ -117,14 +123,14 @@ impl Gate {
         let entry = self.queue.lock().enter(id, tenant, Instant::now());
         let called = match entry {
             Entry::Admitted => return Ok(Turn(self, id)),
-            Entry::Refused => return Err(refusal()),
+            Entry::Refused => return Err(refusal(self.refuser)),
             Entry::Waiting(called) => called,
         };
         // If this future is dropped, the wait ends before `turn` does, so no turn can be given after that.
         let turn = Turn(self, id);
         self.has_waiting.notify_one();
         before_waiting();
-        called.await.map_err(|_| refusal())?;
+        called.await.map_err(|_| refusal(self.refuser))?;
         Ok(turn)
     }
 
@@ -188,11 +194,14 @@ impl Drop for ReadsGate<'_> {
 
 impl Door {
     pub fn new(threads: usize, delays: Arc<Delays>) -> Self {
-        let queries = Gate::new(Policy { least_turns: QUERIES.least_turns.max(TURNS_PER_THREAD * threads), ..QUERIES });
+        let queries = Gate::new(
+            Refuser::Queries,
+            Policy { least_turns: QUERIES.least_turns.max(TURNS_PER_THREAD * threads), ..QUERIES },
+        );
         let (reads, pins, arrivals, last_id) = Default::default();
         Self {
             queries,
-            misses: Gate::new(MISSES),
+            misses: Gate::new(Refuser::Misses, MISSES),
             reads,
             nodes: nodes::NodeLanes::new(delays),
             pins,
@@ -233,7 +242,7 @@ impl Door {
         if due > now + REFUSAL_BURST {
             sleep_until(due).await;
         }
-        Err(refusal())
+        Err(refusal(Refuser::Queries))
     }
 
     /// Waits for a query's turn. A long query needs none, since the catalog limits those.
@@ -296,8 +305,13 @@ impl Door {
         if let Some(account) = query.account.filter(|_| !query.is_long && self.is_shared()) {
             let policy = Policy { least_turns: READS.least_turns + servers(), ..READS };
             let held = held.insert(ReadsGate(self, (account, class), None));
-            let gate =
-                held.2.insert(self.reads.lock().entry(held.1).or_insert_with(|| Gate::new(policy).into()).clone());
+            let gate = held.2.insert(
+                self.reads
+                    .lock()
+                    .entry(held.1)
+                    .or_insert_with(|| Gate::new(Refuser::TenantsReads, policy).into())
+                    .clone(),
+            );
             _tenants_turn = Some(gate.enter(self.last_id.fetch_add(1, Relaxed), query.user).await?);
         }
         // Refusing a further pass would waste the earlier ones, and a long query's rounds are few.
@@ -305,7 +319,7 @@ impl Door {
         if priority != Priority::Continued && !query.is_long {
             let lane = self.nodes.of(priority, rows, pieces, &servers);
             let id = self.last_id.fetch_add(1, Relaxed);
-            _nodes_turn = Some(self.nodes.enter(lane, (id, query.user), || self.step_aside(query)).await?);
+            _nodes_turn = Some(self.nodes.enter(lane, id, query, || self.step_aside(query)).await?);
         }
         read.await
     }

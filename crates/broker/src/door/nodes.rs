@@ -9,8 +9,9 @@ use super::{
     queue::{FairQueue, Policy},
 };
 use crate::{
+    QueryOptions,
     delays::{Delays, PERIOD, Traffic},
-    overload::{self, RANKS},
+    overload::{self, RANKS, Refuser},
 };
 use baton_types::{QueryError, scan::Priority};
 use futures::future::join_all;
@@ -30,6 +31,10 @@ const HARMFUL_DELAY: Duration = ms(75);
 /// A lane starts with so many times its fewest turns, and does again after a pause of this length.
 const FIRST_TURNS_FACTOR: usize = 8;
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// A wait has its own limit only this long after a long backlog would have been shed. Otherwise the limit would keep that backlog
+/// from ever counting as one, and all its reads would be refused late.
+const SHEDDING_LEAD: Duration = ms(1_500);
 
 /// The turns are set from outside, so there is no target latency.
 const REFRESHES: Policy = Policy {
@@ -70,7 +75,7 @@ pub(super) struct Lane {
 
 impl Lane {
     fn new(rank: usize, size: Size, policy: Policy) -> Self {
-        let gate = Gate::new(Policy { least_turns: FIRST_TURNS_FACTOR * policy.least_turns, ..policy });
+        let gate = Gate::new(Refuser::Lanes, Policy { least_turns: FIRST_TURNS_FACTOR * policy.least_turns, ..policy });
         Self { rank, size, fewest_turns: policy.least_turns, gate, adjusted_at: Instant::now().into() }
     }
 
@@ -132,11 +137,13 @@ impl NodeLanes {
         self.lanes.iter().find(|lane| (lane.rank, lane.size) == (rank, size)).expect("each has a lane")
     }
 
-    /// Waits for a turn. If there is none at once, it calls `before_waiting`.
+    /// Waits for a turn. If there is none at once, it calls `before_waiting`. A backlog that is too short to be shed can still
+    /// take a slow lane ten seconds, so the wait has a limit of its own.
     pub async fn enter<'a>(
         &self,
         lane: &'a Lane,
-        (id, tenant): (u64, u64),
+        id: u64,
+        query: &QueryOptions,
         before_waiting: impl FnOnce(),
     ) -> Result<Turn<'a>, QueryError> {
         lane.adjust(&mut lane.gate.queue.lock(), &self.delays);
@@ -144,7 +151,11 @@ impl NodeLanes {
             metrics::counter!("baton_broker_held_reads_total").increment(1);
             before_waiting();
         };
-        lane.gate.enter_noting(id, tenant, waits).await
+        let entering = tokio::time::timeout(
+            overload::patience(query) + SHEDDING_LEAD,
+            lane.gate.enter_noting(id, query.user, waits),
+        );
+        entering.await.unwrap_or_else(|_| Err(super::refusal(Refuser::Lanes)))
     }
 
     pub async fn keep_time(&self) {

@@ -157,8 +157,38 @@ async fn refreshes_pass_a_backlog_of_their_own_tenants_misses_and_reads() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_short_backlog_before_slow_nodes_is_refused_while_its_clients_still_wait() {
+    let delays = Arc::<Delays>::default();
+    let door = Door::new(CORES, delays.clone());
+    let nodes_are_slow = async {
+        loop {
+            let server = (baton_types::NodeId(1), baton_catalog::Role::Server);
+            delays.note(server, crate::delays::Traffic::Scans(0), ms(200));
+            sleep(ms(10)).await;
+        }
+    };
+    // Fewer arrive each second than would make a backlog, but more than the fewest turns serve.
+    let wait = async |nth: u32| {
+        sleep(ms(100) * nth).await;
+        let (query, arrived) = (QueryOptions::new(QueryId(nth.into())), Instant::now());
+        let read = async {
+            let waited = arrived.elapsed();
+            sleep(ms(2_000)).await;
+            Ok(waited)
+        };
+        door.share(&query, Priority::New, (0, 1), || 1, read).await.map_err(|_| arrived.elapsed())
+    };
+    let waits = tokio::select! {
+        waits = join_all((0..600).map(wait)) => waits,
+        _ = async { tokio::join!(door.keep_time(), nodes_are_slow) } => unreachable!(),
+    };
+    let longest = waits.iter().map(|(Ok(waited) | Err(waited))| *waited).max();
+    assert!(longest < Some(ms(6_000)) && waits.iter().flatten().count() >= 360, "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn work_that_is_cancelled_keeps_no_turn() {
-    let gate = Gate::new(Policy { least_turns: 1, ..READS });
+    let gate = Gate::new(Refuser::TenantsReads, Policy { least_turns: 1, ..READS });
     let first = gate.enter(1, 0).await.unwrap();
     let [mut called, mut waiting] = [2, 3].map(|id| Box::pin(gate.enter(id, 0)));
     assert!(futures::poll!(&mut called).is_pending() && futures::poll!(&mut waiting).is_pending());

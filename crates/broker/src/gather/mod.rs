@@ -2,15 +2,17 @@
 //!
 //! A [`Reader`] plans one scan of one version of a table. `round` sends the requests for that plan, `hedge` says when a slow
 //! one is sent elsewhere too, and `race` decides which of the two answers counts, so that none is counted twice.
-//! `exposure` keeps both from carrying a scan that kills its nodes to more than two.
+//! `exposure` keeps both from carrying a scan that kills its nodes to more than two. `refusals` waits for a node that is full.
 
 mod exposure;
 mod hedge;
 mod live;
 mod race;
+mod refusals;
 mod replies;
 mod round;
 
+pub(crate) use refusals::RepeatBudget;
 pub(crate) use replies::Replies;
 
 use crate::{
@@ -310,7 +312,10 @@ impl<'a> Reader<'a> {
             nodes: AtomicUsize::new(0),
         };
         let size = (rows, sub_requests.len());
-        let admitted = std::pin::pin!(self.broker.admission.admit(priority, rows, round.gather(sub_requests, &[])));
+        let admission = &self.broker.admission;
+        let avoids_slow_nodes = admission.has_many_overdue() && round.avoids_slow_nodes(&sub_requests);
+        let admitted =
+            std::pin::pin!(admission.admit(priority, (rows, avoids_slow_nodes), round.gather(sub_requests, &[])));
         let servers = || self.catalog.nodes.values().filter(|node| node.role == baton_catalog::Role::Server).count();
         let Gathered { replies, lost } =
             self.broker.door.share(&self.options, priority, size, servers, admitted).await?;

@@ -123,6 +123,16 @@ impl<'a> Round<'_, 'a> {
         .boxed()
     }
 
+    /// Whether none of the nodes that these would go to keeps a request overdue.
+    pub fn avoids_slow_nodes(&self, sub_requests: &[SubRequest<'a>]) -> bool {
+        let (Reader { catalog, table, affinity, broker, .. }, now) = (self.reader, Instant::now());
+        let health_penalty = |node| Some(broker.peers.health_penalty(&broker.peers.get(catalog, node)?, now));
+        let (routed, _) = route(sub_requests.to_vec(), table, *affinity, health_penalty, || self.servers().collect());
+        let is_prompt =
+            |it: &Target| broker.peers.get(catalog, it.node).is_some_and(|peer| !peer.has_overdue_request());
+        routed.keys().all(|target| !target.read_through && is_prompt(target))
+    }
+
     /// The trial, if any, for a node that reads `rows` of the round's rows.
     fn trial(&self, rows: u64) -> Option<Trial> {
         let share = rows as f64 / self.rows.max(1) as f64;
@@ -182,8 +192,18 @@ impl<'a> Round<'_, 'a> {
         if target.read_through {
             self.until_holders_have_failed(earlier).await?;
         }
-        let asked_at = Instant::now();
-        match self.race(&peer, target, &sub_requests, earlier).await {
+        let (first_asked_at, mut is_first) = (Instant::now(), true);
+        let (winner, asked_at) = loop {
+            let asked_at = Instant::now();
+            let winner = self.race(&peer, target, &sub_requests, earlier).await;
+            let tries = (first_asked_at, std::mem::take(&mut is_first));
+            let is_refused = matches!(winner, Winner::Failure(QueryError::Overloaded(_)));
+            match is_refused.then(|| self.pause_after_refusal(&sub_requests, tries)).flatten() {
+                Some(pause) => Box::pin(tokio::time::sleep(pause)).await,
+                None => break (winner, asked_at),
+            }
+        };
+        match winner {
             Winner::First(reply) => Ok((target, self.complete(&peer, target, &sub_requests, reply, earlier).await?)),
             Winner::Second { result, first_fell_behind } => {
                 match (first_fell_behind, target.read_through) {
@@ -312,6 +332,7 @@ impl<'a> Round<'_, 'a> {
         earlier: Earlier<'_>,
     ) -> Gathering<'a> {
         let Scanned { produced, declined, read, .. } = reply;
+        self.reader.broker.admission.repeats.earn();
         self.reader.trace.lock().answered(target.node, read);
         let replies = self.reader.accept(target.node, peer, produced, self.grouping())?;
         let mine = Gathered { replies, lost: Vec::new() };

@@ -152,6 +152,10 @@ impl Socket {
         let work = async move {
             let respond = async {
                 if let Some((world, is_work)) = queued {
+                    if is_work && world.capacities.is_full(to) {
+                        let refusal = CallError::Query(baton_types::QueryError::Overloaded("its queue is full".into()));
+                        return baton_types::format::encode(&Err::<(), _>(refusal)).into();
+                    }
                     world.queue_at(to, is_work).await;
                 }
                 handler.respond(&sent).await

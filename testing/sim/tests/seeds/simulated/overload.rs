@@ -16,6 +16,13 @@ fn dear_queries_leave_room_for_refreshes() {
 }
 
 #[test]
+fn no_query_fails_while_a_part_of_the_nodes_does_under_load() {
+    for mishap in [scripts::Mishap::Hiccups, scripts::Mishap::ZoneCut] {
+        SEEDS.for_each(|seed| scripts::a_part_of_the_nodes_fails_under_load(seed, mishap));
+    }
+}
+
+#[test]
 fn a_slow_store_moves_no_partition() {
     SEEDS.for_each(scripts::a_slow_store_moves_no_partition);
 }
