@@ -39,6 +39,20 @@ The broker stood back for 3.0 and 2.8 s. The script's balancer now wants two goo
 **With twice the events and partitions on the same six cores, the limit was missed:** a zone's cut cost 400 and 374 ms, the return of etcd's quorum 233, and that of a cut-off S3 427.
 The nodes need 2.6 cores there without a fault, so a stream at three times its rate does not fit, and all nodes pay for each other's catching up. That took 12 s.
 
+## A broker that stops
+
+At 80% of the peak load, a rolling restart of brokers gave a p99 of 18 s. A broker that had just started could borrow, but the windows of the one that stopped were gone, and its clients opened them all again on the others.
+It now gives them to its peers on SIGTERM (`reuse/handover.rs`), in the reverse of the order of eviction, and all brokers borrow for five minutes.
+
+| Option | Against it |
+|---|---|
+| Write them to the broker's disk | They would come back only with that broker, after its clients have moved, and erased values would lie on one more disk |
+| Stay up, and only lend | Dashboards come back once in 30 s or more, which is all that Kubernetes allows |
+| Give each to all peers | It takes as many times the memory. Borrowing costs one round of small requests for each opening, for five minutes |
+
+In `broker_restart_loses_windows`, none of twelve panels is a miss after three restarts, and each answer lacks the rows that were erased meanwhile. **We did not measure the p99 under load,** nor how much of a full cache 7 s can move.
+Margins and the windows of sieved top-Ns are not handed over, as they are not lent. A killed broker's windows are still lost.
+
 ## Not built
 
 | | Against it |

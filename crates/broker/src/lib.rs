@@ -807,6 +807,7 @@ impl Handler for Broker {
             Request::PassOn(request) => request.answer(&self.name, &self.replica),
             Request::GetNewestWhole(request) => request.answer(&self.env, &self.replica).await,
             Request::LendWindow(request) => answer::<baton_wire::LendWindow>(self.windows.lend(self, request).await),
+            Request::TakeWindows(windows) => answer::<baton_wire::TakeWindows>(self.take_windows(windows).await),
             Request::GetUsage(request) => answer::<GetUsage>(self.quotas.usage(&request)),
             other => Err(other.misdirected()),
         }

@@ -135,6 +135,10 @@ impl Broker {
         self.readiness.0.lock().is_leaving = true;
     }
 
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.readiness.0.lock().is_leaving
+    }
+
     /// Their addresses. Brokers of an earlier release cannot say whether they serve, so they do not count.
     fn other_brokers(&self) -> Vec<String> {
         let catalog = self.newest();

@@ -1,4 +1,4 @@
-//! What a broker that has started or returned asks of the others.
+//! What a broker that has started, returned or is stopping asks of the others.
 
 use baton_types::{Interval, Millis, TableId, Version, scan::Scan};
 use bytes::Bytes;
@@ -37,4 +37,15 @@ pub struct LentPart {
     pub interval: Interval,
     pub version: Version,
     pub partial: Bytes,
+}
+
+/// Gives a broker some of the windows of one that is stopping, and tells it to look for the others among its peers. The reply says
+/// whether it stays, and so takes any. It needs format 11.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeWindows(pub Vec<HandedWindow>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HandedWindow {
+    pub key: LendWindow,
+    pub window: LentWindow,
 }

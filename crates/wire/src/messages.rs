@@ -12,7 +12,7 @@ use crate::{
 };
 use crate::{CommitTick, FetchSlice, ListTicks, PushSlice};
 use crate::{GetLoadParts, IsServing, LoadPartDone, LoadParts, LoadProgress, RunLoadPart, WatchLoads};
-use crate::{GetNewestNote, GetUnreportedCpu};
+use crate::{GetNewestNote, GetUnreportedCpu, TakeWindows};
 use baton_catalog::{EarlierDefinition, LogIdentity, Node, Op, Receipt, SegmentPiece, TableOp, Tail, TailPiece};
 use baton_types::{
     Epoch, FileId, FileLimits, FileRef, Format, Interval, Intervals, KeyFindings, Layout, LayoutId, Level, Millis,
@@ -151,6 +151,8 @@ requests! {
     GetNewestNote -> Option<Version>;
     // To servers and ingesters
     GetUnreportedCpu -> crate::UnreportedCpu;
+    // To brokers
+    TakeWindows -> bool;
 }
 
 impl Request {

@@ -47,6 +47,11 @@ impl Use {
         (used.pause, used.at) = (now.duration_since(used.at).max(used.pause / 2), now);
     }
 
+    /// See [`Used::rank`].
+    pub fn rank(&self, bytes: u64, now: Instant) -> (bool, f64) {
+        self.0.lock().rank(bytes, now)
+    }
+
     pub fn note_worth(&self, worth: u64) {
         self.0.lock().worth = worth;
     }

@@ -20,8 +20,8 @@ use tokio::time::{Instant, timeout};
 /// A larger window is not lent.
 const MAX_LENT_BYTES: usize = 4 << 20;
 /// So many brokers are asked for a window, at most.
-const MAX_LENDERS: usize = 16;
-/// For this long after its start, a broker's clients may still have their windows on other brokers.
+pub(super) const MAX_LENDERS: usize = 16;
+/// For this long after its start or another's stop, a broker's clients may still have their windows on other brokers.
 const WARMING_UP: Duration = Duration::from_secs(300);
 /// A broker that answers pings is waited for this long.
 const LENDING_TIMEOUT: Duration = Duration::from_millis(400);
@@ -40,7 +40,7 @@ pub(super) fn adopt(window: &mut Window, LentWindow { age, worth, parts }: LentW
 
 impl WindowCache {
     pub(super) fn is_warming_up(&self) -> bool {
-        self.started.elapsed() < WARMING_UP
+        self.unsettled_at.lock().elapsed() < WARMING_UP
     }
 
     /// A copy of the window, from the first broker that has it.

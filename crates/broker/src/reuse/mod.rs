@@ -12,11 +12,13 @@
 //! A partial is named by the rows that it stands for (an interval, at some versions), never by files or offsets, so seals,
 //! handoffs and compaction do not touch it.
 //!
-//! A scan that compares [`periods`] has a window for each. A broker that has just started gets its windows by [`lending`].
+//! A scan that compares [`periods`] has a window for each. A broker that has just started gets its windows by [`lending`],
+//! and one that stops passes them on by [`handover`].
 
 mod deletions;
 mod eviction;
 mod forgetting;
+mod handover;
 mod lending;
 mod margins;
 mod periods;
@@ -150,7 +152,8 @@ pub(crate) struct WindowCache {
     largest: usize,
     margin_cells: u64,
     erased_tenants: deletions::ErasedTenants,
-    started: Instant,
+    /// When this broker started, or last heard that another is stopping.
+    unsettled_at: parking_lot::Mutex<Instant>,
 }
 
 pub(crate) fn start_tasks(broker: &Arc<Broker>) {
@@ -274,7 +277,7 @@ impl WindowCache {
             largest: (bytes / LARGEST_SHARE) as usize,
             margin_cells,
             erased_tenants: deletions::ErasedTenants::new(),
-            started: Instant::now(),
+            unsettled_at: Instant::now().into(),
         }
     }
 

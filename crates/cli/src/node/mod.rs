@@ -22,7 +22,7 @@ use baton_api::http::{self, Site};
 use baton_catalog::{Node, Role};
 use baton_types::Span;
 use baton_wire::{Credentials, TcpTransport, Tls};
-use futures::{FutureExt, future::OptionFuture};
+use futures::future::OptionFuture;
 use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -34,6 +34,8 @@ use tokio_util::sync::CancellationToken;
 
 /// After SIGTERM, how long the requests in flight may take.
 pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How much of that time a broker may take to hand its windows over.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(7);
 const DEFAULT_PG_PORT: u16 = 5432;
 
 #[derive(clap::Subcommand)]
@@ -186,8 +188,14 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         let roles::Started { handler, ready, service } = started?;
         drop(starting);
         if let Some(service) = service.clone() {
-            _ = broker.set(service.clone());
-            tokio::spawn(leaving.clone().cancelled_owned().map(move |()| service.broker.note_leaving()));
+            let (leaving, own, limit) =
+                (leaving.clone(), service.broker.clone(), args.stop_delay.duration() + HANDOVER_TIMEOUT);
+            let handover = tokio::spawn(async move {
+                leaving.cancelled().await;
+                own.note_leaving();
+                _ = tokio::time::timeout(limit, own.hand_over_windows()).await;
+            });
+            _ = broker.set((service, handover));
         }
         let routes = service.clone().map_or_else(axum::Router::new, http::broker);
         let postgres = postgres.zip(service.clone());
@@ -220,7 +228,7 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
             reason = admitted.revoked(&args.storage) => Err(reason),
         }
     };
-    // A node saves only its usage when it stops. What it has reported as saved is already durable, and the rest is redone.
+    // A node that stops saves only its usage. What it has reported as saved is already durable, and the rest is redone.
     let stopped = async {
         stop_requested.await;
         tracing::info!("stopping");
@@ -233,7 +241,9 @@ async fn run(role: Role, args: Args) -> anyhow::Result<()> {
         served = serve => served?,
         () = stopped => {}
     }
-    OptionFuture::from(broker.get().map(|service| service.save_usage())).await;
+    if let Some((service, handover)) = broker.into_inner() {
+        _ = tokio::join!(service.save_usage(), handover);
+    }
     Ok(())
 }
 
