@@ -26,6 +26,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [tail](tail.md) | An ingester's memory, and the checkpoint interval |
 | [placing-by-shard](placing-by-shard.md) | Cutting files by the tenant's hash, and keeping each shard on few servers, against spreading them with extra copies |
 | [ingestion-costs](ingestion-costs.md) | Where an event's CPU time goes: bundles that nobody reads, sparse columns, one hot partition, and creating tables |
+| [bytes-of-an-event](bytes-of-an-event.md) | What an event moves between machines: followers, files that their writer keeps, merges, slow pushes, and what is left of the old live path |
 | [ticks](ticks.md) | One numbered commit for all of an ingester's partitions, slices by tenant, and what a range of ticks means |
 | [tail-pressure](tail-pressure.md) | Which rows are sealed when that memory is short |
 | [requests](requests.md) | Hundreds of thin tables: packs of checkpoints, merges in the tail, and shared Kafka clients |

@@ -25,7 +25,17 @@ scripts/python scripts/count-stream-bytes target/release/baton
 
 That is the production mix at 40,000 events a second for nine minutes, with 8 servers, 4 ingesters, 4 shards and 21 queries a second. Answers were checked, and events counted. **Each build ran once,** and tuning was at work in both.
 
-@TABLE@
+| Bytes for each event | Before (9275d310) | After (80f0a4b7) | Owed to |
+|---|--:|--:|---|
+| Ingesters read | 240 | 18 | Followers, and the scrub. What is left is probably the check of the ids' files |
+| Ingesters wrote | 119 | 108 | Fewer merges of ids |
+| Ingesters pushed | 167 | 120 | LZ4 |
+| Servers wrote | 235 | 144 | One merge for a shard's seals, and perhaps other choices of tuning. Seals have 45, merges 40, second copies 33 and sorting 17 |
+| Servers read | 725 | 386 | 72 are the files that their writers kept, and most of the rest is that less was written. Balancing moved 79, and reads each twice |
+| **In all** | **1,486** | **776** | |
+
+The later build was lightly optimised and the earlier one fully, so their CPU times do not compare. Ingesters took 6.1 µs an event before, and 6.3 after. Without LZ4 and the roomier index of ids, the lightly optimised build took 6.7.
+On a cell's real machines, at a million events a second, ingesters' reads fell from 144 MB/s to 1.5, and their pushes from 214 to 140.
 
 **Followers.** While a tail is left to the shards, their holders have its rows twice, the leader once, and deep storage and the log too. So its follower fetches nothing, reports that it lacks nothing, and is asked nothing. Nobody scrubs or bundles that tail.
 As soon as ingesters have to seal, the follower fetches as before. A takeover never waited for the tail, and followers never had the ids of `dedupe`, so neither changes.
@@ -62,6 +72,25 @@ Their index was built again whenever it had grown by a seventh. Building and pro
 **Late checkpoints.** On [a cell](a-cell.md), writes took 345 ms, and a third of the checkpoints were left out of their tick. Each time the tick was sliced and pushed again, so slices took 214 bytes an event where they take 167 otherwise.
 A tick now waits for the others as long again as its first write took, up to a quarter of the interval. One machine's store is too fast to show the gain.
 
+## Slow pushes must cost only freshness
+
+On a cell, one ingester's host kept half of its cores, and the cluster refused 40 to 90% of its queries. By the counters and the code, the chain was this. A commit waited only 30 ms for its pushes, so they reached *both* holders after it.
+Those declined, and fetched the same slices again after 10 ms, which doubled what the slow ingester sent. Every refresh fell back on the tails, those were declined too, and servers read whole checkpoints at over 1 GB/s.
+That filled the network, so pushes timed out, slices expired, and seals failed. The 30 ms were older than the changes above, but with no follower to ask, the fallback now reaches deep storage one step sooner.
+
+| | Before | Now |
+|---|---|---|
+| A commit waits for one holder of each shard | 30 ms | Up to 3 s. A holder that has missed that is not awaited until it answers again |
+| Then for the other | | As long again, and at least 30 ms |
+| A push or a fetch times out | 2 s | 8 s |
+| A holder fetches a slice that it lacks | After 10 ms | After 1 s |
+| Both sides keep slices, as far as memory allows | 10 s | 30 s |
+| A seal waits for a slice | 50 ms | 8 s |
+
+A partition has one checkpoint under way at a time, so waiting makes its ticks larger and fewer, and no queue grows. The price is that events are 3 s later, once, when both holders of a shard hang. These times were chosen by reasoning.
+`stream_scripts::slow_pushes_cost_only_freshness` delays all slices by up to 2.5 s, and requires that no query reads a tail and no slice is fetched. With 5 s, ticks must go on and no ingester may seal.
+`live_scripts::holders_fail` now waits those 3 s after it has cut both holders off, before it requires the same fallback.
+
 ## What was deleted, and what stays
 
 The index of bundles is gone. So are bundling ahead of a commit, the parts that a merged checkpoint kept, and the copy of the unsaved checkpoint. All served refreshes, which read live shards now.
@@ -79,10 +108,14 @@ The index of bundles is gone. So are bundling ahead of a commit, the parts that 
 
 `testing/sim/src/stream_scripts.rs` requires that no ingester reads a file, that every file of a seal is read before its commit, also with one replica, and that an empty follower saves within 1.5 s of being named.
 Its first limit on a seal's reads was 1.25 a file, and one seed had 1.4, since two of its four servers had no room. The limit is now 1.75, where the former code has 2 or more, and at most a fifth of the files may be read by their own writer.
+`crates/coordinator/tests/upkeep.rs` counts a shard's merges, and the jobs of repeated replacements. `life_dropped_choice_keeps_erased_value` had made tuning give a summary up by the empty summary of replaced rows, and now loads rows that do not shrink.
+
+With these changes, seed 7012 once had a join in stages that passed its deadline, 1.3 s after the faults had stopped. It was not traced. A build without LZ4 passed the seeds from 7000 to 7249, and a later one passes 7012, which proves no fix.
 
 ## Aims that are missed, and what is left to try
 
-- **300 MB/s and 500,000 events a second for each core.** @MISS@
+- **300 MB/s and 500,000 events a second for each core.** At 600,000 events a second, 776 bytes each are 470 MB/s without the log and the queries, or 370 without the balancing of so young a table. The CPU time of a fully optimised build was not measured.
+  About a tenth of the ingesters' work has gone, by their profile, so that aim is missed by a factor of three or more.
 - **A row is still encoded twice before it is visible,** as a checkpoint and as a slice. A checkpoint belongs to one partition and has its offsets, which seals by ingesters, tombstones' fences and rebuilding from the log all need.
   Making slices the stored form means replacing those three.
 - **Parsing has a quarter of an ingester's time,** and its dictionaries' look-ups are the largest item. Nothing was changed there.

@@ -51,7 +51,7 @@ The reply to a commit used to be the partition's whole tail. It is now one varia
 
 ## Missed slices
 
-A holder asks the ingester, which keeps its slices for ten seconds. After that the holder declines, and the broker reads the checkpoints as before.
+A holder asks the ingester, which kept its slices for ten seconds, and [now does for thirty](bytes-of-an-event.md#slow-pushes-must-cost-only-freshness). After that the holder declines, and the broker reads the checkpoints as before.
 Writing the slices to deep storage too would let a holder fetch any of them. But that write could begin only after slicing, so it would delay every event by one more
 request, and it would double the tail's bytes while checkpoints exist. Cutting a slice again from the checkpoints would read all shards to get one.
 

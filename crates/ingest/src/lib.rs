@@ -48,6 +48,7 @@ mod slice;
 mod source;
 mod stop;
 mod tick;
+mod timing;
 mod unread_fields;
 mod write;
 

@@ -9,6 +9,7 @@ use crate::{
     partition::PartitionState,
     policy::Packing,
     tick::Joined,
+    timing::noting_delay_after,
 };
 use baton_catalog::{Refusal, TableOp, Tail};
 use baton_segment::Segment;
@@ -189,12 +190,5 @@ async fn explained(state: &PartitionState, refusal: Refusal, newer_tail: impl Fu
 
 /// Awaits `work`, and calls `note` if it takes longer than [`SLOW_AFTER`].
 pub async fn noting_delay<T>(work: impl Future<Output = T>, note: impl FnOnce()) -> T {
-    let mut work = std::pin::pin!(work);
-    match timeout(SLOW_AFTER, &mut work).await {
-        Ok(done) => done,
-        Err(_) => {
-            note();
-            work.await
-        }
-    }
+    noting_delay_after(SLOW_AFTER, work, note).await
 }

@@ -1,9 +1,9 @@
 //! Cuts a tick's rows by shard, and pushes the slices to their holders before the tick is committed.
 //!
 //! If the push came after the commit, an ingester that died between the two would leave every refresh of the table without its
-//! newest rows. No failure here stops a tick: queries then read the checkpoints' files.
+//! newest rows. Slow pushes delay a tick, but no failure here stops it: queries then read the checkpoints' files.
 
-use crate::context::Context;
+use crate::{context::Context, timing::noting_delay_after};
 use baton_catalog::{DigestSlice, Slices};
 use baton_holder::{compress_slice, tail::known_section};
 use baton_scan::{Input, visible_rows};
@@ -23,16 +23,19 @@ use std::{
     time::Duration,
 };
 use tokio::{
-    sync::oneshot,
+    sync::mpsc,
     time::{Instant, sleep, timeout},
 };
 
-/// The longest that a commit waits for holders. A holder that gets its slice later only delays the queries that it is asked.
-const PUSH_PATIENCE: Duration = Duration::from_millis(30);
+/// The longest that a commit waits for one holder of each shard. Without any, the shard's queries would turn to the ingesters and to
+/// deep storage, and so slow the pushes further. See journal/bytes-of-an-event.md.
+const PUSH_PATIENCE: Duration = Duration::from_secs(3);
+/// The other holders then get as long again, and at least this. One that lacks a slice only passes its queries to its partner.
+const PARTNER_PATIENCE: Duration = Duration::from_millis(30);
 /// The timeout of a push. It bounds the slices that wait for a dead holder.
-const PUSH_TIMEOUT: Duration = Duration::from_secs(2);
+const PUSH_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long after their commit slices are kept for holders that have missed them.
-const KEPT_FOR: Duration = Duration::from_secs(10);
+const KEPT_FOR: Duration = Duration::from_secs(30);
 /// Those slices take at most the memory for tails divided by this. The newest tick's are kept in any case.
 const MEMORY_PER_KEPT_BYTE: usize = 32;
 /// The most rows that are sliced at once, unless one checkpoint has more. A tick's events are visible only after that,
@@ -67,7 +70,7 @@ pub struct Slicer {
     tables: Mutex<BTreeMap<TableId, Arc<Slicing>>>,
     /// Oldest first.
     kept: Mutex<VecDeque<Kept>>,
-    /// The holders whose last push has failed. No commit waits for them.
+    /// The holders whose last push has failed or is overdue. No commit waits for them, until they answer again.
     silent: Mutex<BTreeSet<String>>,
 }
 
@@ -142,25 +145,36 @@ impl Slicer {
         slicing: &Slicing,
         slices: BTreeMap<Shard, Bytes>,
     ) {
-        let mut awaited = Vec::new();
+        let (began, mut awaited) = (Instant::now(), Vec::new());
         let digest = slicing.digest.iter().map(|(_, holders)| (Shard::DIGEST, holders));
         for (shard, holders) in slicing.sharding.all().zip(&slicing.holders).chain(digest) {
             let Some(bytes) = slices.get(&shard) else { continue };
-            for holder in holders.iter().cloned() {
-                let (done, until_done) = oneshot::channel::<()>();
-                awaited.extend((!self.silent.lock().contains(&holder)).then_some(until_done));
+            let (acknowledge, acknowledged) = mpsc::unbounded_channel();
+            for holder in holders {
+                let acknowledge = (!self.silent.lock().contains(holder)).then(|| acknowledge.clone());
                 metrics::counter!("baton_ingest_pushed_bytes_total").increment(bytes.len() as u64);
-                let (this, push) = (self.clone(), PushSlice { table, tick, shard, bytes: bytes.clone() });
+                let (this, holder, push) =
+                    (self.clone(), holder.clone(), PushSlice { table, tick, shard, bytes: bytes.clone() });
                 self.context.env.start(async move {
-                    match this.transport.call(&holder, push, PUSH_TIMEOUT).await {
-                        Ok(()) => this.silent.lock().remove(&holder),
-                        Err(_) => this.silent.lock().insert(holder),
-                    };
-                    drop(done);
+                    let pushing = this.transport.call(&holder, push, PUSH_TIMEOUT);
+                    let note_silence = || _ = this.silent.lock().insert(holder.clone());
+                    match noting_delay_after(PUSH_PATIENCE, pushing, note_silence).await {
+                        Ok(()) => {
+                            this.silent.lock().remove(&holder);
+                            acknowledge.inspect(|it| _ = it.send(()));
+                        }
+                        Err(_) => note_silence(),
+                    }
                 });
             }
+            awaited.push(acknowledged);
         }
-        _ = timeout(PUSH_PATIENCE, join_all(awaited)).await;
+        // A shard's channel closes once all its awaited holders have answered or failed.
+        _ = timeout(PUSH_PATIENCE, join_all(awaited.iter_mut().map(mpsc::UnboundedReceiver::recv))).await;
+        let for_partners = began.elapsed().min(PUSH_PATIENCE.saturating_sub(began.elapsed())).max(PARTNER_PATIENCE);
+        let all: Vec<_> =
+            awaited.into_iter().map(|mut of_shard| async move { while of_shard.recv().await.is_some() {} }).collect();
+        _ = timeout(for_partners, join_all(all)).await;
     }
 
     fn keep(&self, new: Kept) {

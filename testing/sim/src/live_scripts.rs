@@ -332,6 +332,8 @@ pub fn holders_fail(seed: u64) {
         // Neither gets a push. Once the way is open again, they fetch what they have missed.
         let ingesters = || cluster.with_role(Role::Ingester).map(|it| it.name);
         world.cuts.lock().extend(ingesters().flat_map(|it| [(it, first.name), (it, second.name)]));
+        // Ticks wait so long for a holder before they do without.
+        sleep(ms(3_000)).await;
         assert!(watched.reads_tails(6).await, "a holder has answered for slices that it never got");
         let is_fetch = |sent: &Sent| matches!(sent.request, Request::FetchSlice(_)) && sent.reply_bytes > 100;
         let mending = async {

@@ -1,15 +1,24 @@
-//! Counts how often a stream's files are read from deep storage while its live shards seal it. Each script panics if Baton fails.
+//! Counts how often a stream's files are read from deep storage while its live shards seal it, and slows its ingesters. Each script panics if Baton fails.
 //! See journal/bytes-of-an-event.md.
 
 use crate::{
-    clients::{admin, events::Row},
+    clients::{
+        admin,
+        events::Row,
+        queries::{Shape, ask},
+    },
     cluster::Cluster,
     run_script,
     scenario::Scenario,
     world::{Transfer, ms},
 };
+use baton_broker::QueryOptions;
 use baton_catalog::{Op, Role, TableOp};
-use baton_types::{FileId, Offset, Partition, SegmentMeta, TableSpec, time::MINUTE};
+use baton_types::{
+    FileId, Interval, Offset, Partition, QueryId, SegmentMeta, TableSpec,
+    time::{HOUR, MINUTE},
+};
+use baton_wire::{Piece, Request};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -96,5 +105,49 @@ pub fn an_empty_follower_takes_over_at_once(seed: u64) {
         assert!(named_at.elapsed() <= ms(1_500), "seed {seed}: the first checkpoint took {:?}", named_at.elapsed());
         sleep(RETENTION / 4).await;
         assert!(tail().cut > saved && tail().is_left_to_shards(), "seed {seed}: the shards have not gone on sealing");
+    });
+}
+
+/// Slices that take up to 2.5 s only delay events: no query reads a tail and nothing is sent twice. Slower ones stop no tick, and
+/// the shards still seal every one.
+pub fn slow_pushes_cost_only_freshness(seed: u64) {
+    run_script(seed, sharded, |cluster| async move {
+        start_streaming(&cluster, 2).await;
+        let (world, seals) = (&cluster.world, |what| cluster.world.tally.lock().get(what).copied().unwrap_or(0));
+        let before = ["ops: seals", "ops: seals by shard"].map(seals);
+        for delay in [300, 1_500, 2_500].map(ms) {
+            *cluster.wiretap.slices_delay.lock() = Some(delay);
+            let mut ids = Vec::new();
+            let opening = async {
+                for _ in 0..40 {
+                    sleep(ms(350)).await;
+                    let options = QueryOptions { cache: false, ..QueryOptions::new(QueryId(world.dice.word())) };
+                    ask(cluster.clone(), Shape::ByKey, None, Interval::new(world.now() - HOUR, world.now()), options)
+                        .await;
+                    assert!(cluster.history.lock().queries.pop().is_some_and(|asked| asked.outcome.is_ok()));
+                    ids.push(options.id);
+                }
+            };
+            let mut live_reads = 0;
+            for sent in cluster.wiretap.record(opening).await {
+                match &sent.request {
+                    Request::FetchSlice(_) => panic!("seed {seed}: with a delay of {delay:?}, a slice is fetched"),
+                    Request::RunScan(scan) if ids.contains(&scan.query) => {
+                        assert!(!scan.pieces.iter().any(|it| matches!(it, Piece::Tail(_))), "seed {seed}: {delay:?}");
+                        live_reads += scan.pieces.iter().filter(|it| matches!(it, Piece::Live(_))).count();
+                    }
+                    _ => {}
+                }
+            }
+            assert!(live_reads >= 10, "seed {seed}: only {live_reads} live reads with a delay of {delay:?}");
+        }
+        *cluster.wiretap.slices_delay.lock() = Some(ms(5_000));
+        for _ in 0..6 {
+            let saved = cluster.table().tails[0].saved;
+            sleep(ms(5_000)).await;
+            assert!(cluster.table().tails[0].saved > saved, "seed {seed}: a tick has waited too long");
+        }
+        assert_eq!(seals("ops: seals"), before[0], "seed {seed}: ingesters have sealed");
+        assert!(seals("ops: seals by shard") >= before[1] + 8, "seed {seed}: the shards have not kept sealing");
     });
 }

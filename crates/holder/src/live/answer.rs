@@ -53,7 +53,7 @@ impl LiveShards {
     ) -> Result<(), CallError> {
         let (asked_at, mut sources, mut inputs) = (Instant::now(), Vec::new(), Vec::new());
         for &(position, piece) in pieces {
-            match self.select(piece, asked_at).await {
+            match self.select(piece, asked_at, Duration::ZERO).await {
                 Ok(selected) => {
                     for (run, input) in selected {
                         sources.push((piece, run));
@@ -124,20 +124,22 @@ impl LiveShards {
         Ok(())
     }
 
-    /// Inputs with exactly the rows of the piece, or why they are not all here.
+    /// Inputs with exactly the rows of the piece, or why they are not all here. It is for a seal, whose failure would hand the whole
+    /// table to its ingesters, so it waits for as long as a push may take.
     pub async fn inputs(&self, piece: &LivePiece) -> Result<Vec<Input>, String> {
-        Ok(self.select(piece, Instant::now()).await?.into_iter().map(|(_, input)| input).collect())
+        const SEAL_PATIENCE: Duration = Duration::from_secs(8);
+        Ok(self.select(piece, Instant::now(), SEAL_PATIENCE).await?.into_iter().map(|(_, input)| input).collect())
     }
 
-    /// It may wait for a list or a slice, but never for a merge, whose length depends on other tenants' rows.
-    async fn select(&self, piece: &LivePiece, asked_at: Instant) -> Result<Selected, String> {
+    /// It may wait for a list or a slice, so much `further` than a scan does, but never for a merge, whose length depends on other tenants' rows.
+    async fn select(&self, piece: &LivePiece, asked_at: Instant, further: Duration) -> Result<Selected, String> {
         loop {
             let arrival = self.arrivals.notified();
             let (why, deadline) = match self.state.read().select(piece, asked_at) {
                 Ok(selected) => return Ok(selected),
                 Err(lack) => lack,
             };
-            match deadline.filter(|deadline| Instant::now() < *deadline) {
+            match deadline.map(|deadline| deadline + further).filter(|deadline| Instant::now() < *deadline) {
                 Some(deadline) => _ = timeout_at(deadline, arrival).await,
                 None => return Err(why),
             }

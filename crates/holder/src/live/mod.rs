@@ -56,9 +56,10 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_AGE: Duration = Duration::from_secs(10 * 60);
 /// Without a list for this long, the server may no longer hold anything, and drops all.
 const ABANDONED_AFTER: Duration = Duration::from_secs(60);
-/// A push may still be on its way when its tick is listed, so the slice is fetched only after this long.
-const FETCH_DELAY: Duration = Duration::from_millis(10);
-const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A push may still be on its way when its tick is listed, and a fetch beside it would only slow its ingester further. The
+/// partner usually has the slice. So it is fetched only after this long.
+const FETCH_DELAY: Duration = Duration::from_secs(1);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(8);
 /// A fetch that fails is made so many times, with pauses that double. An ingester keeps its slices for about as long.
 const FETCH_TRIES: u32 = 5;
 const FIRST_FETCH_PAUSE: Duration = Duration::from_millis(100);

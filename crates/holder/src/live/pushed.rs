@@ -9,7 +9,7 @@ use std::{collections::VecDeque, time::Duration};
 use tokio::time::Instant;
 
 /// A slice whose commit takes longer than this is fetched again.
-const KEPT_FOR: Duration = Duration::from_secs(10);
+const KEPT_FOR: Duration = Duration::from_secs(30);
 
 pub(super) type SliceName = (TableId, Shard, TickId);
 

@@ -20,6 +20,8 @@ pub struct Wiretap {
     sent: Mutex<Option<Vec<Arc<Mutex<Sent>>>>>,
     /// Requests to commit a tick wait while a script holds this.
     pub ticks_wait: tokio::sync::Mutex<()>,
+    /// Slices take so much longer to reach their holders, whether they are pushed or fetched.
+    pub slices_delay: Mutex<Option<std::time::Duration>>,
 }
 
 impl Wiretap {
@@ -54,6 +56,12 @@ impl Transport for Tapped {
         });
         if noted.as_ref().is_some_and(|sent| matches!(sent.lock().request, Request::CommitTick(_))) {
             drop(self.tap.ticks_wait.lock().await);
+        }
+        let delay = *self.tap.slices_delay.lock();
+        if let Some(delay) = delay
+            && matches!(decode_request(&bytes), Ok(Request::PushSlice(_) | Request::FetchSlice(_)))
+        {
+            tokio::time::sleep(delay).await;
         }
         let reply = self.transport.exchange(address, bytes).await?;
         noted.inspect(|sent| sent.lock().reply_bytes = reply.len());

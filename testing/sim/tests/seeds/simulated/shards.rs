@@ -26,3 +26,8 @@ fn a_streams_files_are_read_from_deep_storage_once() {
 fn an_empty_follower_takes_over_at_once() {
     (0..3).for_each(stream_scripts::an_empty_follower_takes_over_at_once);
 }
+
+#[test]
+fn slow_pushes_cost_only_freshness() {
+    (0..3).for_each(stream_scripts::slow_pushes_cost_only_freshness);
+}
