@@ -89,6 +89,8 @@ That filled the network, so pushes timed out, slices expired, and seals failed. 
 
 A partition has one checkpoint under way at a time, so waiting makes its ticks larger and fewer, and no queue grows. The price is that events are 3 s later, once, when both holders of a shard hang. These times were chosen by reasoning.
 `stream_scripts::slow_pushes_cost_only_freshness` delays all slices by up to 2.5 s, and requires that no query reads a tail and no slice is fetched. With 5 s, ticks must go on and no ingester may seal.
+That script found a bug in its second seed, whose `--garbage-grace` was shorter than the wait. The catalog refused each tick's files as too old, so ingestion stopped. The tick after a failed save now does not wait.
+Such a tick can leave holes, so the script has a grace of a minute since, and a second one requires progress every 10 s under a grace of 1 s.
 `live_scripts::holders_fail` now waits those 3 s after it has cut both holders off, before it requires the same fallback.
 
 ## What was deleted, and what stays
@@ -119,5 +121,6 @@ With these changes, seed 7012 once had a join in stages that passed its deadline
 - **A row is still encoded twice before it is visible,** as a checkpoint and as a slice. A checkpoint belongs to one partition and has its offsets, which seals by ingesters, tombstones' fences and rebuilding from the log all need.
   Making slices the stored form means replacing those three.
 - **Parsing has a quarter of an ingester's time,** and its dictionaries' look-ups are the largest item. Nothing was changed there.
+- **A backlog is still paced** (`ingest/src/pace.rs`), which was built for the brokers' mirrors. With saves that take over a third of the interval, that can keep events up to eight intervals late.
 - **Checkpoints are written plainly.** LZ4 would save 21 bytes an event, but files in deep storage are read as segments by several roles.
 - **Files that are not cut by shard** are placed without regard to their writer.

@@ -99,11 +99,13 @@ impl Slicer {
     }
 
     /// Cuts the rows of `files` into slices and pushes those. `None` if the table has no live shards, or that fails.
+    /// Unless it `may_wait`, slow holders get no more time than partners do.
     pub async fn slice(
         self: &Arc<Self>,
         table: TableId,
         spec: Arc<TableSpec>,
         files: Vec<Segment>,
+        may_wait: bool,
     ) -> Option<TickRows> {
         let slicing = self.tables.lock().get(&table)?.clone();
         let written = if files.is_empty() {
@@ -135,7 +137,7 @@ impl Slicer {
         let by_shard: BTreeMap<_, _> = written.into_iter().map(|(shard, (_, bytes))| (shard, bytes)).collect();
         let (tick, user) = ((table, slices.tick), Arc::new(()));
         self.keep(Kept { tick, by_shard: by_shard.clone(), user: user.clone(), last_used: Instant::now() });
-        self.push(tick, &slicing, by_shard).await;
+        self.push(tick, &slicing, by_shard, if may_wait { PUSH_PATIENCE } else { Duration::ZERO }).await;
         Some(TickRows { slices, _in_use: user })
     }
 
@@ -144,6 +146,7 @@ impl Slicer {
         (table, tick): (TableId, TickId),
         slicing: &Slicing,
         slices: BTreeMap<Shard, Bytes>,
+        patience: Duration,
     ) {
         let (began, mut awaited) = (Instant::now(), Vec::new());
         let digest = slicing.digest.iter().map(|(_, holders)| (Shard::DIGEST, holders));
@@ -170,8 +173,8 @@ impl Slicer {
             awaited.push(acknowledged);
         }
         // A shard's channel closes once all its awaited holders have answered or failed.
-        _ = timeout(PUSH_PATIENCE, join_all(awaited.iter_mut().map(mpsc::UnboundedReceiver::recv))).await;
-        let for_partners = began.elapsed().min(PUSH_PATIENCE.saturating_sub(began.elapsed())).max(PARTNER_PATIENCE);
+        _ = timeout(patience, join_all(awaited.iter_mut().map(mpsc::UnboundedReceiver::recv))).await;
+        let for_partners = began.elapsed().min(patience.saturating_sub(began.elapsed())).max(PARTNER_PATIENCE);
         let all: Vec<_> =
             awaited.into_iter().map(|mut of_shard| async move { while of_shard.recv().await.is_some() {} }).collect();
         _ = timeout(for_partners, join_all(all)).await;

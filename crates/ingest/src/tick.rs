@@ -214,9 +214,10 @@ impl Ticker {
 
     async fn slice(&self, parts: &[Part]) -> Option<TickRows> {
         let widest = parts.iter().map(|part| &part.source).max_by_key(|it| it.spec.columns.len())?;
-        self.slicer
-            .slice(widest.table, widest.spec.clone(), parts.iter().filter_map(|part| part.rows.clone()).collect())
-            .await
+        // The catalog refuses files that are older than the garbage's grace, so waiting for holders may be why the last one failed.
+        let may_wait = parts.iter().all(|part| !part.is_alone);
+        let files = parts.iter().filter_map(|part| part.rows.clone()).collect();
+        self.slicer.slice(widest.table, widest.spec.clone(), files, may_wait).await
     }
 
     /// Commits one tick, and tells its partitions. Returns the groups of checkpoints that are to be tried again.

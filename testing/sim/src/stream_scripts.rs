@@ -111,7 +111,8 @@ pub fn an_empty_follower_takes_over_at_once(seed: u64) {
 /// Slices that take up to 2.5 s only delay events: no query reads a tail and nothing is sent twice. Slower ones stop no tick, and
 /// the shards still seal every one.
 pub fn slow_pushes_cost_only_freshness(seed: u64) {
-    run_script(seed, sharded, |cluster| async move {
+    let adjust = |drawn| Scenario { garbage_grace: RETENTION, ..sharded(drawn) };
+    run_script(seed, adjust, |cluster| async move {
         start_streaming(&cluster, 2).await;
         let (world, seals) = (&cluster.world, |what| cluster.world.tally.lock().get(what).copied().unwrap_or(0));
         let before = ["ops: seals", "ops: seals by shard"].map(seals);
@@ -149,5 +150,20 @@ pub fn slow_pushes_cost_only_freshness(seed: u64) {
         }
         assert_eq!(seals("ops: seals"), before[0], "seed {seed}: ingesters have sealed");
         assert!(seals("ops: seals by shard") >= before[1] + 8, "seed {seed}: the shards have not kept sealing");
+    });
+}
+
+/// A tick that has waited for its holders until its files are too old is refused. The next one must not wait again.
+pub fn slow_pushes_stop_no_partition_under_a_short_grace(seed: u64) {
+    let adjust = |drawn| Scenario { garbage_grace: ms(1_000), ..sharded(drawn) };
+    run_script(seed, adjust, |cluster| async move {
+        start_streaming(&cluster, 2).await;
+        for delay in [2_500, 5_000].repeat(3).into_iter().map(ms) {
+            *cluster.wiretap.slices_delay.lock() = Some(delay);
+            let before = cluster.table().tails.clone();
+            sleep(ms(10_000)).await;
+            let has_moved = before.iter().zip(&cluster.table().tails).all(|(before, now)| before.saved < now.saved);
+            assert!(has_moved, "seed {seed}: a partition has stopped with a delay of {delay:?}");
+        }
     });
 }

@@ -30,4 +30,5 @@ fn an_empty_follower_takes_over_at_once() {
 #[test]
 fn slow_pushes_cost_only_freshness() {
     (0..3).for_each(stream_scripts::slow_pushes_cost_only_freshness);
+    (0..3).for_each(stream_scripts::slow_pushes_stop_no_partition_under_a_short_grace);
 }
