@@ -152,6 +152,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [promise-checks](promise-checks.md) | Every promise held against running nodes: the runs, their failures and the verdicts |
 | [check-of-the-live-path](check-of-the-live-path.md) | Ticks, live shards, the quorum, paged reads and the rule of `dedupe` under faults, and whether their changed tests are as strict |
 | [check-of-shards](check-of-shards.md) | Seals and files by shard, and the recovery of etcd, under faults and through changes to the table |
+| [check-of-corrections](check-of-corrections.md) | `REPLACE`, `DELETE`, materialized views, sketches, usage and shared partials under faults, and whether their changed tests are as strict |
 | [loosened-checks](loosened-checks.md) | Checks that had been loosened, and whether each is restored or is as strict |
 | [check-of-the-rules](check-of-the-rules.md) | The rules of 0.5 against running nodes, and the tests that changed with them |
 | [fixes-of-0.4.0](fixes-of-0.4.0.md) | What the fixes cost together, what their checks found, and what is left |

@@ -322,6 +322,7 @@ class Run:
                 cards.append((f"{how.__name__} {name}", how, nodes, is_outlived and self.has_new_rule))
         links = lambda these, those: lambda cluster, *_: faults.cut(cluster, [pair for a in these for b in those for pair in ((a, b), (b, a))])
         broker, server = one("broker"), one("server")
+        cards += [(f"terminate {role}", faults.terminate, one(role), True) for role in ["broker", "ingester", "server"]]
         cards += [("cut an ingester from the servers", links(one("ingester"), of("server")), [], True),
                   ("cut a server from the coordinators", links(server, of("coordinator")), server, True),
                   ("cut a broker from the leader and etcd", links(broker, lead + of("etcd")), [], self.has_new_rule),
