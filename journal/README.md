@@ -111,6 +111,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | [families](families.md) | Reading new rows once for all the panels that differ in constants, and keeping results through quiet spells and restarts |
 | [sealing-by-shard](sealing-by-shard.md) | Holders seal all partitions at one tick, so that a first opening asks no ingester; the number of shards; the digest |
 | [live-shards](live-shards.md) | Holding the newest rows by tenant, so that a refresh asks one server and needs no mirror, family or background work; why refreshes ask more, missed guesses, and deletions of others' rows |
+| [what-a-panel-costs](what-a-panel-costs.md) | The production mix by kind of panel; partials that servers keep, which windows a full cache gives up, dense starts, and a masked store to nowhere |
 | [fan-out](fan-out.md) | Mirrors of tails and stripes of servers, so that more machines add capacity |
 | [extra-copies](extra-copies.md) | Why servers wrote 35 times the stream, and copying only what queries pay for |
 | [many-partitions](many-partitions.md) | Planning by ingester; mirrors shared out by tenant (e4c3eabd) against aggregated rows; 5 million segments |

@@ -141,7 +141,7 @@ pub struct Server {
     ranges: RangeReader,
     winners: keyed::WinnerCache,
     live: Arc<LiveShards>,
-    file_partials: KeptPartials<baton_types::FileRef>,
+    file_partials: KeptPartials<file_partials::FileRows>,
     /// The memory for the metadata of the files that scans keep open.
     scanned_metadata: Budget,
     job_memory: Budget,

@@ -78,10 +78,21 @@ async fn only_whole_files_are_answered_from_partials_and_only_if_asked() {
         assert_eq!(read(&whole, FileReuse::OfSameScan).await, (all.0.clone(), rows_read));
     }
     assert_eq!(read(&whole, FileReuse::Never).await, all);
-    let hidden = HiddenRows { blank: Vec::new(), interval: Interval::ALL, below: None, filter: texts(&[3]).into() };
+    let without = |values: &[i64]| {
+        let hidden =
+            HiddenRows { blank: Vec::new(), interval: Interval::ALL, below: None, filter: texts(values).into() };
+        SegmentPiece { hidden: vec![hidden], ..whole.clone() }
+    };
+    for rest in [without(&[3]), without(&[4])] {
+        let (expected, rows) = read(&rest, FileReuse::Never).await;
+        assert_ne!(expected, all.0);
+        for rows_read in [rows, rows, 0] {
+            assert_eq!(read(&rest, FileReuse::OfSameScan).await, (expected.clone(), rows_read));
+        }
+    }
     for part in [
         SegmentPiece { intervals: Interval::new(0, FILE_ROWS - 1).into(), ..whole.clone() },
-        SegmentPiece { hidden: vec![hidden], ..whole.clone() },
+        without(&Vec::from_iter(3..30)),
         SegmentPiece { blocks: Some((0, 30)), ..whole.clone() },
     ] {
         let expected = read(&part, FileReuse::Never).await;
