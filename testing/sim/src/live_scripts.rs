@@ -262,7 +262,8 @@ pub fn a_dense_start_reads_only_its_head(seed: u64) {
                     Piece::Live(piece) => &piece.intervals,
                     Piece::Keys(piece) => &piece.intervals,
                 };
-                Interval::new(from, from + MINUTE).covers(time.hull())
+                // A summary's piece names its whole minute, if its file has no rows there before the start.
+                baton_types::Grain::every(MINUTE).bucket(from).covers(time.hull())
             };
             heads += u32::from(pieces.iter().any(is_head));
             longer += u32::from(pieces.iter().any(|it| !is_head(it) && !matches!(it, Piece::Live(_))));

@@ -99,9 +99,11 @@ impl Density {
     /// `None` if the time is too short to tell. `steps` says that the rows are cells.
     pub fn of(Cached { interval, value, .. }: &Cached<Partial>, steps: Option<&Steps>) -> Option<Self> {
         let length = Some(interval.length()).filter(|it| *it >= SECOND)? as f64;
-        let groups_per_step = value.len() as f64 * steps.map_or(1.0, |it| (it.step as f64 / length).min(1.0));
-        let bytes_per_group = value.decoded_bytes() as f64 / value.len().max(1) as f64;
-        Some(Self { rows_per_ms: value.rows() as f64 / length, groups_per_step, bytes_per_group })
+        // A few seconds without a row do not show that the next hour has none.
+        let (rows, groups) = (value.rows().max(1) as f64, value.len().max(1) as f64);
+        let groups_per_step = groups * steps.map_or(1.0, |it| (it.step as f64 / length).min(1.0));
+        let bytes_per_group = value.decoded_bytes() as f64 / groups;
+        Some(Self { rows_per_ms: rows / length, groups_per_step, bytes_per_group })
     }
 
     /// The length of a margin of cells.
