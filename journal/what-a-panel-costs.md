@@ -65,7 +65,12 @@ The benchmark's history is too thin to have such starts, so this is tested in th
 
 ## Measured
 
-MEASURED
+**No run on one machine has measured these changes.** Two builds ran side by side once, while 150 threads waited for 32 cores, and both refused nine tenths of their queries. None of their 434 judged answers was wrong.
+[Where the time goes](where-the-time-goes.md) has the runs on real machines.
+
+The counts are asserted by tests. `crates/server/tests/disk/file_partials.rs` requires that a third viewer with another list reads no row, and gets what a scan gives. In the simulation every server keeps every partial that fits,
+half of the brokers have margins of a dozen cells, and two scripts count the rows that shared runs save and the time that a dense start reads.
+The second found that a short edge without rows was taken for an empty hour.
 
 ## What is left
 
