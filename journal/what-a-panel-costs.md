@@ -57,6 +57,13 @@ A window whose start has over about 45 rows a second had no cells, and read up t
 That is still one more request than a rounded window makes. Cells of milliseconds would avoid it, but the largest tenant would have 30,000 of them for each refresh even without a key, which cost more to send and merge than the request.
 The benchmark's history is too thin to have such starts, so this is tested in the simulation and has not been timed.
 
+## Late slices
+
+On the cell, slices from a starved ingester reached both holders after their commit. Each holder declined after 50 ms, so 172 scans a second went to the ingesters' tails, which made the slices later still.
+Now a broker whose holders have all declined asks them again, and lets them wait up to 2 s. Waiting that long at once would hold up a query whose other holder has the slice. Asking again after pauses would need a typed reason
+in each reply, and would wait in vain for ticks that have been dropped. A broker also lets only eight scans fall back at a time. The others ask the holders again twice a second, and wait outside the door's places, which those eight may need.
+One may go without a turn if none has begun for 100 ms, since eight can hang. Scans whose holders are both known to be down go to the ingesters without a turn.
+
 ## Smaller changes, none of which was timed by itself
 
 - Merging live runs was 17% of the servers' CPU in one profile at 100,000 events a second. Large runs are no longer merged beyond 20 s, which spares the cell the third of three levels.
@@ -80,4 +87,6 @@ The second found that a short edge without rows was taken for an empty hour.
 - **A broker takes about 1 ms for a query, where the aim is 120 µs with the server.** Its profile is flat: system calls have 18%, the operators above the scans 8%, binding the cached plan 5% and merging 5%.
 - An opening makes two scans, and its first refresh reads files again for the margin. Reading the margin with the opening would save about 7% of all requests, but needs the tenant's density beforehand.
 - After each replacement of the labels, every tenant reads its own again, in one small request. The exchange's joined panels look their labels up, so they read their whole window again, now from shared partials.
+- Two seeds of the simulation missed a deadline on a build with these changes, and were read but not mended. In 538001 a query never left its broker, probably for the lock of a window whose holder was reading files that had gone,
+  [as once before](live-shards.md#how-it-was-tested). In 1507007 a join in stages waited for 20 s among many others. No live piece was declined around either.
 - A deletion that reaches the tail still sends openings to the ingesters, and one that lists many values keeps its files out of the servers' partials.

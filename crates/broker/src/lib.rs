@@ -293,6 +293,7 @@ pub struct Broker {
     erased_rows: Arc<corrections::ErasedRowsCache>,
     merging: Arc<memory::MergeMemory>,
     quarantine: quarantine::Quarantine,
+    fallbacks: gather::Fallbacks,
     /// See [`Config::upload_bytes`].
     pub uploads: Budget,
     /// The memory for what uploads expand to while they are checked. It is apart, since those hold some of `uploads`.
@@ -341,6 +342,7 @@ impl Broker {
             erased_rows: corrections::ErasedRowsCache::new(),
             merging: memory::MergeMemory::new(config.merge_bytes),
             quarantine: quarantine::Quarantine::default(),
+            fallbacks: gather::Fallbacks::default(),
             freshness: freshness::Freshness::default(),
             readiness: readiness::Readiness::new(),
             node_bytes: config.node_bytes as usize,

@@ -51,6 +51,8 @@ pub(crate) struct SubRequest<'a> {
     excluded: SmallVec<[NodeId; 2]>,
     read_throughs: u8,
     pub last_failure: Option<Arc<str>>,
+    /// For a live piece: whether its holders have all declined, and are now asked to wait for what they lack.
+    pub is_patient: bool,
 }
 
 /// The node that a request goes to, and whether it may read from deep storage what it does not hold.
@@ -85,6 +87,7 @@ impl<'a> SubRequest<'a> {
             first_is_fresher: false,
             excluded,
             read_throughs: 0,
+            is_patient: false,
             last_failure,
         }
     }
@@ -148,6 +151,14 @@ impl<'a> SubRequest<'a> {
             }
         }
         sub_requests
+    }
+
+    /// For a live piece that has no holder left to ask: a second round of those that have replied. `None` after that round.
+    pub fn with_patience(&self, table: &Table) -> Option<Self> {
+        let Piece::Live(piece) = &self.piece else { return None };
+        let mut holders = live_holders(piece, table);
+        holders.retain(|holder| !self.excluded.contains(holder));
+        (!self.is_patient && !holders.is_empty()).then(|| Self { holders, is_patient: true, ..self.clone() })
     }
 
     /// Its piece. One that has all the time of a raw file says so in one way, by which the server knows it again.

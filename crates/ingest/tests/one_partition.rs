@@ -249,6 +249,7 @@ impl Rig {
             partners: Vec::new(),
             origin: Default::default(),
             file_reuse: Default::default(),
+            live_patience: None,
             striping: None,
             query: QueryId(0),
             scan: scan.clone(),

@@ -54,7 +54,7 @@ impl Server {
                 Piece::Tail(_) => answer.decline(position, "a server holds no tails".into()),
             }
         }
-        self.live.scan(&mut answer, &self.pool, &live).await?;
+        self.live.scan(&mut answer, &self.pool, &live, request.live_patience).await?;
         for keys in keys.chunk_by(|(_, a), (_, b)| a.intervals == b.intervals).collect::<Vec<_>>() {
             let history =
                 request.history.as_ref().ok_or_else(|| CallError::Failed("keys came without a history".into()))?;

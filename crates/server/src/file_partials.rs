@@ -33,7 +33,10 @@ fn is_short(filter: &Filter) -> bool {
 
 /// `None` unless the piece is all the time of a raw file on this server's disk, and that has at least so many rows.
 fn whole_file(((_, piece), source): &Open, least_rows: u64) -> Option<FileRows> {
-    let SegmentPiece { file, section: 0, intervals, offsets: None, hidden, blocks: None, at_grain: false } = piece else { return None };
+    let SegmentPiece { file, section: 0, intervals, offsets: None, hidden, blocks: None, at_grain: false } = piece
+    else {
+        return None;
+    };
     let section = source.on_disk()?.segment.sections().first()?;
     let is_whole = *intervals == Intervals::all() && section.definition().is_none();
     let can_be_named = hidden.len() <= 2 && hidden.iter().all(|it| it.blank.is_empty() && is_short(&it.filter));

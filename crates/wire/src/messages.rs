@@ -552,6 +552,9 @@ pub struct RunScan {
     pub other_nodes: u32,
     #[serde(with = "baton_types::format::Since0_5")]
     pub file_reuse: crate::FileReuse,
+    /// How much longer than usual a holder may wait for a late slice or list.
+    #[serde(with = "baton_types::format::Since0_5")]
+    pub live_patience: Option<std::time::Duration>,
 }
 
 /// One unit of a query's work: a segment's or a tail's share of it.

@@ -354,6 +354,30 @@ pub fn holders_fail(seed: u64) {
     });
 }
 
+/// While both holders hear late of the newest ticks, refreshes wait for them and ask no ingester.
+pub fn refreshes_wait_for_late_holders(seed: u64) {
+    run_script(seed, busy, |cluster| async move {
+        let (watched, mut patient) = (Watched::start(cluster.clone(), 5, 0.05).await, 0);
+        let coordinator = cluster.with_role(Role::Coordinator).next().expect("there is one").name;
+        for _ in 0..25 {
+            // The refresh begins after 350 ms, and what has been held up goes on after 400.
+            let delaying = async {
+                sleep(ms(200)).await;
+                cluster.world.cuts.lock().extend(watched.holders().iter().map(|it| (coordinator, it.name)));
+                sleep(ms(350)).await;
+                cluster.world.cuts.lock().clear();
+            };
+            let (requests, ()) = tokio::join!(biased; watched.requests(OF_TENANT, 1), delaying);
+            for sent in requests.iter().flatten() {
+                assert!(is_live(sent), "seed {seed}: {} was asked", sent.to);
+                patient += u32::from(matches!(&sent.request, Request::RunScan(it) if it.live_patience.is_some()));
+            }
+            sleep(ms(730)).await;
+        }
+        assert!(patient > 0, "seed {seed}: no refresh has had to wait");
+    });
+}
+
 /// With late events, a tenant's first opening asks no ingester. That comes back by itself after whatever keeps the shards from
 /// sealing, and every answer meanwhile is right.
 pub fn shards_seal_themselves(seed: u64) {

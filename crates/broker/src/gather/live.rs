@@ -8,12 +8,16 @@ use crate::{QueryOptions, peers::DOWN_PENALTY, route::live_holders, strategy::St
 use baton_catalog::{LiveRows, ScanPlan};
 use baton_types::{Format, Grain, Interval, Intervals, QueryError, live::LivePiece, scan::Scan, time::MINUTE};
 use baton_wire::FileReuse;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// Where ingesters seal, a new scan of all shards reads at most so many live rows. Beyond that, the summaries and samples of the
 /// rows that have been handed off save more than the ingesters' requests cost.
 const MOST_ROWS_OF_ALL_SHARDS: u64 = 8_000_000;
+/// A late slice is waited for this long, or for the query's timeout divided by the second number. Asking the ingesters instead
+/// would only make them later.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_SHARE: u32 = 4;
 
 impl<'a> Reader<'a> {
     /// A piece for each shard that this scan needs of `rows`, or one of the digest. `None` if some shard has no holder that is
@@ -27,7 +31,7 @@ impl<'a> Reader<'a> {
         if rows.ticks.is_empty() {
             return Some(Vec::new());
         }
-        let live = self.table.live().filter(|_| !self.lost_live.initialized())?;
+        let live = self.table.live().filter(|_| !self.lost_live.is_lost())?;
         let (peers, now) = (&self.broker.peers, Instant::now());
         let is_up =
             |node| peers.get(self.catalog, node).is_some_and(|it| peers.health_penalty(&it, now) < DOWN_PENALTY);
@@ -85,8 +89,8 @@ impl<'a> Reader<'a> {
         plan.gone.is_empty().then_some(ScanPlan { live, ..plan })
     }
 
-    /// As [`Self::read`], but `None` as soon as no holder is left for one of the plan's live pieces. The caller must then plan
-    /// again, and this reader plans no more of them.
+    /// As [`Self::read`], but `None` as soon as no holder is left for one of the plan's live pieces. The caller must then
+    /// [prepare](Self::prepare_fallback) to plan again.
     pub async fn read_unless_lost(
         &self,
         plan: ScanPlan<'a>,
@@ -99,18 +103,18 @@ impl<'a> Reader<'a> {
         tokio::select! {
             biased;
             read = self.read(plan, strategy) => match read {
-                Err(_) if self.lost_live.initialized() => Ok(None),
+                Err(_) if self.lost_live.is_lost() => Ok(None),
                 read => read.map(Some),
             },
-            _ = self.lost_live.wait() => Ok(None),
+            () = self.lost_live.until_lost() => Ok(None),
         }
     }
 
     /// A reader for the cells of this one's scan. It asks the same nodes.
     pub fn for_cells(&self, scan: &'a Arc<Scan>) -> Self {
         let reader = Self { affinity: self.affinity, priority: (*self.priority.lock()).into(), ..self.for_part(scan) };
-        if self.lost_live.initialized() {
-            _ = reader.lost_live.set(());
+        if self.lost_live.is_lost() {
+            reader.lost_live.note();
         }
         reader
     }
@@ -118,8 +122,8 @@ impl<'a> Reader<'a> {
     /// Takes over what a reader [of cells](Self::for_cells) has read and learnt.
     pub fn add_reads_of(&self, other: &Reader) {
         self.trace.lock().add_reads(&other.trace.lock());
-        if other.lost_live.initialized() {
-            _ = self.lost_live.set(());
+        if other.lost_live.is_lost() {
+            self.lost_live.note();
         }
     }
 
@@ -137,9 +141,21 @@ impl<'a> Reader<'a> {
 
     /// Notes that no holder is left for a live piece.
     pub fn give_up_live(&self) {
-        if self.lost_live.set(()).is_ok() {
-            self.trace.lock().has_lost_live = true;
+        if self.lost_live.note() {
             metrics::counter!("baton_broker_live_fallbacks_total").increment(1);
         }
+    }
+
+    /// For a caller that is about to plan again. Its next plan has no live piece if it gets a turn to ask the ingesters, and
+    /// otherwise asks the holders again. It must hold no place at the door that a scan with a turn may need.
+    pub async fn prepare_fallback(&self) {
+        if self.lost_live.take_turn(&self.broker.fallbacks).await {
+            self.trace.lock().has_lost_live = true;
+        }
+    }
+
+    /// How long holders may wait for a late slice or list, once all of them have declined.
+    pub fn live_patience(&self) -> Duration {
+        (self.timeout() / PATIENCE_SHARE).min(LONGEST_PATIENCE)
     }
 }

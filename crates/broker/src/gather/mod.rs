@@ -5,6 +5,7 @@
 //! `exposure` keeps both from carrying a scan that kills its nodes to more than two. `refusals` waits for a node that is full.
 
 mod exposure;
+mod fallback;
 mod hedge;
 mod live;
 mod race;
@@ -12,6 +13,7 @@ mod refusals;
 mod replies;
 mod round;
 
+pub(crate) use fallback::Fallbacks;
 pub(crate) use refusals::RepeatBudget;
 pub(crate) use replies::Replies;
 
@@ -92,7 +94,7 @@ pub(crate) struct Reader<'a> {
     /// The longest that a node has taken to answer a request for this scan.
     longest_request: Mutex<Duration>,
     /// Set once no holder was left for a live piece.
-    lost_live: tokio::sync::SetOnce<()>,
+    lost_live: fallback::LostLive,
 }
 
 impl<'a> Reader<'a> {
@@ -214,7 +216,10 @@ impl<'a> Reader<'a> {
         let mut strategy = Strategy::first(self.scan);
         loop {
             let plan = self.plan_with_live(intervals, false);
-            let Some(replies) = self.read_unless_lost(plan, &strategy).await? else { continue };
+            let Some(replies) = self.read_unless_lost(plan, &strategy).await? else {
+                self.prepare_fallback().await;
+                continue;
+            };
             let (scan, bytes, reserved) = (strategy.scan.clone(), replies.bytes(), self.reservation());
             let conclude = move || {
                 let merged = replies.merge_into(None, &scan, &reserved)?;

@@ -152,7 +152,7 @@ impl<'a> Round<'_, 'a> {
 
     /// Finds other sources for the pieces that no node is left to answer. A tail's rows are also in its files, a
     /// summary's in its children, and a copy's in its host. The rows of a raw segment or of a rolled-up leaf are
-    /// nowhere else, so such a piece is lost. So is a live piece, whose reader then plans again.
+    /// nowhere else, so such a piece is lost. So is a live piece once its holders have waited in vain, and its reader then plans again.
     async fn fall_back(&self, unroutable: Vec<SubRequest<'a>>, earlier: Earlier<'_>) -> Gathering<'a> {
         if !unroutable.is_empty() {
             self.until_holders_have_failed(earlier).await?;
@@ -168,6 +168,9 @@ impl<'a> Round<'_, 'a> {
                     let Reader { table, scan, .. } = *self.reader;
                     let segments = table.plan_below(segment, scan, &piece.intervals, |it| self.reader.answers(it));
                     others.extend(self.reader.sub_requests(ScanPlan { segments, ..ScanPlan::default() }));
+                }
+                (Piece::Live(_), _) if let Some(again) = sub_request.with_patience(self.reader.table) => {
+                    others.push(again)
                 }
                 (Piece::Live(_), _) => {
                     self.reader.give_up_live();
@@ -395,7 +398,7 @@ impl<'a> Round<'_, 'a> {
         sub_requests: &[SubRequest<'a>],
     ) -> Result<Scanned, CallError> {
         let peers = &self.reader.broker.peers;
-        let file_reuse = self.reader.file_reuse();
+        let (file_reuse, is_patient) = (self.reader.file_reuse(), sub_requests.iter().any(|it| it.is_patient));
         let pieces = sub_requests.iter().map(|sub_request| sub_request.to_send(file_reuse)).collect();
         let tails = sub_requests.iter().filter(|sub_request| matches!(sub_request.piece, Piece::Tail(_)));
         let asked: usize = sub_requests.iter().map(SubRequest::pieces).sum();
@@ -410,6 +413,7 @@ impl<'a> Round<'_, 'a> {
             pieces,
             read_through: target.read_through,
             file_reuse,
+            live_patience: is_patient.then(|| self.reader.live_patience()),
             striping: self.stripes.as_ref().filter(|_| !target.read_through).map(|stripes| stripes.striping),
             memory_bytes: self.reader.node_bytes as u64,
             grouping: self.grouping(),
@@ -435,7 +439,7 @@ impl<'a> Round<'_, 'a> {
         let reply = peer
             .await_reply(self.overdue_after(target, sub_requests), self.reader.call_with_lookups(peer, request))
             .await;
-        if self.rows <= LIGHT_ROWS && !target.read_through && !self.reader.options.is_long {
+        if self.rows <= LIGHT_ROWS && !target.read_through && !is_patient && !self.reader.options.is_long {
             let worked = reply.as_ref().ok().map(|reply| Duration::from_micros(reply.read.cpu_us));
             let waited = worked.map(|worked| asked_at.elapsed().saturating_sub(worked));
             if let Some(waited) = waited.or(is_refusal(&reply).then_some(LONGEST_DELAY)) {

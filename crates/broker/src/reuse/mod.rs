@@ -394,7 +394,10 @@ impl WindowCache {
                 }
                 read => read?,
             };
-            let Some(steps) = steps else { continue };
+            let Some(steps) = steps else {
+                reader.prepare_fallback().await;
+                continue;
+            };
 
             // No row is added before this point, and what follows is one step, so a cancelled query leaves the parts right.
             let kept = if reader.trace.lock().reused.is_some() { window.worth } else { 0 };

@@ -14,7 +14,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 /// A scan waits this long for a tick to be listed, since a broker can hear of a commit a moment before a holder does. A slice
-/// is waited for until this long after its listing.
+/// is waited for until this long after its listing. That is short, since the other holder may have it. If neither has, the broker
+/// asks again with more patience.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_millis(50);
 /// Lists come each second at least. After this long without one, no scan waits for the next.
 const LISTS_OVERDUE_AFTER: Duration = Duration::from_secs(3);
@@ -50,10 +51,12 @@ impl LiveShards {
         answer: &mut ScanAnswer,
         pool: &Pool,
         pieces: &[(usize, &LivePiece)],
+        patience: Option<Duration>,
     ) -> Result<(), CallError> {
+        let patience = patience.unwrap_or_default().min(LISTS_OVERDUE_AFTER);
         let (asked_at, mut sources, mut inputs) = (Instant::now(), Vec::new(), Vec::new());
         for &(position, piece) in pieces {
-            match self.select(piece, asked_at, Duration::ZERO).await {
+            match self.select(piece, asked_at, patience).await {
                 Ok(selected) => {
                     for (run, input) in selected {
                         sources.push((piece, run));

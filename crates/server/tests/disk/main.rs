@@ -113,6 +113,7 @@ fn request(scan: Arc<Scan>, pieces: Vec<SegmentPiece>) -> RunScan {
         partners: Vec::new(),
         origin: Default::default(),
         file_reuse: Default::default(),
+        live_patience: None,
         striping: None,
         query: QueryId(0),
         scan,

@@ -379,6 +379,11 @@ fn viewers_share_the_partials_of_live_runs() {
 }
 
 #[test]
+fn refreshes_wait_for_holders_that_hear_late_of_a_tick() {
+    (0..2).for_each(live_scripts::refreshes_wait_for_late_holders);
+}
+
+#[test]
 fn a_missed_guess_reads_nothing_twice() {
     SCRIPT_SEEDS.for_each(live_scripts::a_missed_guess_reads_nothing_twice);
 }
