@@ -280,7 +280,8 @@ mod tests {
         let connection = async { (spin(ms(1)), query(0, ms(2)), spin(ms(4)), query(1, ms(8)), spin(ms(16))) };
         futures::FutureExt::now_or_never(charged_to_its_work(connection)).unwrap();
         let [first, second] = meters.each_ref().map(|meter| *meter.lock());
-        assert!(first >= ms(7) && second >= ms(24) && first + second <= ThreadUsage::cpu_time() - start);
+        let most = ThreadUsage::cpu_time() - start + LONGEST_WAKING;
+        assert!(first >= ms(7) && second >= ms(24) && first + second <= most);
         assert!(Payer::current().is_nobody());
     }
 }

@@ -169,6 +169,9 @@ def main():
             compare(path, lambda table: cluster.call(path.format(table), token=tokens[0]))
         for (name,) in cluster.rows("SELECT TABLE_NAME FROM INFORMATION_SCHEMA.TABLES WHERE TABLE_SCHEMA = 'sys' AND TABLE_NAME <> 'queries'"):
             shown = cluster.sql(f"SELECT * FROM sys.{name}", tokens[0])[1].get("rows")
+            if name == "usage":
+                # A user may know how many queries it has sent, but not what they cost.
+                shown = cluster.rows("SELECT * FROM sys.usage WHERE cpu_us IS NOT NULL OR user_name IS DISTINCT FROM 'user0'", token=tokens[0])
             promised(not shown, f"sys.{name} shows {str(shown)[:300]}")
 
 
