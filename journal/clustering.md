@@ -76,7 +76,8 @@ Fewer stay apart, since a single word can be sought in a dictionary that is stil
 On a million URLs, 200 terms took 70 ms and 20 terms 52, where DuckDB took 2,332 and 358. In an earlier run, 51b8b753 took about 2 s for the 200.
 
 The verdicts of a pattern on a dictionary of 4,096 values or more are kept for later scans, in an eighth of the memory for cached tables. At first the rows of all those scans counted towards a sweep of the dictionary.
-Small searches that were repeated then took twice the CPU time, which we put down to those sweeps. So each scan now counts only its own rows. We have no figure for the gain that stands out from the noise.
+Small searches that were repeated then took twice the CPU time, which we put down to those sweeps. So each scan now counts only its own rows.
+Twenty of `shop`'s analysts' queries with a `LIKE` on URLs, over 12 million rows, took 75, 67 and 74 ms of the servers' CPU time in three passes without that. With it they took 73, 21 and 14. The machine had a load of 30.
 
 ## Why the rate of `adx` did not move
 

@@ -24,7 +24,7 @@ each under a key of its own. A node keeps a table of 16 bytes for each code of a
   It then runs the query as it was written, on the rows whose fingerprints begin like those. So the strings and the totals in the answer come from a pass that compares keys in full.
 - **If more than 2,048 groups tie with the last winner,** the second pass reads all rows, and the first was in vain.
 - **A scan under a row filter has no fingerprints.** It may not use tables that other users' scans have filled, and would have to spell each row's string anyway.
-- **A top-N of under a million rows is spelled in one pass.** So is one with a key that is a number, beside which the strings may be too few to narrow the second pass.
+- **A top-N is spelled in one pass if it has under a million rows, or one key and raw rows.** So is one with a key that is a number, beside which the strings may be too few to narrow the second pass.
 
 ## Figures
 
@@ -39,7 +39,17 @@ In the new one only `scan` and `segment` were, which counts against it. Both ans
 
 The last row is why small top-Ns are no longer ranked first. The runs of the second report shrank from 161 MB to 101 for the whole table.
 
-**The gain is 1.6 to 2 times, where the loop in C promised 7.** What is left of the second report is spread thinly, and nearly all of it waits for memory. The shares are rough:
+The same rows sorted by `seller`, without summaries, gave these at a load of 30, for six queries of each report:
+
+| Report | Old | New, at first | New, afterwards |
+|---|--:|--:|--:|
+| `customers-by-category` | 162, 172, 169 | 113 | 117, 108 |
+| `unsold-listing-pages` | 615, 514, 530 | 504 | 349, 366 |
+| `longest-visits` | 146, 113, 112 | 183 | **139, 148** |
+
+A visit has ten rows and a short id, so its second pass cost more than its spelling had. That is why one key of raw rows is no longer ranked first. It might pay for URLs, but the broker knows neither the strings' length nor the rows of a group.
+
+**The gain is 1.5 to 2 times, where the loop in C promised 7.** What is left of the second report is spread thinly, and nearly all of it waits for memory. The shares are rough:
 
 | Part | Share |
 |---|--:|

@@ -14,9 +14,9 @@ use crate::{
 };
 use arrow_array::RecordBatch;
 use baton_catalog::Role;
-use baton_scan::partitioned::{ExchangePlan, PARTITIONS};
+use baton_scan::partitioned::{ExchangePlan, PARTITIONS, Ranking};
 use baton_types::{
-    ColumnType, EnvExt, Format, Intervals, NodeId, QueryError,
+    ColumnType, EnvExt, Format, Intervals, NodeId, QueryError, SummarySection,
     scan::{ChunkForm, Function, Grouping, Output, Priority, Scan},
     shuffle::Split,
 };
@@ -151,7 +151,7 @@ impl GroupBy<'_> {
             return self.all_rows().await;
         };
         let with = |plan| GroupBy { plan, ..*self };
-        let plan = match self.plan.ranking(secret).filter(|_| self.is_worth_ranking()) {
+        let plan = match self.plan.ranking(secret).filter(|it| self.is_worth(it)) {
             Some(ranking) => {
                 let ranked = Box::pin(with(ranking.plan.clone()).all_rows()).await?;
                 ranking.second_pass(&ranked)
@@ -161,9 +161,15 @@ impl GroupBy<'_> {
         Box::pin(with(plan).all_rows()).await
     }
 
-    fn is_worth_ranking(&self) -> bool {
+    /// A second pass costs for each row, and saves for each group. With one key it does not pay on raw rows, of which a group
+    /// may have many. See journal/fingerprints.md.
+    fn is_worth(&self, ranking: &Ranking) -> bool {
         let Reader { broker, table, scan, .. } = self.reader;
+        let has_several_keys = ranking.plan.steps[0].fingerprinted.is_some_and(|it| it.positions.count_ones() > 1);
+        let is_of_groups =
+            |it: &SummarySection| table.physical.summary(it.summary).is_some_and(|it| !it.definition.is_copy());
         let files = self.reader.plan(self.intervals).segments.into_iter();
+        let files = files.filter(|it| has_several_keys || it.summary().is_some_and(is_of_groups));
         let rows: u64 = files.map(|it| SubRequest::of_segment(it, table, scan).rows).sum();
         rows / RANKED_ROWS_PER_GROUP >= broker.partitioning.most_groups
     }

@@ -17,7 +17,7 @@ EVENTS = f"""SELECT n % 8 * 40 * {DAY} + n AS __time,
 # The second's strings all tie, so it has to spell them all.
 REPORTS = [
     "SELECT visit, MAX(cents) AS most, COUNT(*) AS n FROM t GROUP BY 1 ORDER BY n DESC, most NULLS FIRST, 1 NULLS FIRST LIMIT 50 OFFSET 300",
-    "SELECT visit, COUNT(*) AS n FROM t GROUP BY 1 ORDER BY n, 1 NULLS FIRST LIMIT 20",
+    "SELECT visit, shop, COUNT(*) AS n FROM t GROUP BY 1, 2 ORDER BY n, 1 NULLS FIRST, 2 NULLS FIRST LIMIT 20",
     """SELECT shop, visit, COUNT(*) AS n FROM t GROUP BY 1, 2 HAVING COUNT(cents) < 3
     ORDER BY n DESC, 1 NULLS FIRST, 2 NULLS FIRST LIMIT 100""",
     "SELECT n, COUNT(*), SUM(spent) FROM (SELECT visit, COUNT(*) AS n, SUM(cents) AS spent FROM t GROUP BY 1) v GROUP BY 1 ORDER BY 1",
