@@ -21,3 +21,27 @@ Of the sampled answers 229 were judged, and none was wrong. The last step's reco
 2. **A refresh without a tenant read all 30 million new rows.** Publishers and staff ask 3.5% of the queries, and refreshes took 7 cores at the lowest rate.
 3. **A stream that is 42 MB/s when sealed moved 1,370 MB/s** into brokers, ingesters, servers and stores. Checkpoints took 107, slices 214, followers 144, and servers wrote 209 and read 508.
 4. Linux had put each of a machine's programs into a scheduling group of its own, since the fleet gave each a session. So in the target's earlier runs, one server's niceness did not count against another's.
+
+## At 80f0a4b7, with the first changes to windows
+
+The same layout ran with 75 analysts a second, `--cache-memory 8GiB` and the same steps, once. **It was far worse: half to nine tenths of the queries were refused from 5,000 a second on, and up to 70% at 2,500.**
+Events were up to 42 s late. Of the sampled answers 230 were judged, and none was wrong.
+
+The hosts differed too. One kept 2 to 3.5 of an ingester's 8 cores throughout, and another 5 of a Kafka machine's. So the two runs do not say whether the changes made it worse. They do show a loop that feeds itself:
+
+| Each second | In a calm half minute | In the loop |
+|---|--:|--:|
+| Slices that holders fetched from ingesters | 1 | 20 to 80 |
+| Live pieces that holders declined | 1 | 1,600 to 3,700 |
+| Scans that fell back on the ingesters | 0 | 600 to 1,600 |
+| MB that servers read from deep storage | 740 | 1,100 to 1,500 |
+| Busy cores of the ingesters' 24 | 8 | 15 to 20 |
+
+A commit waited only 30 ms for its slices, so a slow ingester's arrived late at both holders. Those declined after 50 ms, and every refresh went to the ingesters. They declined too, and servers read whole checkpoints from deep storage.
+That filled the network, and the slices came later still. Ten seals were left to the ingesters. Our first guess, from the counters alone, was that the holders fetched from deep storage, which they never do.
+
+So slowness must cost freshness, and no work for queries: a tick now waits for one holder of each shard, a broker asks the holders again, and only eight of its scans fall back at a time.
+
+## The question after that
+
+Does the loop stay away at the same load, also when an ingester is starved on purpose? And what do the target's cluster and its faults cost with all these changes? Each needs its own layout, for about twenty minutes.
