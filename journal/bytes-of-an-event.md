@@ -121,6 +121,7 @@ With these changes, seed 7012 once had a join in stages that passed its deadline
 - **A row is still encoded twice before it is visible,** as a checkpoint and as a slice. A checkpoint belongs to one partition and has its offsets, which seals by ingesters, tombstones' fences and rebuilding from the log all need.
   Making slices the stored form means replacing those three.
 - **Parsing has a quarter of an ingester's time,** and its dictionaries' look-ups are the largest item. Nothing was changed there.
+- **A starved ingester keeps its partitions** unless it saves less than half of what arrives.
 - **A backlog is still paced** (`ingest/src/pace.rs`), which was built for the brokers' mirrors. With saves that take over a third of the interval, that can keep events up to eight intervals late.
 - **Checkpoints are written plainly.** LZ4 would save 21 bytes an event, but files in deep storage are read as segments by several roles.
 - **Files that are not cut by shard** are placed without regard to their writer.
