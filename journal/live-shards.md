@@ -144,7 +144,7 @@ The windows' own code has 1.3%, partials 2.2% and gathering 1.5%, and no functio
 - **A tenth of the refreshes still read files,** nearly all for their first margin. Reading that with the opening would take one scan in place of two, but nothing then says how many cells it will have.
   A blind margin of five minutes would leave 3.7 scans of files in a viewer's life of ten refreshes, where there are 3.8, so it was not built. One message with all of a window's scans would gain more.
 - **A panel with over about 45 rows a second, and an unrounded start, reads files in every refresh.** The rows that leave must come from somewhere, and only the files have their milliseconds.
-  At the target's density that is the thousand largest tenants, who have over half of the viewers. It then costs what their files' placement makes it cost.
+  At the target's density that is the thousand largest tenants, who have over half of the viewers. It then costs what their files' placement makes it cost. [It now reads only a second or so](what-a-panel-costs.md#dense-starts).
 - **A large deletion still costs every panel that it may change a reading of raw rows,** and the aim for a publisher with 1% of the rows is missed. Summaries would need their erased rows in a file of their own.
 - **An admin's refresh is dearer than with families,** by the figures [above](#what-it-costs), and the aims of 0.6 ms and 120 µs are missed. No fully optimised build with these changes has been timed against the one before.
 - No seed of the simulation keeps a streamed table without live shards, as an unfinished upgrade does. Only the tests of upgrades on real processes reach that for long.

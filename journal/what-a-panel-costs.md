@@ -73,16 +73,21 @@ One may go without a turn if none has begun for 100 ms, since eight can hang. Sc
 ## Measured
 
 **No run on one machine has measured these changes.** Two builds ran side by side once, while 150 threads waited for 32 cores, and both refused nine tenths of their queries. None of their 434 judged answers was wrong.
+
+**One run of the cell shows the mechanisms at work, and no gain.** It had all but the rules for late slices and for tombstones, 1,840 queries a second, analysts, and other changes too, and it met the collapse described above.
+So it does not compare with the first. In its untuned first two minutes, tenants' shapes took 5 to 14 ms a query, publishers' 42, and the exchange's joined ones 310. Later, servers made 1,090 partials of runs a second and used 2,900.
+They made 516 of files and used only 313, so at that rate of queries **the files' partials saved little.** They should gain with more viewers for each panel, which has not been measured. Brokers had 132,000 windows of 55 KB each.
 [Where the time goes](where-the-time-goes.md) has the runs on real machines.
 
 The counts are asserted by tests. `crates/server/tests/disk/file_partials.rs` requires that a third viewer with another list reads no row, and gets what a scan gives. In the simulation every server keeps every partial that fits,
-half of the brokers have margins of a dozen cells, and two scripts count the rows that shared runs save and the time that a dense start reads.
+half of the brokers in stormy seeds have margins of a dozen cells, and two scripts count the rows that shared runs save and the time that a dense start reads.
 The second found that a short edge without rows was taken for an empty hour.
 
 ## What is left
 
 - **The staff's panels still ask every shard.** By arithmetic, a second order of the live rows by publisher would save the cell 3.5 cores and cost it 2.5, with 200 MB/s more between machines. Summaries in the digest would serve only the
   exchange's panels, only once tuning has chosen them, and not where late events meet an unrounded start. Neither was built. The aim of one node and 3% of the tail is missed.
+- **A window takes 55 KB,** with its parts, their merge, its margin and its result. Nothing has measured which of those is most.
 - **Ad hoc queries read all their tenant's raw rows,** and their cost grows with the history. Nothing here helps them.
 - **A broker takes about 1 ms for a query, where the aim is 120 µs with the server.** Its profile is flat: system calls have 18%, the operators above the scans 8%, binding the cached plan 5% and merging 5%.
 - An opening makes two scans, and its first refresh reads files again for the margin. Reading the margin with the opening would save about 7% of all requests, but needs the tenant's density beforehand.
