@@ -93,6 +93,17 @@ That script found a bug in its second seed, whose `--garbage-grace` was shorter 
 Such a tick can leave holes, so the script has a grace of a minute since, and a second one requires progress every 10 s under a grace of 1 s.
 `live_scripts::holders_fail` now waits those 3 s after it has cut both holders off, before it requires the same fallback.
 
+With those times, a cell from which two cores of an ingester were taken had no fetches and almost no fallbacks, in one run.
+
+## A change of the shards
+
+When that cell's stream rose from nothing to a million events a second, three seals in a row found no border, 10 s apart. The ingesters were then left to their own rules, and for a minute three quarters of the queries were refused.
+The rate is measured over 10 s, so those were most likely the first sharding and two changes of it. No log line confirms that. Failures are now counted for each sharding apart.
+And a tick that was on its way during a change has no slices, so a border before it could never be reached, which took a whole round of seals to show. For 5 s, the order now moves past such ticks at once.
+
+`stream_scripts::new_shards_soon_have_a_border` changes the shards five times. **This has not run on a cluster.** Each change still has the ingesters seal once, which took 10 s on the cell, and openings read the tails meanwhile.
+Sealing the former shards first, or reading across two shardings, would end that.
+
 ## What was deleted, and what stays
 
 The index of bundles is gone. So are bundling ahead of a commit, the parts that a merged checkpoint kept, and the copy of the unsaved checkpoint. All served refreshes, which read live shards now.

@@ -13,9 +13,10 @@ use crate::{
     world::{Transfer, ms},
 };
 use baton_broker::QueryOptions;
-use baton_catalog::{Op, Role, TableOp};
+use baton_catalog::{LiveOp, Op, Role, TableOp};
 use baton_types::{
     FileId, Interval, Offset, Partition, QueryId, SegmentMeta, TableSpec,
+    live::{Sharding, ShardingId},
     time::{HOUR, MINUTE},
 };
 use baton_wire::{Piece, Request};
@@ -165,5 +166,28 @@ pub fn slow_pushes_stop_no_partition_under_a_short_grace(seed: u64) {
             let has_moved = before.iter().zip(&cluster.table().tails).all(|(before, now)| before.saved < now.saved);
             assert!(has_moved, "seed {seed}: a partition has stopped with a delay of {delay:?}");
         }
+    });
+}
+
+/// The shards change five times in a row, each time while ticks for the former ones are on their way. The ingesters are never left to
+/// their own rules, and the tails begin at a border again within seconds.
+pub fn new_shards_soon_have_a_border(seed: u64) {
+    let adjust = |drawn| Scenario { garbage_grace: RETENTION, ..sharded(drawn) };
+    run_script(seed, adjust, |cluster| async move {
+        start_streaming(&cluster, 2).await;
+        *cluster.wiretap.slices_delay.lock() = Some(ms(1_200));
+        let before = cluster.ledger.commits().len();
+        for number in 0..5 {
+            sleep(ms(3_000)).await;
+            let live = cluster.table().live().expect("the table has live shards").clone();
+            let sharding = Sharding { id: ShardingId(number), ..Sharding::clone(&live.sharding) };
+            let holders = live.holders.iter().map(|of_shard| of_shard.iter().map(|it| it.node).collect()).collect();
+            let begin = TableOp::Live(LiveOp::Begin(sharding.into(), holders));
+            cluster.propose(Op::Table(cluster.table().id, begin)).await.expect("nothing fails");
+        }
+        sleep(ms(4_000)).await;
+        assert!(cluster.table().tail_ticks().is_some(), "seed {seed}: there is no border");
+        let gives_up = |op: &Op| matches!(op, Op::Table(_, TableOp::Live(LiveOp::SealFreely(_))));
+        assert!(!cluster.ledger.commits()[before..].iter().any(|it| it.ops.iter().any(gives_up)), "seed {seed}");
     });
 }

@@ -13,7 +13,11 @@ use crate::{
     term::Term,
 };
 use baton_catalog::{Catalog, LiveOp, Refusal, Role, ShardSeal, Table, TableOp};
-use baton_types::{TableId, live::LivePiece, scan::Precision};
+use baton_types::{
+    TableId,
+    live::{LivePiece, ShardingId},
+    scan::Precision,
+};
 use baton_wire::{CallError, Job, RunJob};
 use futures::{StreamExt, TryFutureExt, future::try_join_all, stream::FuturesUnordered};
 use metrics::{counter, histogram};
@@ -63,6 +67,7 @@ impl TableSealer<'_> {
     /// Returns the table once it has gone, or has only one shard.
     async fn run(self) -> TableId {
         let (mut failures, mut halvings, mut seals, mut border_at) = (0u32, 0u32, 0, Instant::now());
+        let mut failed_with = None;
         while let Ok((_, table)) = self.table() {
             let interval = self.interval(&table);
             let Err(error) = self.seal_when_due(&mut border_at, interval / (1 << halvings), seals).await else {
@@ -72,6 +77,10 @@ impl TableSealer<'_> {
             };
             tracing::info!(table = %self.id, %error, "ingesters seal in place of the live shards");
             counter!("baton_shard_seals_total", "result" => "left to ingesters").increment(1);
+            // New shards begin without a border, which says nothing of whether they can seal.
+            if std::mem::replace(&mut failed_with, self.sharding()) != failed_with {
+                (failures, halvings) = (0, 0);
+            }
             halvings = MAX_HALVINGS.min(halvings + u32::from(failures > 0));
             failures += 1;
             if let Some(doublings) = failures.checked_sub(FAILURES_BEFORE_PAUSE) {
@@ -79,14 +88,29 @@ impl TableSealer<'_> {
                 sleep(interval * (1 << doublings.min(MAX_PAUSE_DOUBLINGS))).await;
             }
             border_at = Instant::now();
-            self.order(LiveOp::SealToBorder).await;
-            let is_sealing = || self.table().is_ok_and(|(_, it)| it.tails.iter().any(|tail| tail.is_being_sealed()));
-            sleep(POLL_INTERVAL).await;
-            while is_sealing() && border_at.elapsed() < self.patience() {
-                sleep(POLL_INTERVAL).await;
-            }
+            self.seal_to_border().await;
         }
         self.id
+    }
+
+    /// Has the ingesters seal up to a border, and waits until they have, or have taken too long.
+    async fn seal_to_border(&self) {
+        let (began, mut ordered_at) = (Instant::now(), None);
+        while let Ok((_, table)) = self.table() {
+            // Ticks that were on their way when the shards changed have no slices, so the border must lie after them.
+            let is_spoilt = |tick| tick < table.remembered_ticks().start && began.elapsed() < LEAST_PATIENCE;
+            if ordered_at.is_none_or(is_spoilt) {
+                ordered_at = Some(table.next_tick());
+                self.order(LiveOp::SealToBorder).await;
+            } else if !table.tails.iter().any(|tail| tail.is_being_sealed()) || began.elapsed() >= self.patience() {
+                return;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    fn sharding(&self) -> Option<ShardingId> {
+        self.table().ok().and_then(|(_, table)| Some(table.live()?.sharding.id))
     }
 
     fn table(&self) -> Result<(Arc<Catalog>, Arc<Table>), Refusal> {
@@ -104,8 +128,8 @@ impl TableSealer<'_> {
     }
 
     /// If the commit fails, the next seal does too, and gives the order again.
-    async fn order(&self, order: fn(baton_types::live::ShardingId) -> LiveOp) {
-        if let Some(sharding) = self.table().ok().and_then(|(_, table)| Some(table.live()?.sharding.id)) {
+    async fn order(&self, order: fn(ShardingId) -> LiveOp) {
+        if let Some(sharding) = self.sharding() {
             _ = self.term.commit(self.id, vec![TableOp::Live(order(sharding))]).await;
         }
     }

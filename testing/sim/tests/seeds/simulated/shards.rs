@@ -32,3 +32,8 @@ fn slow_pushes_cost_only_freshness() {
     (0..3).for_each(stream_scripts::slow_pushes_cost_only_freshness);
     (0..3).for_each(stream_scripts::slow_pushes_stop_no_partition_under_a_short_grace);
 }
+
+#[test]
+fn new_shards_soon_have_a_border() {
+    (0..3).for_each(stream_scripts::new_shards_soon_have_a_border);
+}
