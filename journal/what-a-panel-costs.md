@@ -77,7 +77,9 @@ One may go without a turn if none has begun for 100 ms, since eight can hang. Sc
 **One run of the cell shows the mechanisms at work, and no gain.** It had all but the rules for late slices and for tombstones, 1,840 queries a second, analysts, and other changes too, and it met the collapse described above.
 So it does not compare with the first. In its untuned first two minutes, tenants' shapes took 5 to 14 ms a query, publishers' 42, and the exchange's joined ones 310. Later, servers made 1,090 partials of runs a second and used 2,900.
 They made 516 of files and used only 313, so at that rate of queries **the files' partials saved little.** They should gain with more viewers for each panel, which has not been measured. Brokers had 132,000 windows of 55 KB each.
-[Where the time goes](where-the-time-goes.md) has the runs on real machines.
+
+**At fa8b2660 the cell held 5,000 queries a second beside 75 of analysts,** on 60 cores and with a p99 of about 70 ms, where the first build refused some beside 10. That is one run, with all the other changes together, and far from the aim of 10,000 on 35.
+Openings were 13% of the queries. Refreshes' scans took 1.7 ms a query, where they had taken 2.8 at half the rate. A partial of a run was used 3.7 times, and one of a file 1.7 times. At 10,000 a second, 7% were still refused.
 
 The counts are asserted by tests. `crates/server/tests/disk/file_partials.rs` requires that a third viewer with another list reads no row, and gets what a scan gives. In the simulation every server keeps every partial that fits,
 half of the brokers in stormy seeds have margins of a dozen cells, and two scripts count the rows that shared runs save and the time that a dense start reads.
