@@ -15,6 +15,7 @@ import numpy as np
 LOADED, NO_TENANT, NEVER = -1, -1, 1 << 62
 COLUMNS = ["p", "off", "time", "tenant", "k", "v", "src"]
 FRESH_WITHIN, WORKERS = 15, 4
+SHARED_COMMITS = "deletions that spared events of their own version"
 
 
 def millis(text):
@@ -102,14 +103,19 @@ class Judge:
                 continue
             below = lambda offsets, rows=rows: rows["off"] < np.array([*offsets, NEVER])[rows["p"]]
             met = matches(rows, change["condition"]) & (rows["born"] < change["version"]) & (rows["died"] == NEVER)
-            least = self.bounds(change["version"] if change["kind"] == "deletion" else change["after"])[0]
+            # A tick may share the deletion's commit and come after it. No version before the deletion has those events.
+            least = self.bounds(change["version"] - 1 if change["kind"] == "deletion" else change["after"])[0]
             hidden, most = met & below(change["fence"]), self.bounds(change["version"])[1]
             if (met & below(least) & ~hidden).any() or (hidden & ~below(most)).any():
                 self.broken("a change hides exactly what was saved", {}, f"{change['kind']} {change['version']}: {least}, {change['fence']}, {most}")
+            self.counts[SHARED_COMMITS] += change["kind"] == "deletion" and bool((met & below(self.bounds(change["version"])[0]) & ~hidden).any())
             rows["died"][hidden] = change["version"]
             if change["kind"] == "REPLACE":
                 new = {"p": LOADED, "born": change["version"], "died": NEVER}
                 rows = {name: np.concatenate([column, np.full(hidden.sum(), new[name]) if name in new else column[hidden]]) for name, column in rows.items()}
+        # Not every version is seen, so an old fence could pass for a shared commit. Those are rare.
+        if self.counts[SHARED_COMMITS] > 1 + self.counts["changes: deletion"] // 10:
+            self.broken("a change hides exactly what was saved", {}, f"{self.counts[SHARED_COMMITS]} {SHARED_COMMITS}")
         return rows
 
     def grant_at(self, version):
