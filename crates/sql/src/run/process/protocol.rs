@@ -86,6 +86,8 @@ pub enum Outcome {
 
 /// A message from the worker. Most variants stand for the method of [`baton_types::Snapshot`] with the same name. The
 /// comment on each variant gives the type of the broker's answer.
+///
+/// A [`Recording`] takes these to servers of other releases, so a new variant must come last.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     /// `Vec<Arc<TableSpec>>`
@@ -94,7 +96,6 @@ pub enum Request {
     Table(String),
     /// `Vec<Arc<ViewSpec>>`
     Views,
-    MaterializedViews,
     /// `Option<Arc<ViewSpec>>`
     View(String),
     /// [`RowsAnswer`]
@@ -125,6 +126,8 @@ pub enum Request {
     SystemTable(String),
     /// Gets no answer.
     Done(Result<Outcome, QueryError>),
+    /// `Vec<(String, Option<Arc<ViewSpec>>)>`
+    MaterializedViews,
 }
 
 /// A frame's message and its rows, both still encoded.
