@@ -16,6 +16,7 @@ would be too low for a large cluster or too high for slow joins.
 
 **Later: a fault in a flood.** With no excuse for any join that was let in, 11 of the simulation's 200 seeds from 2000 failed, each while one node was killed, paused or cut off.
 A burst took all spare places within seconds, and places were added until joins took half of their time, so a lost server made all of them late together.
-Now a tenant's burst gets one spare place, until its joins have run for an eighth of their time. Places are added below an eighth, and halved above a third.
+Now a tenant's burst gets one spare place, until its joins have run for a quarter of their time. With an eighth, a steady flood still took all spare places, and a join of the simulation's seed 2005 was late.
+That bounds the joins that run together, but each stage still queues behind later joins, so other seeds may show the same. Places are added below an eighth, and halved above a third.
 Then 4 seeds failed. All 200 gave 2% fewer answers (8,484 against 8,643), and a fifth more refusals. The rest stays open, since a broker cannot foresee a fault.
 The test is `a_burst_takes_only_one_spare_place_until_it_proves_slow`.

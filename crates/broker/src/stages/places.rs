@@ -45,8 +45,8 @@ pub(crate) struct Place {
 impl State {
     fn try_start(&mut self, number: u64, tenant: u64, time: Duration) -> bool {
         let is_first = self.waiting.keys().next() == Some(&number);
-        // A burst would take all spare places before anything is known of how long its queries take.
-        let is_new = |(other, since): &&(u64, Instant)| *other == tenant && since.elapsed() < time / 8;
+        // A burst, or a steady flood, would take all spare places before anything is known of how long its queries take.
+        let is_new = |(other, since): &&(u64, Instant)| *other == tenant && since.elapsed() < time / 4;
         let is_in_burst = self.running.values().filter(is_new).count() > FIRST_PLACES;
         let may_take_spare =
             self.waiting.len() == 1 && !is_in_burst || self.running.values().all(|(other, _)| *other != tenant);
