@@ -62,7 +62,9 @@ K49 and K50 showed in 7 of the 7,219 seeds at 0574506e, all with 24 partitions. 
 files, or an ingester needed more than 15 s for a backlog of minutes.
 
 CI's own seeds 8017, 849901 and 849997 missed such deadlines for a while, and were marked as expected to. [Cold reads were then mended](bugs/sim_cold_reads_of_many_files_miss_deadlines.md),
-and the marks are gone. Late events were not worked on. At fa8b2660, seed 908009 missed such a deadline again: a partitioned query read 540 cold files twice, on servers with 16 KB for reading through. That is not mended.
+and the marks are gone. Late events were not worked on. At fa8b2660, seed 908009 missed such a deadline again: a partitioned query read 540 cold files twice, on servers with 16 KB for reading through.
+The files had piled up because the pressure on deep storage fell by one step in 3 s, so only one job ran at a time for 12 s after the faults. After two such steps it now falls each second.
+The seed now passes, but in another run, which proves little. `store_pressure.rs` has a test of the time. A cold read of so many files is still as slow.
 
 Two excuses were tried: for a deadline if servers had read for three quarters of the query's time, and for a backlog that shrank five times as fast as it had grown.
 A second reader found that both loosen the former limits, so they were taken out.
