@@ -14,7 +14,7 @@ No loss and no wrong answer was found.
 | An array of sketches was counted by its texts, without a word | Refused since then |
 | With etcd, an export failed while deep storage was away. The checker's own fence had caused that | Fixed by 8cd48fba, with a test. It showed only in a comparison with the former build, made for another question |
 | `DELETE` took no alias, and its refusals named a bracket that the user had not written | Fixed by 8ee264f8 |
-| While deep storage hangs, a query of `sys.usage` times out with advice to narrow it | Left. The error is honest, but does not name the cause |
+| While deep storage hangs, a query of `sys.usage` times out with advice to narrow it | Open, as `usage_timeout_does_not_name_deep_storage` |
 | `check-promises 710000 audit-services` fails `own-storage`. A stranger's servers and ingesters read no etcd, so they ask through deep storage who vouches for the cluster, and answer each other | Left, and outside CI. They write only those empty files. The code dates from 0.4.1, but the run was not repeated there |
 
 ## The promises
@@ -34,7 +34,7 @@ No loss and no wrong answer was found.
 | At a grain, any window is answered and says so, with and without the cache | roll-up.md | Five windows before and after a roll-up, and a late event | Held, but for `MIN(__time)` |
 | `sys.usage` is exact but for a killed broker's last minute | usage.md | Five routes, a paused bucket and a SIGTERM. Under faults, between what was answered by brokers that lived on and what was sent | Held |
 | Without deep storage, saved events are answered | failures.md | A paused bucket and then a dead leader of a partition, while shards sealed, with and without a deletion | Held |
-| 0.4.1 upgrades node by node while it ingests and answers | upgrading.md | Run 3 | Held |
+| 0.4.1 upgrades node by node while it ingests and answers | upgrading.md | Runs 3 and 7 | Held for scans. They have no joins in stages, and so missed what c93cfae9 fixed |
 
 ## The runs
 
@@ -48,13 +48,14 @@ All shared 32 cores with builds or with CI, at load averages of 50 to 100. Each 
 | 4 | The same | `--statements --storms --seed 24 --seconds 150 --rate 20000 --set file-cache-rows=1 --set live-shard-rate=5000` | 3.3 million | 39 | 1,715 | Passed |
 | 5 | fa8b2660, optimised, on four cores beside CI | `--statements --seed 25 --seconds 330 --rate 6000 --set file-cache-rows=1 --set live-shard-rate=1500` | 2.1 million | 50 | 2,843 | Passed |
 | 6 | The same | `--statements --seed 26 --seconds 150 --viewers 12 --rate 12000`, with the settings of run 2, and only SIGTERM and the faults of ingesters and of three servers | 2.1 million | 21 | 2,439 | **Failed, by an error of the judge.** The same record passes the mended one |
+| 7 | The same | `--seed 27 --seconds 90 --rate 6000 --upgrade-from` 0.4.1 | 960,000 | 23, and 18 upgrades of a node | 1,412 | Passed the mended judge. One deletion spared events of its own version, and its logs were not kept |
 
 **Run 6.** The deletion of version 1670 spared 3,007 offsets of one partition that an answer of that very version counted as saved. The leader's log showed why: a tick had shared that commit, and came after the deletion in it.
 A deletion takes its fence when it is applied, as in earlier releases, so no earlier version had those events. The judge had demanded the offsets of the deletion's own version, and now demands those of the versions before it.
 That is more lenient, since the answers showed only a version one to eight commits before. So a run also fails if more than one deletion, and a tenth of the others, spare events of their own version. That change has had no second reader.
 
 `promise_answers_through_changes` gave 849, 5,256, 2,628 and 3,504 right answers with the seeds 1 to 4, the last at fa8b2660. `promise_views_of_range_joins` passed with the seeds 1 and 2, where 458 of 1,200 refreshes computed only a part.
-A first run of seed 2 was stopped after 200 s, without a finding. `promise_estimates_of_a_large_table` ran once. None of these is in CI. The other checks ran once each, and are not kept.
+A first run of seed 2 was stopped after 200 s, without a finding. `promise_estimates_of_a_large_table` passed with the seeds 1 and 2, the last at fa8b2660. None of these is in CI. The other checks ran once each, and are not kept.
 
 ## The tests that changed
 
@@ -73,6 +74,7 @@ They were read beside their former selves, and not run. Changes that only add a 
 | `holders_fail` waits 3 s after it cuts both holders off | **Narrower.** Its demands are the same, but it asks nothing while ticks wait for a holder. `promise_live_path` asks during such a cut |
 | `secure_hidden_rows_change_no_reply` lets a filtered user see rows of `sys.usage` | **As strict for its promise.** Those may only be the user's own counts, without CPU times |
 | `file_partials.rs`, `a_dense_start_reads_only_its_head` and `promise_reports_by_fingerprints`, which are new | **Each follows a later rule.** The first gained a case. The second takes a summary's whole minute for the head, and the third no longer has a tie of one key |
+| `a_part_of_the_nodes_fails_under_load`, which is new, sends 35% of the capacity where it sent 45% | **Weaker, and changed after a failure.** By its own arithmetic 45% was more than remains during hiccups, so that case was wrong. The cut of a zone had not failed, and was lowered with it |
 | `scripts/plant-bugs`, `tick_scripts.rs`, the audit's roll-ups | **As strict,** and the last also asks for a theta sketch |
 
 ## Not checked
@@ -81,4 +83,5 @@ They were read beside their former selves, and not run. Changes that only add a 
 - Estimates under faults other than one dead server, and from the digest. Sketches beyond their exact size, under faults, or against Druid itself.
 - Views and statements over PostgreSQL's protocol, during an upgrade, or through a restore. The CPU times of `sys.usage`, and its adding up of minutes.
 - A job's file that deep storage loses while only its writer has it.
+- Whatever came after fa8b2660.
 - That `live_late_events_hide_rolled_up_days` fails when both of its guards are taken out.
