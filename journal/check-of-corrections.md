@@ -83,5 +83,6 @@ They were read beside their former selves, and not run. Changes that only add a 
 - Estimates under faults other than one dead server, and from the digest. Sketches beyond their exact size, under faults, or against Druid itself.
 - Views and statements over PostgreSQL's protocol, during an upgrade, or through a restore. The CPU times of `sys.usage`, and its adding up of minutes.
 - A job's file that deep storage loses while only its writer has it.
+- Whether queries with `max_lag_ms: 0` are answered during a fault. The judge excuses their refusals, so it missed that a tick's wait for paused holders caused some.
 - Whatever came after fa8b2660.
 - That `live_late_events_hide_rolled_up_days` fails when both of its guards are taken out.
