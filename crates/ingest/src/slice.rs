@@ -30,6 +30,9 @@ use tokio::{
 /// The longest that a commit waits for one holder of each shard. Without any, the shard's queries would turn to the ingesters and to
 /// deep storage, and so slow the pushes further. See journal/bytes-of-an-event.md.
 const PUSH_PATIENCE: Duration = Duration::from_secs(3);
+/// It waits only this long, or half as long again as the last pushes took. So holders that stop all at once delay no event beyond what
+/// a query with a limit on its lag waits for.
+const LEAST_PUSH_PATIENCE: Duration = Duration::from_millis(700);
 /// The other holders then get as long again, and at least this. One that lacks a slice only passes its queries to its partner.
 const PARTNER_PATIENCE: Duration = Duration::from_millis(30);
 /// The timeout of a push. It bounds the slices that wait for a dead holder.
@@ -72,12 +75,14 @@ pub struct Slicer {
     kept: Mutex<VecDeque<Kept>>,
     /// The holders whose last push has failed or is overdue. No commit waits for them, until they answer again.
     silent: Mutex<BTreeSet<String>>,
+    /// For each holder, when the newest push that it has answered began, and how long that took. It is zero after a silence.
+    last_pushes: Mutex<BTreeMap<String, (Instant, Duration)>>,
 }
 
 impl Slicer {
     pub fn new(context: Arc<Context>, transport: Arc<dyn Transport>) -> Self {
-        let (tables, kept, silent) = Default::default();
-        Self { context, transport, tables, kept, silent }
+        let (tables, kept, silent, last_pushes) = Default::default();
+        Self { context, transport, tables, kept, silent, last_pushes }
     }
 
     pub fn assign(&self, assignments: &Assignments) {
@@ -137,8 +142,14 @@ impl Slicer {
         let by_shard: BTreeMap<_, _> = written.into_iter().map(|(shard, (_, bytes))| (shard, bytes)).collect();
         let (tick, user) = ((table, slices.tick), Arc::new(()));
         self.keep(Kept { tick, by_shard: by_shard.clone(), user: user.clone(), last_used: Instant::now() });
-        self.push(tick, &slicing, by_shard, if may_wait { PUSH_PATIENCE } else { Duration::ZERO }).await;
+        self.push(tick, &slicing, by_shard, if may_wait { self.patience(&slicing) } else { Duration::ZERO }).await;
         Some(TickRows { slices, _in_use: user })
+    }
+
+    fn patience(&self, slicing: &Slicing) -> Duration {
+        let last_pushes = self.last_pushes.lock();
+        let slowest = slicing.holders.iter().flatten().filter_map(|it| Some(last_pushes.get(it)?.1)).max();
+        (slowest.unwrap_or_default() * 3 / 2).clamp(LEAST_PUSH_PATIENCE, PUSH_PATIENCE)
     }
 
     async fn push(
@@ -163,7 +174,10 @@ impl Slicer {
                     let note_silence = || _ = this.silent.lock().insert(holder.clone());
                     match noting_delay_after(PUSH_PATIENCE, pushing, note_silence).await {
                         Ok(()) => {
-                            this.silent.lock().remove(&holder);
+                            let was_silent = this.silent.lock().remove(&holder) || acknowledge.is_none();
+                            let push = (began, if was_silent { Duration::ZERO } else { began.elapsed() });
+                            let mut last_pushes = this.last_pushes.lock();
+                            last_pushes.entry(holder.clone()).and_modify(|it| *it = push.max(*it)).or_insert(push);
                             acknowledge.inspect(|it| _ = it.send(()));
                         }
                         Err(_) => note_silence(),
