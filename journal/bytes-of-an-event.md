@@ -104,6 +104,17 @@ And a tick that was on its way during a change has no slices, so a border before
 `stream_scripts::new_shards_soon_have_a_border` changes the shards five times. **This has not run on a cluster.** Each change still has the ingesters seal once, which took 10 s on the cell, and openings read the tails meanwhile.
 Sealing the former shards first, or reading across two shardings, would end that.
 
+## The loss of an ingester can still collapse a cluster
+
+**This is the first thing to mend.** On the cell, at 5,000 queries a second, one of three ingesters was killed. The cluster had not recovered when the run ended four minutes later. The cause is read from the survivors' gauges, and was not reproduced.
+
+- Each survivor needed 6.1 GB for ids, and one stayed at exactly their limit of 5.7 GB. So windows spilled, and checkpoints read older ids from deep storage. Ingesters read 250 to 550 MB/s, and ingestion fell to 76,000 events a second.
+- That left 2.9 GB for tails. A leader seals early from half of that, and had 2.7 GB, with the tails that it had inherited. Its first handoff ended the border, six seconds after the kill.
+- All queries then went to the tails. Followers had none of them yet, so servers read whole checkpoints at 1.2 to 1.4 GB/s. Heartbeats failed, and partitions moved again.
+
+So the layout was too small to lose an ingester, and nothing said so beforehand. Whether followers with copies would have fared better is not known: they would have had the rows, in the same memory.
+What to try, in this order: a leader that drops the checkpoints of a tail that is left to shards, in place of sealing them; a bound on all queries' reads of checkpoints from deep storage; a warning in the status when the ids would not fit on one ingester fewer.
+
 ## What was deleted, and what stays
 
 The index of bundles is gone. So are bundling ahead of a commit, the parts that a merged checkpoint kept, and the copy of the unsaved checkpoint. All served refreshes, which read live shards now.
