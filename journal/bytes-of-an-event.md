@@ -80,7 +80,7 @@ That filled the network, so pushes timed out, slices expired, and seals failed. 
 
 | | Before | Now |
 |---|---|---|
-| A commit waits for one holder of each shard | 30 ms | Up to 3 s. A holder that has missed that is not awaited until it answers again |
+| A commit waits for one holder of each shard | 30 ms | 0.7 to 3 s, by how long the last pushes took. A holder that has missed that is not awaited until it answers again |
 | Then for the other | | As long again, and at least 30 ms |
 | A push or a fetch times out | 2 s | 8 s |
 | A holder fetches a slice that it lacks | After 10 ms | After 1 s |
@@ -112,7 +112,10 @@ Sealing the former shards first, or reading across two shardings, would end that
 - That left 2.9 GB for tails. A leader seals early from half of that, and had 2.7 GB, with the tails that it had inherited. Its first handoff ended the border, six seconds after the kill.
 - All queries then went to the tails. Followers had none of them yet, so servers read whole checkpoints at 1.2 to 1.4 GB/s. Heartbeats failed, and partitions moved again.
 
-So the layout was too small to lose an ingester, and nothing said so beforehand. Whether followers with copies would have fared better is not known: they would have had the rows, in the same memory.
+On one machine, with 40,000 events a second and no queries, killing one of three ingesters kept the border, with the default memory and with a `--tail-memory` of 140 MiB. So a takeover alone does not end it.
+In the simulation, tails that take two thirds of their memory do. Sealing such tails only once memory is full mends that there, and is not in the code yet. It would hardly have helped the cell, whose tails had 95%.
+
+So the layout was probably too small to lose an ingester, and nothing said so beforehand. Whether followers with copies would have fared better is not known: they would have had the rows, in the same memory.
 What to try, in this order: a leader that drops the checkpoints of a tail that is left to shards, in place of sealing them; a bound on all queries' reads of checkpoints from deep storage; a warning in the status when the ids would not fit on one ingester fewer.
 
 ## What was deleted, and what stays
