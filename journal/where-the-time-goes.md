@@ -2,6 +2,13 @@
 
 Each big change adds a table here, the newest first. [The fleet's page](../docs/development/fleet.md) says how to make one.
 
+## At e6a77da0, with cheaper estimates and shared partials
+
+### The question
+
+Since the run below, estimates keep to their budget, servers keep partials, followers fetch nothing, and a tick waits for its holders. [A cell](a-cell.md) has shown those on 15 large servers.
+What do they gain on the target's 120 small ones? And does the loss of an ingester collapse this cluster too, where it has a sixth of the stream and not a third? The smallest cluster for that is the target's own.
+
 ## At 520e5873, with files and seals by shard
 
 ### The question
