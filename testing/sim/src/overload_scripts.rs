@@ -252,9 +252,8 @@ pub enum Mishap {
     ZoneCut,
 }
 
-/// No query fails, although nodes refuse scans once they have a queue. Refreshes and dear queries each come at 35% of the rate
-/// that all nodes can hold of the latter. A refresh costs less, and a mishap takes up to a third of the nodes' time, so
-/// that is about 80% of what remains.
+/// No query fails, although nodes refuse scans once they have a queue. Refreshes and dear queries each come at 45% of the rate
+/// that all nodes can hold of the latter. Hiccups take a third of the nodes' time, so there 35% is about 80% of what remains.
 pub fn a_part_of_the_nodes_fails_under_load(seed: u64, mishap: Mishap) {
     const PANELS: Option<u32> = Some(20);
     run_script(seed, steady, move |cluster| async move {
@@ -285,7 +284,8 @@ pub fn a_part_of_the_nodes_fails_under_load(seed: u64, mishap: Mishap) {
                 }
             }
         };
-        let (rate, seconds) = (capacity * 35 / 100, 20);
+        let percent = if matches!(mishap, Mishap::Hiccups) { 35 } else { 45 };
+        let (rate, seconds) = (capacity * percent / 100, 20);
         let ((), refreshes, dear) =
             tokio::join!(biased; suffer, loaded.send(rate, seconds, PANELS), loaded.send(rate, seconds, None));
         let seen = format!(
