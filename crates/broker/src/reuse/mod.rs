@@ -51,7 +51,7 @@ use std::{
 };
 use tokio::{
     sync::OwnedMutexGuard,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use update::Update;
 use window::{EDGE, Keeping, Outcome, RECENT, SETTLED, Window};
@@ -67,6 +67,8 @@ const MAX_AGE: Duration = Broker::MAX_CACHE_AGE;
 
 /// A query waits this long for another whose window ends over a minute later, and then reads for itself.
 const LONGEST_NEEDLESS_WAIT: Duration = Duration::from_millis(200);
+/// It waits this share of its timeout for any other. That one may have more time, and spend it on an old version whose files have gone.
+const LOCK_WAIT_ONE_IN: u32 = 4;
 
 /// A window's recent part is its last quarter, but at most this long. Few events come later than that.
 const LONGEST_RECENT: Millis = 7 * DAY;
@@ -313,7 +315,7 @@ impl WindowCache {
         let mut window = tokio::select! {
             biased;
             window = entry.lock() => window,
-            () = entry.held_for_later_time(wanted.to) => {
+            _ = timeout(reader.options.timeout / LOCK_WAIT_ONE_IN, entry.held_for_later_time(wanted.to)) => {
                 let own = Entry::new(&key).lock().await;
                 return Ok(Box::pin(self.update(reader, own, wanted, now, runs)).await?.1);
             }
