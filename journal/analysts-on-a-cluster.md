@@ -94,6 +94,9 @@ One run of a cell with about a million events a second had the limit on matching
 `markets` 74, `domains` 60, `delays` 60, `prices` 45 and `reach` 41. The list leaves the cheaper shapes out. The run was overloaded for much of its time, and its backfill of samples had reached 40%.
 It had fewer servers than the target, and so a smaller budget. So it does not compare with the 600 ms, and the target's cluster has not been measured again.
 
+**A later run of the cell, at fa8b2660, was twice as dear: 114 ms** over 7,371 such queries, in a list that was taken with its faults. `delays` took 149, `markets` 138, `domains` 122, `reach` 69 and `prices` 64.
+The cause of the difference was not found. So the aim of 45 ms is missed in both runs.
+
 ## Checks
 
 The judge found no wrong answer among 78, and the bounds of 3,402 of 3,408 estimated cells held the truth. `crates/sql/tests/sql/estimates.rs` compares the extremes with the exact ones.
@@ -103,7 +106,7 @@ The simulation and the audit always set a budget, so they do not reach the searc
 
 - **12 nodes are missed.** Every shard has its own samples and its own new and late files, so a query asks a server of each. Moving the samples alone would not help. The digest would have to be sealed into files across the shards, with tombstones of its own.
 - **Small files cost 7 to 20 µs each, in each pass.** Under a stream with late events, a plan had 21 raw files for each shard. The pilot and both passes of a top-N open them all.
-- **45 ms is probably missed by the top-Ns.** With at most 1.4 million matching rows they took on average 41 and 48 ms, and the target allows 3.1 million.
+- **The top-Ns are likely to stay above 45 ms.** With at most 1.4 million matching rows they took on average 41 and 48 ms, and the target allows 3.1 million.
 - **An exact top-N of a busy value still costs in proportion to its rows.** Summaries with a ceiling on the groups that they leave out were not built. They need a new shape of summary, a merge that adds ceilings, and a second read where the ceiling proves nothing.
 - The densest level takes half as many bytes as the raw rows, and a dense stream's estimates can seldom use it. Tuning should price it apart, and its model of orders does not know the limit on matching rows.
 - Until tuning has chosen a sample of a column's values, its distinct counts read every row.
