@@ -7,7 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 | **The whole** | |
 | [the-job](the-job.md) | The job, the number, the target, and why one catalog version decides |
 | [baseline](baseline.md) | The commit that later work is measured against |
-| [comparisons](measurements/comparisons.md), [growth](measurements/growth.md), [estimates](measurements/estimates.md), [other-schemas](measurements/other-schemas.md), [four-mixes](measurements/four-mixes.md), [first-changes-of-0.5.0](measurements/first-changes-of-0.5.0.md), [adx-with-live-shards](measurements/adx-with-live-shards.md), [sizing](measurements/sizing.md), [earlier-figures](measurements/earlier-figures.md) | Every run behind [the current figures](../docs/performance.md), the earlier ones, and their commands |
+| [comparisons](measurements/comparisons.md), [growth](measurements/growth.md), [estimates](measurements/estimates.md), [other-schemas](measurements/other-schemas.md), [four-mixes](measurements/four-mixes.md), [first-changes-of-0.5.0](measurements/first-changes-of-0.5.0.md), [adx-with-live-shards](measurements/adx-with-live-shards.md), [reports-by-fingerprints](measurements/reports-by-fingerprints.md), [sizing](measurements/sizing.md), [earlier-figures](measurements/earlier-figures.md) | Every run behind [the current figures](../docs/performance.md), the earlier ones, and their commands |
 | **Getting events in** | |
 | [inference](inference.md) | From a file or a topic to a table: how much is read, `NA`, and one implementation for the console and the command |
 | [lake](lake.md) | Loads from S3 on the servers, objects that are loaded once, Iceberg, and `LOOKUP` |

@@ -28,6 +28,8 @@ each under a key of its own. A node keeps a table of 16 bytes for each code of a
 
 ## Figures
 
+[On a quiet machine](measurements/reports-by-fingerprints.md), the whole mixes of `shop` and `traces` took 20 and 30% less CPU time. What follows is of single reports.
+
 These are of 12 million rows of `shop`, self-tuned, on two servers that shared four cores, **at a load of about 100 on 32 threads.** The old build was 9275d310, fully optimised.
 In the new one only `scan` and `segment` were, which counts against it. Both answered the same queries in turn, three times over, without the cache. Times are the servers' mean CPU time in ms, and all answers were equal.
 
@@ -70,6 +72,7 @@ The model has one thread, no exchange and no checksums. It keeps a group's key a
 
 ## Left to try
 
+- `portal` was only profiled. Its dearest query already looks its joined key up in the scan and counts in bitmaps, and a third of its time waits for their words.
 - A table that is indexed by the widest key's code, with the other keys checked in the slot. Its groups would come out in the order of the fingerprints' table.
 - Fingerprints for exports and for the first stage of a large join, which still spell all keys.
 - A distinct count of strings by few keys makes a bitset for each file, but still exchanges a record for each of its bits.
