@@ -318,3 +318,8 @@ The reader had written none of these tests. The changes in the second table are 
 | `ops_restore_replays_discarded_events` | **The cause is still not found,** and the script is unchanged. It passed 21 runs at the lowest priority, up to six at once on one core of a full machine. The failed run's logs are gone |
 | The simulation's model of repeats | A record that a skip reads again no longer counts as a copy that has come in time. [The reason](disasters.md#a-lost-part-of-deep-storage) is with its seed. For a record's first reading nothing changes |
 | The guard in `plan_by_border` | `live_late_events_hide_rolled_up_days` requires `rows_gone` while shards seal late events of rolled-up days. `Update::is_live` has a second guard, so only the loss of both shows |
+
+## The load beside hiccups
+
+`a_part_of_the_nodes_fails_under_load` failed for one seed, and its load beside the hiccups was then lowered from 45% to 35% of the healthy capacity, for each kind of query. **That is weaker.**
+The former load was about 103% of what remains, and the aim is for 80%. Its assertion and seeds are the same, the load beside a cut is as it was, and it still fails without the repeats. [The entry on overload](overload-and-sick-nodes.md#one-full-node-is-no-overload) has the figures.

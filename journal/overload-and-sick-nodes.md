@@ -110,9 +110,9 @@ It costs waiting. Beside the slow servers, refreshes' p99 rose from 0.4 to 0.7 s
 were refused where 1,891 had been, and dear queries gave way in their place. A third more load than the script's still gives some refusals. Two wrong guesses: charging each repeat to the budget mended only a fifth of the failures,
 and to repeat only while the typical node is prompt mended no more, since a node that refuses replies fastest, and so counts as typical.
 
-**The script's load has since been lowered,** from 45% to 35% of the healthy capacity for each kind of query. Other changes raised one seed's capacity from 103 to 139 a second, and 27 dear queries were then refused.
+**The script's load beside the hiccups has since been lowered,** from 45% to 35% of the healthy capacity for each kind of query. Other changes raised one seed's capacity from 103 to 139 a second, and 27 dear queries were then refused.
 Its lanes showed a real overload: the typical server kept refreshes waiting 30 to 90 ms, since the hiccups take a third of the servers' time. The aim is for 80% of what remains. Two changes of the system did not help:
-not counting a repeated refusal as a delay left 13 refusals, and a longer wait in the lanes gave 76. That seed now sends 48 queries of each kind a second, where the table above had 46, and without the repeats it loses 83 and 3.
+not counting a repeated refusal as a delay left 13 refusals, and a longer wait in the lanes gave 76. That seed now sends 48 queries of each kind a second, where the table above had 46, and without the repeats it loses 83.
 
 Two changes come from reading, and no script shows their gain.
 
