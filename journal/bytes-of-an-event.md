@@ -87,7 +87,10 @@ That filled the network, so pushes timed out, slices expired, and seals failed. 
 | Both sides keep slices, as far as memory allows | 10 s | 30 s |
 | A seal waits for a slice | 50 ms | 8 s |
 
-A partition has one checkpoint under way at a time, so waiting makes its ticks larger and fewer, and no queue grows. The price is that events are 3 s later, once, when both holders of a shard hang. These times were chosen by reasoning.
+A partition has one checkpoint under way at a time, so waiting makes its ticks larger and fewer, and no queue grows. The price is that events are later for a few seconds when both holders of a shard hang. These times were chosen by reasoning.
+
+The wait was at first always 3 s. A query with `max_lag_ms` waits just as long for a healthy table, so with all servers paused it failed as `stale`, which `core_long_join_with_lag_limit_fails_as_stale` showed.
+Now the wait is 0.7 s unless the last pushes were slow. The cell ran with the fixed 3 s, and the target with this rule.
 `stream_scripts::slow_pushes_cost_only_freshness` delays all slices by up to 2.5 s, and requires that no query reads a tail and no slice is fetched. With 5 s, ticks must go on and no ingester may seal.
 That script found a bug in its second seed, whose `--garbage-grace` was shorter than the wait. The catalog refused each tick's files as too old, so ingestion stopped. The tick after a failed save now does not wait.
 Such a tick can leave holes, so the script has a grace of a minute since, and a second one requires progress every 10 s under a grace of 1 s.

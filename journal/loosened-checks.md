@@ -323,3 +323,17 @@ The reader had written none of these tests. The changes in the second table are 
 
 `a_part_of_the_nodes_fails_under_load` failed for one seed, and its load beside the hiccups was then lowered from 45% to 35% of the healthy capacity, for each kind of query. **That is weaker.**
 The former load was about 103% of what remains, and the aim is for 80%. Its assertion and seeds are the same, the load beside a cut is as it was, and it still fails without the repeats. [The entry on overload](overload-and-sick-nodes.md#one-full-node-is-no-overload) has the figures.
+
+## New tests that were changed after they had failed
+
+The [independent check](check-of-corrections.md#the-tests-that-changed) has read the older tests that changed. These changes to new tests came after a failure, and are listed because the reader may doubt them.
+
+| Test | The change | A second reader's verdict |
+|---|---|---|
+| `_live_path_judge.py` | A deletion may spare the events of a tick in its own commit, in at most a tenth of the deletions | **More lenient, and right.** No version before the deletion has those events. Only one of the two cases was confirmed in the leader's log |
+| `viewers_share_the_partials_of_runs` | Its counting was rewritten | None |
+| The simulation's count of reads of a stream's files | Its limit went from 1.25 to 1.75 for each file | None |
+| `slow_pushes_cost_only_freshness` | It got a longer grace. The stall that it had shown was mended, and has its own script | None |
+| `usage_is_exact_through_restarts`, and a unit test of `cpu_usage` | They allow for the CPU time of waking and of idle nodes | None |
+
+`keys_rebuild_of_ids_misses_stamps` now judges the first answer, and has had no second reader either.

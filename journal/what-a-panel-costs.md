@@ -96,4 +96,6 @@ The second found that a short edge without rows was taken for an empty hour.
 - After each replacement of the labels, every tenant reads its own again, in one small request. The exchange's joined panels look their labels up, so they read their whole window again, now from shared partials.
 - Two seeds of the simulation missed a deadline on a build with these changes, and were read but not mended. In 538001 a query never left its broker, probably for the lock of a window whose holder was reading files that had gone,
   [as once before](live-shards.md#how-it-was-tested). In 1507007 a join in stages waited for 20 s among many others. No live piece was declined around either.
+  538001 failed again at e6a77da0, so a query now waits for a window's lock only a quarter of its timeout, and then reads for itself. The seed passes, but **that proves no fix,** since its run differs from the sixth second on.
+  The deeper cause remains: queries retried files that had gone for over 5 s, and servers still scanned for queries 18 s after their deadlines.
 - A deletion that reaches the tail still sends openings to the ingesters, and one that lists many values keeps its files out of the servers' partials.
