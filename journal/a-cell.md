@@ -100,10 +100,10 @@ The later faults, which hit brokers and a zone, fell into that collapse. They sh
 
 Six seconds after the kill, the tails no longer began at a border. All queries then went to the ingesters, which declined 20,000 pieces a second, since new leaders and followers had no tails.
 Servers read whole checkpoints from deep storage at 1.2 to 1.4 GB/s, the ingesters' heartbeats failed, their partitions moved again, and no border came back.
-The first ingester that was killed at this size had a third of the stream and 4 GB of ids. Whether 9275d310, whose followers held tails, would have survived it was not tried.
+That ingester had a third of the stream and 4 GB of ids. On [the target's cluster](where-the-time-goes.md#faults), the loss of a sixth failed no query. Whether 9275d310, whose followers held tails, would have survived it was not tried.
 
 What is left to try, in order:
 
-1. Find why the border was lost. The candidates are a tick without slices at the takeover, and a new leader's own seal for lack of memory.
+1. Keep the border when memory is short. [The gauges suggest](bytes-of-an-event.md) that the ids no longer fitted, and that the new leaders then sealed early. Two kills on one machine did not show it.
 2. Let queries read the live shards while ingesters seal. Every collapse so far began with queries that turned to the tails.
 3. Bound the servers' reads of whole checkpoints, as their reads of ranges are.

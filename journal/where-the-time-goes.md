@@ -9,6 +9,93 @@ Each big change adds a table here, the newest first. [The fleet's page](../docs/
 Since the run below, estimates keep to their budget, servers keep partials, followers fetch nothing, and a tick waits for its holders. [A cell](a-cell.md) has shown those on 15 large servers.
 What do they gain on the target's 120 small ones? And does the loss of an ingester collapse this cluster too, where it has a sixth of the stream and not a third? The smallest cluster for that is the target's own.
 
+### The answer
+
+**Dashboards' p99 is now within its limit, and 14 of 16 faults cost at most 42 queries each. The target is still missed.** Without faults that p99 was 65 and 85 ms, where it had been 589, on 45 cores where it had taken 82, against an aim of 14.
+The staff's panels missed 100 ms in every step. Two faults each failed over 10,000 queries. Of the sampled answers 341 were judged, and none was wrong. The bounds of all 867 estimated cells held the truth.
+
+### What ran
+
+One cluster as `testing/fleet/target.json` has it, with `--backfill-cpu-percent 30` from the start: 63 machines, 300 cores, a least round trip of 2 ms. The hosts kept about 4% of the cores, and at times 1.8 of one machine's four.
+There were 600,000 events and 1,500 queries a second, for 330 s of warm-up and four steps of 345 s. Everything ran once.
+
+- **It is not the full size.** The table grew from 0.5 to 1.5 billion events, in about 10,000 segments, and fitted in memory.
+- All changes ran together, and no older build alternated with it. One of them is the fleet's own: a machine's four servers now share a scheduling group, so their niceness counts against each other. **Its share of the gain is not known.**
+- Estimates with many matching rows now read a sparser sample, so a part of the gain was [paid for with wider bounds](analysts-on-a-cluster.md).
+- The faults were 16 and not 21. The balancer repeats a query whose broker closed the connection without a reply.
+
+| Step | Refused or failed, of 517,000 | Dashboards' median; p99 in ms | The ten largest tenants' p99 | Publishers'; the staff's | First openings | Analysts | Events' worst delay |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Backfill | 0 | 12; 85 | 82 | **117; 238** | 18; 143 | 96; 400 | 2.1 s |
+| Tuned, with samples still being built | 26 | 14; 65 | 67 | 85; **161** | 20; 109 | 94; 333 | 1.8 s |
+| Faults | 10,668 | 19; over 1% failed | | | | | 16 s |
+| Faults | 10,951 | 20; over 1% failed | | | | | **19 s** |
+
+The 26 were connections that broke at the balancer, and their cause was not traced.
+
+### Where the time went
+
+This is the second step's first 270 s.
+
+| | Now | At 520e5873 | The aim | The limit |
+|---|--:|--:|--:|--:|
+| Cores of all Baton's nodes | 45 | 82 | 14 | 2.4 |
+| MB/s into brokers, ingesters, servers and stores | 750 | 1,060 | 300 | 105 |
+| Requests for each answer | 12.5 | 17 | | About one |
+| A request's CPU on its node, ms: median; mean | 0.3; 0.8 | 0.4; 1.8 | | |
+
+| Median; p99 in ms | 1 to 12 requests | More |
+|---|--:|--:|
+| In all, on the broker (the limit is 4) | 6.5; 43 | 32; 281 |
+| What the pin adds | 0.03; 20 | 0.04; 47 |
+| Half of the requests had been answered | 4.6; 28 | 10; 124 |
+| 90% had | 5.4; 34 | 17; 190 |
+| The last had | 5.4; 37 | 28; 254 |
+| The last one's CPU time | 0.4; 9 | 1.0; 27 |
+
+| An event's checkpoint; median; p99 in ms | In the log | Gathered | Encoded | Written | Committed | Known to brokers |
+|---|--:|--:|--:|--:|--:|--:|
+| | 102; 248 | 850; 997 | 36; 83 | 46; 194 | 88; 186 | 8; 43 |
+
+| Cores | Brokers, of 48 | Ingesters, of 48 | Servers, of 120 |
+|---|--:|--:|--:|
+| Baton computing, with its calls to the kernel | 6.4 | 3.1 | 34.5 |
+| Of that: scans of refreshes; other scans | | | 2.3; **17** |
+| The runtime's threads, with requests, slices and transfers | 5.9 | 0.7 | **11** |
+| Other work, such as the network's tunnels | 3.7 | 1.7 | 8.5 |
+| Waiting for disks | 0 | 0 | 0.1 |
+| Kept by the hosts; idle | 2.3; 36 | 1.3; 42 | 6.6; 71 |
+| Threads of scans and requests that were queued for a core | 0.5 | 0.1 | 30 |
+| MB/s received; the stores had 170 | 142 | 100 | 334 |
+
+**Why the last ones were last.** They had a millisecond of work, and waited for a core or on the way. The queues on the servers are a sixth of what they were.
+
+### What stands in the way
+
+1. **Analysts' top-Ns of many groups still take about 500 ms of CPU each,** and the staff's joined panels 160 to 190. With openings, such scans are 17 of the 45 cores.
+2. **The servers' runtime takes 11 cores,** for 19,000 requests, 114 merges of live runs and 350 MB of transfers a second. Fewer nodes for each analyst's query would cut the first.
+3. **Brokers receive 142 MB/s,** probably the analysts' partials, since they received 24 without analysts in the run below.
+4. Samples were two thirds of the 108 MB/s that servers wrote, and they read 237.
+
+### Faults
+
+A fault hit a whole machine, so four servers or two ingesters, for 15 s unless the row says otherwise. Each row covers the 30 to 90 s until the next. Without a fault, dashboards' p99 in 5 s was over 250 ms in 3 of 141 stretches.
+
+| | Refused or failed | Dashboards' worst p99 in 5 s, ms | Events' worst delay, s |
+|---|--:|--:|--:|
+| Servers: killed; paused; cut off; destroyed | 0; 0; 0; 0 | 114; 173; 84; 145 | 2; 2; 2; 11 |
+| Servers lose 3% of their packets | 0 | 104 | 2 |
+| Two brokers restart, 15 s apart | 1 | 133 | 2 |
+| A broker: killed; paused; cut off | 26; 0; 42 | 109; 172; 240 | 2; 2; 3 |
+| Ingesters: killed; paused; cut off | 0; 0; 0 | 143; 159; 133 | 6; 7; 9 |
+| All stores are paused for 12 s | 0 | 128 | 14 |
+| A quarter of Kafka is paused for 6 s | 0 | 148 | 9 |
+| All three coordinators and all of etcd are paused for 12 s | **10,599** | Over 1% failed | 16 |
+| A zone is cut off for 20 s, 85 s after servers were destroyed | **10,951** | **28,800,** and over 1% failed | **19** |
+
+Without any coordinator and without etcd, no version can be pinned, and [the guide](../docs/guides/failures.md#the-catalog-is-down) says that queries then fail. **The zone's cut is worse than below,** where it failed 1,660 queries, and its cause was not traced.
+It refused two fifths of the queries for as long as it lasted, and all was well 25 s after its end. The loss of ingesters did not collapse this cluster.
+
 ## At 520e5873, with files and seals by shard
 
 ### The question
