@@ -34,12 +34,10 @@ pub async fn run(context: Arc<Context>) {
         if !usage.is_under_pressure() {
             continue;
         }
-        // Live shards free their tails within seconds, and an early seal would send all queries to the ingesters.
-        let is_full = !context.make_room();
         let (mut led, mut candidates) = (Vec::new(), Vec::new());
         for state in context.partitions.read().values() {
             let held = state.held.borrow();
-            if held.epoch_led().is_some() && (is_full || !held.tail.is_left_to_shards()) {
+            if held.epoch_led().is_some() {
                 let checkpoints = held.unsealed_from(*state.seal_until.borrow(), context.clock());
                 candidates.push(Candidate { lag: policy::seal_lag(&context.config, held.spec.chunk.0), checkpoints });
                 led.push(state.clone());

@@ -108,7 +108,6 @@ pub struct Scenario {
     pub live_retention: Option<Duration>,
     /// For scripts whose table must have several shards. Otherwise each start draws its own.
     pub live_shard_rate: Option<u64>,
-    pub tail_memory: Option<usize>,
     /// For scripts whose windows must be too dense for cells of milliseconds.
     pub margin_cells: Option<u64>,
     /// For scripts that count requests. Ingesters then make no checkpoint early. Otherwise each start draws its own.
@@ -231,7 +230,6 @@ impl Scenario {
             comparisons: false,
             live_retention: None,
             live_shard_rate: None,
-            tail_memory: None,
             margin_cells: None,
             checkpoint_interval: None,
             keeps_old_rows: false,
@@ -317,9 +315,7 @@ impl Scenario {
             linger: if self.keeps_old_rows { default.linger } else { dice.duration(1, 3_000) },
             release_after: dice.duration(4_000, 20_000),
             scrub_interval: ms(2_000),
-            memory_bytes: self.tail_memory.unwrap_or_else(|| {
-                if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize }
-            }),
+            memory_bytes: if self.gentle || dice.chance(0.7) { 1 << 30 } else { dice.spread(20_000, 150_000) as usize },
             most_id_bytes: if self.dedupes && !self.gentle && dice.chance(0.5) {
                 dice.spread(200, 20_000)
             } else {

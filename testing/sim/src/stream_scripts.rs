@@ -191,23 +191,3 @@ pub fn new_shards_soon_have_a_border(seed: u64) {
         assert!(!cluster.ledger.commits()[before..].iter().any(|it| it.ops.iter().any(gives_up)), "seed {seed}");
     });
 }
-
-/// Tails that take two thirds of their ingester's memory are still left to the shards.
-pub fn tails_that_fit_are_left_to_the_shards(seed: u64) {
-    let run = |tail_memory| {
-        let adjust = move |drawn| Scenario { tail_memory, ingesters: 1, ..sharded(drawn) };
-        run_script(seed, adjust, |cluster| async move {
-            start_streaming(&cluster, 2).await;
-            let mut most_bytes = 0;
-            for _ in 0..300 {
-                sleep(ms(100)).await;
-                let table = cluster.table();
-                assert!(table.tail_ticks().is_some(), "seed {seed}: the border is lost");
-                let files = table.tails.iter().flat_map(|tail| &tail.entries).flat_map(|entry| &entry.files);
-                most_bytes = files.map(|file| file.decoded_bytes as usize).sum::<usize>().max(most_bytes);
-            }
-            most_bytes
-        })
-    };
-    run(Some(run(None) * 3 / 2));
-}

@@ -37,8 +37,3 @@ fn slow_pushes_cost_only_freshness() {
 fn new_shards_soon_have_a_border() {
     (0..3).for_each(stream_scripts::new_shards_soon_have_a_border);
 }
-
-#[test]
-fn tails_that_fit_are_left_to_the_shards() {
-    (0..2).for_each(stream_scripts::tails_that_fit_are_left_to_the_shards);
-}
