@@ -116,7 +116,7 @@ Sealing the former shards first, or reading across two shardings, would end that
 - All queries then went to the tails. Followers had none of them yet, so servers read whole checkpoints at 1.2 to 1.4 GB/s. Heartbeats failed, and partitions moved again.
 
 On one machine, with 40,000 events a second and no queries, killing one of three ingesters kept the border, with the default memory and with a `--tail-memory` of 140 MiB. So a takeover alone does not end it.
-In the simulation, tails that take two thirds of their memory do. Sealing such tails only once memory is full mends that there, and is not in the code yet. It would hardly have helped the cell, whose tails had 95%.
+In the simulation, tails that take two thirds of their memory do. Sealing such tails only once memory is full mends that there (584359c1), but no random seed has run on it, so it was taken out again. It would hardly have helped the cell, whose tails had 95%.
 
 So the layout was probably too small to lose an ingester, and nothing said so beforehand. Whether followers with copies would have fared better is not known: they would have had the rows, in the same memory.
 What to try, in this order: a leader that drops the checkpoints of a tail that is left to shards, in place of sealing them; a bound on all queries' reads of checkpoints from deep storage; a warning in the status when the ids would not fit on one ingester fewer.
