@@ -111,3 +111,7 @@ The simulation and the audit always set a budget, so they do not reach the searc
 - The densest level takes half as many bytes as the raw rows, and a dense stream's estimates can seldom use it. Tuning should price it apart, and its model of orders does not know the limit on matching rows.
 - Until tuning has chosen a sample of a column's values, its distinct counts read every row.
 - The expensive threads get next to nothing on a full machine, and a class with under eight scans is never refused. More of the analysts' pieces are now there, and may time out where a refusal would be better.
+
+## Not tested
+
+Neither the simulation nor the audit reaches the search for extremes, and no test gives it a NaN. More of the analysts' pieces now run at the lowest priority, so on a full machine they may time out where they should be refused.

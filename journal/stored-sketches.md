@@ -81,3 +81,8 @@ On 20,000 rows each took under 6 ms of scans' CPU, and under 7 ms when refreshed
 - A load takes about as long for `TO_THETA` as for `MD5`, since it evaluates computed columns row by row.
 - A column of sketches cannot forget a person, though a theta sketch could lose a hash that the request named.
 - Moving frames of windows, `hyperUnique`, and sketches of quantiles as values are refused.
+
+## Not tested
+
+No test restores or expires a table with a column of sketches, so the reference's claim that those work as for any column rests on reading. An upgrade has only a test of the format's gate.
+Sketches were loaded only as Base64, and never as raw bytes from Avro, Protobuf or Parquet.

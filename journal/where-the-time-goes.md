@@ -21,6 +21,7 @@ There were 600,000 events and 1,500 queries a second, for 330 s of warm-up and f
 
 - **It is not the full size.** The table grew from 0.5 to 1.5 billion events, in about 10,000 segments, and fitted in memory.
 - All changes ran together, and no older build alternated with it. One of them is the fleet's own: a machine's four servers now share a scheduling group, so their niceness counts against each other. **Its share of the gain is not known.**
+- So the table shows the gain of no change by itself. Of these changes, only `shop` and `traces` have [three alternating runs on a quiet machine](measurements/reports-by-fingerprints.md), also with the others' changes in them.
 - Estimates with many matching rows now read a sparser sample, so a part of the gain was [paid for with wider bounds](analysts-on-a-cluster.md).
 - The faults were 16 and not 21. The balancer repeats a query whose broker closed the connection without a reply.
 
